@@ -7,6 +7,7 @@ import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
 import java.io.PrintStream;
@@ -60,8 +61,8 @@ final class TailCommand implements Runnable {
     if (!json && !rows) {
       out.println(WindowSummary.HEADING);
     }
-    long fromMs =
-        fromStart ? 0 : System.currentTimeMillis() - job.windowLengthMs() - job.deadlineMs();
+    long slideMs = ResultSchedule.of(job, query).slideMs();
+    long fromMs = fromStart ? 0 : System.currentTimeMillis() - slideMs - query.deadlineMs();
     try (CommittedRecordReader<ResultRecord> feed =
         new CommittedRecordReader<>(
             kafka, jobOptions.topics().results(), fromMs, ResultRecord::parse)) {
@@ -98,7 +99,7 @@ final class TailCommand implements Runnable {
 
   private Query choose(Job job) {
     Query query = RunningJobOptions.query(job, queryName);
-    List<String> fields = job.groupFields(query).stream().map(Field::name).toList();
+    List<String> fields = job.groupFields(query.stated()).stream().map(Field::name).toList();
     if (!fields.containsAll(where.keySet())) {
       throw new SetupException(
           "--where takes the fields that the query groups by: " + fields + ".");

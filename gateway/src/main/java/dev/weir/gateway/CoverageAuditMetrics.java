@@ -1,7 +1,7 @@
 package dev.weir.gateway;
 
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CoverageAudit.Score;
@@ -76,7 +76,7 @@ final class CoverageAuditMetrics implements MeterBinder {
       Scope scope,
       String range,
       Function<CoverageAudit, Map<String, Map<Slice, Score>>> part) {
-    for (Measure measure : scope.query.measures()) {
+    for (ResultColumn measure : scope.query.columns()) {
       for (Slice slice : Slice.values()) {
         bind(
             meters,

@@ -11,8 +11,10 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.cli.watch.ResultRecord;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
+import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.job.Windows;
 import dev.weir.kafka.JsonRecords;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -59,6 +61,7 @@ public final class ResultFlattener {
   private static final String SOURCE = "source";
 
   private final String query;
+  private final boolean sharesStarts;
   private final List<Column> columns = new ArrayList<>();
   private final Set<String> names = new HashSet<>(Set.of(ID, SOURCE));
   private final Optional<ObjectNode> schema;
@@ -71,7 +74,7 @@ public final class ResultFlattener {
     copy(Type.DOUBLE, "confidence");
     copy(Type.BOOLEAN, "degraded", "late");
     add("reasons", Type.STRING, ResultFlattener::reasons);
-    for (Field field : job.groupFields(query)) {
+    for (Field field : job.groupFields(query.stated())) {
       Type type =
           switch (field.type()) {
             case TEXT, DECIMAL -> Type.STRING;
@@ -80,12 +83,22 @@ public final class ResultFlattener {
           };
       add(field.name(), type, record -> record.path("group").path(field.name()));
     }
-    for (Measure measure : query.measures()) {
+    for (ResultColumn measure : query.columns()) {
       String name = measure.name();
       add(name, Type.DOUBLE, record -> bound(record, name).path("estimate"));
       add(name + "_low", Type.DOUBLE, record -> bound(record, name).path("low"));
       add(name + "_high", Type.DOUBLE, record -> bound(record, name).path("high"));
     }
+    if (query.isSelective()) {
+      add(
+          "uncertain",
+          Type.BOOLEAN,
+          record -> NODES.booleanNode(record.path("uncertain").asBoolean()));
+    }
+    if (query.isInEventTime()) {
+      copy(Type.INT64, "events_late", "events_wild");
+    }
+    sharesStarts = ResultSchedule.of(job, query).windows().kind() == Windows.Kind.CUMULATE;
     schema = withSchema ? Optional.of(schema()) : Optional.empty();
   }
 
@@ -149,8 +162,8 @@ public final class ResultFlattener {
     // A group's values can be long and hold any character, and a database's keys cannot.
     Object group =
         result.isRow() ? UUID.nameUUIDFromBytes(JsonRecords.write(record.path("group"))) : "window";
-    String key =
-        result.windowStart() + "-" + source + "-" + record.path("shard").asInt() + "-" + group;
+    String window = result.windowStart() + (sharesStarts ? "-" + result.windowEnd() : "");
+    String key = window + "-" + source + "-" + record.path("shard").asInt() + "-" + group;
     ObjectNode row = NODES.objectNode().put(ID, key).put(SOURCE, source);
     for (Column column : columns) {
       row.set(column.name(), typed(column.read().apply(record), column.type()));

@@ -2,6 +2,8 @@ package dev.weir.cli.watch;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.gateway.health.BrokerLivenessProbe;
@@ -73,6 +75,7 @@ public record ClusterStatus(
     long sinceMs = nowMs - Math.max(RECENT_MS, 2 * job.windowLengthMs() + job.deadlineMs());
     List<WindowSummary> windows = windows(kafka, topics, sinceMs);
     List<ClusterState.Member> members = cluster.members(nowMs);
+    Query lead = job.mostFrequentQuery();
     HealthEvidence evidence =
         new HealthEvidence(
             nowMs,
@@ -81,9 +84,10 @@ public record ClusterStatus(
             state,
             members,
             windows.stream()
-                .filter(window -> window.query().equals(job.queries().get(0).name()))
-                .map(ClusterStatus::health)
+                .filter(window -> window.query().equals(lead.name()))
+                .map(window -> health(window, ResultSchedule.of(job, lead)))
                 .toList(),
+            composedEndsMs(job, manifest, windows, sinceMs),
             cluster.deadLetters().recent(nowMs),
             false);
     Map<String, WindowSummary> latest = new TreeMap<>();
@@ -201,11 +205,26 @@ public record ClusterStatus(
     return all;
   }
 
-  private static WindowHealth health(WindowSummary window) {
+  /** A window that closed before the results that were read is taken to have been published. */
+  private static Map<String, Long> composedEndsMs(
+      Job job, JobManifest manifest, List<WindowSummary> windows, long sinceMs) {
+    Map<String, Long> ends = new TreeMap<>();
+    for (Query query : job.queries()) {
+      ResultSchedule schedule = ResultSchedule.of(job, query);
+      long firstReadMs = schedule.roundUp(sinceMs - schedule.latenessMs());
+      if (firstReadMs > schedule.firstEndMs(manifest.firstWindowMs())) {
+        ends.put(query.name(), firstReadMs - schedule.slideMs());
+      }
+    }
+    windows.forEach(window -> ends.merge(window.query(), window.windowEnd(), Math::max));
+    return ends;
+  }
+
+  private static WindowHealth health(WindowSummary window, ResultSchedule schedule) {
     boolean onlyInvalid = window.reasons().equals(List.of("invalid_input"));
     return new WindowHealth(
         window.windowEnd(),
-        window.delayMs(),
+        window.delayMs() - schedule.latenessMs(),
         window.late(),
         window.events(),
         window.rows(),
@@ -214,6 +233,6 @@ public record ClusterStatus(
   }
 
   private static WindowSummary newer(WindowSummary one, WindowSummary other) {
-    return one.windowStart() > other.windowStart() ? one : other;
+    return one.windowEnd() > other.windowEnd() ? one : other;
   }
 }

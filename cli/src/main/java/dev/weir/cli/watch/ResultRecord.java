@@ -54,6 +54,11 @@ public record ResultRecord(String text, JsonNode json, long appendedMs) {
     return json.path("late").asBoolean();
   }
 
+  /** Whether this is a row that may or may not pass HAVING, or be in the top N. */
+  public boolean isUncertain() {
+    return json.path("uncertain").asBoolean();
+  }
+
   public List<String> reasons() {
     return json.path("reasons").valueStream().map(JsonNode::asText).toList();
   }
@@ -90,6 +95,9 @@ public record ResultRecord(String text, JsonNode json, long appendedMs) {
     if (!reasons().isEmpty()) {
       line.add("degraded: " + String.join(", ", reasons()));
     }
+    if (isUncertain()) {
+      line.add("uncertain");
+    }
     if (isLate()) {
       line.add("LATE");
     }
@@ -98,18 +106,20 @@ public record ResultRecord(String text, JsonNode json, long appendedMs) {
 
   private static String describe(JsonNode bound) {
     if (!bound.path("estimate").isNumber()) {
-      return "undefined";
+      return bound.path("low").isNumber() ? "unknown" : "undefined";
     }
     String estimate = TerminalFormats.number(bound.get("estimate").asDouble());
     double arm = arm(bound);
-    if (Double.isInfinite(arm)) {
+    if (arm > 1) {
       return "%s [%s, %s]".formatted(estimate, end(bound.path("low")), end(bound.path("high")));
     }
     return arm == 0 ? estimate : estimate + " " + TerminalFormats.plusMinus(arm);
   }
 
   private static String end(JsonNode limit) {
-    return limit.isNumber() ? TerminalFormats.number(limit.asDouble()) : "open";
+    return limit.isNumber() && limit.asDouble() > -Double.MAX_VALUE
+        ? TerminalFormats.number(limit.asDouble())
+        : "open";
   }
 
   private static double arm(JsonNode bound) {

@@ -15,13 +15,14 @@ public final class WindowSummarizer {
   /** A reader that joins between two shards of a window never sees that window whole. */
   private static final int MAX_OPEN = 10_000;
 
-  private record Key(String query, long windowStart) {}
+  /** Cumulative windows share a start, so it is the end that names a window. */
+  private record Key(String query, long windowEnd) {}
 
   private final Map<Key, Tally> open = new LinkedHashMap<>();
 
   /** Returns the window that this result completes, if it does. */
   public Optional<WindowSummary> add(ResultRecord result) {
-    Key key = new Key(result.query(), result.windowStart());
+    Key key = new Key(result.query(), result.windowEnd());
     Tally tally = open.computeIfAbsent(key, absent -> new Tally());
     if (open.size() > MAX_OPEN) {
       open.remove(open.keySet().iterator().next());
@@ -49,6 +50,8 @@ public final class WindowSummarizer {
     private int rows;
 
     private int rowsDegraded;
+    private int rowsUncertain;
+    private long eventsLate;
     private double widestArm;
     private boolean late;
     private long appendedMs;
@@ -56,6 +59,7 @@ public final class WindowSummarizer {
     void addRow(ResultRecord row) {
       firstArms.add(row.firstArm());
       rowsDegraded += row.reasons().isEmpty() ? 0 : 1;
+      rowsUncertain += row.isUncertain() ? 1 : 0;
       reasons.addAll(row.reasons());
       widestArm = Math.max(widestArm, row.widestArm());
     }
@@ -64,6 +68,7 @@ public final class WindowSummarizer {
       shards.set(window.json().path("shard").asInt());
       events += window.json().path("events").asLong();
       eventsDecoded += window.json().path("events_decoded").asLong();
+      eventsLate += window.json().path("events_late").asLong();
       rows += window.json().path("rows").asInt();
       reasons.addAll(window.reasons());
       late |= window.isLate();
@@ -79,8 +84,10 @@ public final class WindowSummarizer {
           window.windowEnd(),
           events,
           eventsDecoded,
+          eventsLate,
           rows,
           rowsDegraded,
+          rowsUncertain,
           Double.isFinite(medianArm) ? medianArm : null,
           Double.isFinite(widestArm) ? widestArm : null,
           List.copyOf(reasons),

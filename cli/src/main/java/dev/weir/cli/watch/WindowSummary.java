@@ -6,6 +6,8 @@ import java.util.Locale;
 /**
  * One query's window over all of its shards.
  *
+ * @param eventsLate in event time, those that came too late for a window
+ * @param rowsUncertain those that may or may not pass HAVING, or be in the top N
  * @param medianArm the median over rows of the first measure's wider arm, relative to its estimate;
  *     null if it is open
  * @param widestArm the widest arm of any bound, relative to its estimate; null if one is open
@@ -17,8 +19,10 @@ public record WindowSummary(
     long windowEnd,
     long events,
     long eventsDecoded,
+    long eventsLate,
     int rows,
     int rowsDegraded,
+    int rowsUncertain,
     Double medianArm,
     Double widestArm,
     List<String> reasons,
@@ -54,7 +58,14 @@ public record WindowSummary(
         width(medianArm),
         width(widestArm),
         TerminalFormats.seconds(delayMs),
-        verdict() + (late ? ", LATE" : ""));
+        verdict() + (late ? ", LATE" : "") + remarks());
+  }
+
+  private String remarks() {
+    return (rowsUncertain == 0 ? "" : ", " + rowsUncertain + " uncertain")
+        + (eventsLate == 0
+            ? ""
+            : ", " + TerminalFormats.number((double) eventsLate) + " event(s) too late");
   }
 
   private boolean isExact() {

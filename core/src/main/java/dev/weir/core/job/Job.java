@@ -1,5 +1,6 @@
 package dev.weir.core.job;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -181,6 +182,15 @@ public record Job(
   /** Whether some query's windows are composed of panes. */
   public boolean composes() {
     return queries.stream().anyMatch(query -> query.composition().isPresent());
+  }
+
+  /** The query whose results come most often, which shows soonest how the job is doing. */
+  public Query mostFrequentQuery() {
+    return queries.stream()
+        .min(
+            Comparator.<Query>comparingLong(query -> ResultSchedule.of(this, query).slideMs())
+                .thenComparing(query -> query.composition().isPresent()))
+        .orElseThrow();
   }
 
   /** The start of the window that holds a time. */

@@ -46,6 +46,10 @@ public record Measure(
     return denominator.isEmpty() && !isExtreme();
   }
 
+  public Measure named(String otherName) {
+    return new Measure(otherName, numerator, denominator, factor, absoluteTarget);
+  }
+
   /** The factor, rounded. Values that must be exact go through {@link RationalFactor#apply}. */
   public double scale() {
     return factor.apply(1, 1);

@@ -52,4 +52,33 @@ public record Query(
     return new Query(
         name, groupBy, where, others, target, confidence, deadlineMs, aliases, composition);
   }
+
+  /** The query with the groups and the confidence that its results have, and not its panes. */
+  public Query stated() {
+    return composition.map(Composition::stated).orElse(this);
+  }
+
+  /** The measures that its results have. */
+  public List<ResultColumn> columns() {
+    return composition
+        .map(whole -> whole.columns().stream().map(each -> ResultColumn.of(whole.stated(), each)))
+        .orElseGet(() -> measures.stream().map(ResultColumn::of))
+        .toList();
+  }
+
+  /** Whether HAVING or a top-N may leave a group that has events without a row. */
+  public boolean isSelective() {
+    return composition
+        .filter(whole -> whole.top().isPresent() || !whole.having().equals(RowCondition.ALWAYS))
+        .isPresent();
+  }
+
+  public boolean isInEventTime() {
+    return composition.flatMap(Composition::eventTime).isPresent();
+  }
+
+  /** How many shards publish each of its windows, in a job that has so many. */
+  public int resultShards(int jobShards) {
+    return composition.isPresent() ? 1 : jobShards;
+  }
 }

@@ -1,13 +1,15 @@
 package dev.weir.gateway.health;
 
 import java.util.List;
+import java.util.Map;
 
 /**
  * All that {@link TroubleDetector} goes by.
  *
  * @param firstWindowMs the start of the job's first window
  * @param current whether the observer has been able to read the job's topics lately
- * @param windows the recent ones, oldest first
+ * @param windows the recent ones of the job's most frequent query, oldest first
+ * @param composedEndsMs for each composed query, the end of its latest window if it has one
  * @param deadLetters the most recent first
  */
 public record HealthEvidence(
@@ -17,5 +19,6 @@ public record HealthEvidence(
     KafkaState kafka,
     List<ClusterState.Member> nodes,
     List<WindowHealth> windows,
+    Map<String, Long> composedEndsMs,
     List<DistinctMessageLog.Entry<DeadLetter>> deadLetters,
     boolean auditAlarm) {}

@@ -1,12 +1,15 @@
 package dev.weir.gateway.health;
 
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.UnanswerableException;
 import dev.weir.gateway.store.WindowCountsByCertainty;
 import dev.weir.gateway.store.WindowResult;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
@@ -43,17 +46,35 @@ public final class JobHealth {
 
   public HealthEvidence evidence() {
     long nowMs = clock.getAsLong();
+    ResultSchedule schedule = store.schedule(leadQuery());
+    long lagMs =
+        schedule.latenessMs() + 2 * Math.max(0, schedule.slideMs() - store.job().windowLengthMs());
     return new HealthEvidence(
         nowMs,
         store.firstWindowMs(),
         current.getAsBoolean(),
         cluster.kafka(),
         cluster.members(nowMs),
-        store.held(firstQuery(), nowMs - ClusterState.TIMELINE_MS).stream()
-            .map(JobHealth::of)
+        store.held(leadQuery(), nowMs - ClusterState.TIMELINE_MS - lagMs).stream()
+            .map(this::of)
             .toList(),
+        composedEndsMs(nowMs),
         cluster.deadLetters().recent(nowMs),
         store.job().queries().stream().anyMatch(this::auditAlarm));
+  }
+
+  private Map<String, Long> composedEndsMs(long nowMs) {
+    Map<String, Long> ends = new HashMap<>();
+    for (Query query : store.job().queries()) {
+      try {
+        if (query.composition().isPresent()) {
+          store.latest(query).ifPresent(window -> ends.put(query.name(), window.endMs()));
+        }
+      } catch (UnanswerableException stillReading) {
+        ends.put(query.name(), nowMs); // It cannot be called overdue yet.
+      }
+    }
+    return ends;
   }
 
   public List<Trouble> troubles(HealthEvidence evidence) {
@@ -62,11 +83,11 @@ public final class JobHealth {
 
   /** Empty until the gateway has the day's totals. */
   public Optional<Backlog> backlog() {
-    return latestEndMs(firstQuery())
+    return latestEndMs(leadQuery())
         .map(
             toMs -> {
-              long fromMs = Math.max(store.firstWindowMs(), toMs - DAY_MS);
-              WindowCountsByCertainty counts = store.counts(firstQuery(), fromMs, toMs);
+              long fromMs = Math.max(store.firstPositionMs(leadQuery()), toMs - DAY_MS);
+              WindowCountsByCertainty counts = store.counts(leadQuery(), fromMs, toMs);
               return new Backlog(
                   counts.estimated(),
                   counts.open(),
@@ -75,9 +96,9 @@ public final class JobHealth {
             });
   }
 
-  /** All queries are published together, so one stands for them all. */
-  private Query firstQuery() {
-    return store.job().queries().get(0);
+  /** All queries are made from the same panes, so one stands for them all. */
+  private Query leadQuery() {
+    return store.job().mostFrequentQuery();
   }
 
   /** Over the same ranges as the metrics. */
@@ -96,10 +117,10 @@ public final class JobHealth {
     }
   }
 
-  private static WindowHealth of(WindowResult window) {
+  private WindowHealth of(WindowResult window) {
     return new WindowHealth(
         window.endMs(),
-        window.committedMs() - window.endMs(),
+        window.committedMs() - window.endMs() - store.schedule(window.query()).latenessMs(),
         window.late(),
         window.sum(result -> result.summary().events()),
         window.sum(result -> result.rows().size()),

@@ -9,6 +9,7 @@ import static dev.weir.gateway.health.TroubleWording.whole;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.health.Trouble.Cause;
 import dev.weir.gateway.health.Trouble.Severity;
 import java.util.ArrayList;
@@ -33,9 +34,6 @@ public final class TroubleDetector {
   private static final long BUSY_WINDOW_EVENTS = 100;
 
   private static final long BAD_INPUT_MS = 30_000;
-
-  /** How long a gateway may take to see a result that was on time. */
-  private static final long DELIVERY_MS = 1000;
 
   private final Job job;
   private final HealthEvidence evidence;
@@ -271,11 +269,9 @@ public final class TroubleDetector {
       return;
     }
     StringBuilder detail = new StringBuilder("Input is %s events a second".formatted(whole(rate)));
-    long[] counts = evidence.windows().stream().mapToLong(WindowHealth::events).sorted().toArray();
-    double usual =
-        counts.length == 0
-            ? 0
-            : 1e3 * (double) counts[counts.length / 2] / (double) job.windowLengthMs();
+    double[] rates =
+        evidence.windows().stream().mapToDouble(this::eventsPerSecond).sorted().toArray();
+    double usual = rates.length == 0 ? 0 : rates[rates.length / 2];
     if (usual > 0 && rate > 1.5 * usual) {
       detail.append(", up from about ").append(whole(usual));
     }
@@ -309,17 +305,17 @@ public final class TroubleDetector {
             + " If it lasts, or the bounds are too wide, add readers.");
   }
 
+  private double eventsPerSecond(WindowHealth window) {
+    long startMs =
+        ResultSchedule.of(job, job.mostFrequentQuery()).windows().startOf(window.windowEnd());
+    return 1e3 * (double) window.events() / (double) (window.windowEnd() - startMs);
+  }
+
   private void checkResults(String advice) {
     Optional<WindowHealth> latest = latest();
-    long lastEndMs = latest.map(WindowHealth::windowEnd).orElse(evidence.firstWindowMs());
-    long dueMs = lastEndMs + job.windowLengthMs() + job.deadlineMs();
-    if (nowMs > dueMs + DELIVERY_MS) {
-      String detail =
-          latest.isEmpty()
-              ? "No recent window has been published."
-              : "The next window was due at %s, %s ago."
-                  .formatted(clock(dueMs), duration(nowMs - dueMs));
-      addResults("Results are overdue", detail + " Totals say that they are stale.", advice);
+    Optional<String> overdue = OverdueResults.describe(job, evidence);
+    if (overdue.isPresent()) {
+      addResults("Results are overdue", overdue.get() + " Totals say that they are stale.", advice);
     } else if (latest.isPresent()) {
       WindowHealth window = latest.get();
       String which = "The window that ended at " + clock(window.windowEnd());

@@ -2,6 +2,7 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.GroupTotal;
@@ -24,23 +25,28 @@ public final class CsvFormat {
   private static final Pattern FORMULA = Pattern.compile("[\\t\\r\\n]|\\s*[=+\\-@]");
 
   private final List<Field> fields;
-  private final List<Measure> measures;
+  private final List<String> measures;
   private final ChunkedBody body = new ChunkedBody("text/csv;charset=utf-8");
 
-  private CsvFormat(List<Field> fields, List<Measure> measures) {
+  private CsvFormat(List<Field> fields, List<String> measures, boolean selective) {
     this.fields = fields;
     this.measures = measures;
     StringJoiner header = newLine().add("from").add("to");
     fields.forEach(field -> header.add(field.name()));
-    for (Measure measure : measures) {
-      header.add(measure.name()).add(measure.name() + "_low").add(measure.name() + "_high");
+    for (String name : measures) {
+      header.add(name).add(name + "_low").add(name + "_high");
     }
     header.add("reasons").add("late").add("basis");
+    if (selective) {
+      header.add("uncertain");
+    }
     body.then(out -> out.writeRaw(header.toString()));
   }
 
   static ChunkedBody windows(List<WindowResult> windows, GroupSelection selection) {
-    CsvFormat csv = new CsvFormat(selection.fields(), selection.query().measures());
+    boolean selective = selection.query().isSelective();
+    List<String> names = selection.query().columns().stream().map(ResultColumn::name).toList();
+    CsvFormat csv = new CsvFormat(selection.fields(), names, selective);
     for (WindowResult window : windows) {
       boolean late = window.late();
       for (ShardResult result : window.shards()) {
@@ -51,9 +57,11 @@ public final class CsvFormat {
             (out, index) -> {
               int row = picked[index];
               StringJoiner line = csv.start(window.startMs(), window.endMs(), rows.group(row));
-              out.writeRaw(
-                  csv.finish(
-                      line, m -> rows.bound(row, m), rows.reasons(row), late, result.basis(row)));
+              csv.finish(line, m -> rows.bound(row, m), rows.reasons(row), late, result.basis(row));
+              if (selective) {
+                line.add(Boolean.toString(rows.isUncertain(row)));
+              }
+              out.writeRaw(line.toString());
             });
       }
     }
@@ -61,20 +69,21 @@ public final class CsvFormat {
   }
 
   static ChunkedBody totals(TotalsResponse totals) {
-    CsvFormat csv = new CsvFormat(totals.by(), totals.measures());
+    List<String> names = totals.measures().stream().map(Measure::name).toList();
+    CsvFormat csv = new CsvFormat(totals.by(), names, false);
     WindowRange range = totals.range();
     return csv.body.then(
         totals.rows().size(),
         (out, index) -> {
           GroupTotal total = totals.rows().get(index);
           StringJoiner line = csv.start(range.fromMs(), range.toMs(), total.group());
-          out.writeRaw(
-              csv.finish(
-                  line,
-                  total.bounds()::get,
-                  total.degradedBy(),
-                  totals.counts().late() > 0,
-                  total.basis()));
+          csv.finish(
+              line,
+              total.bounds()::get,
+              total.degradedBy(),
+              totals.counts().late() > 0,
+              total.basis());
+          out.writeRaw(line.toString());
         });
   }
 
@@ -92,7 +101,7 @@ public final class CsvFormat {
     return value == null ? "" : field.type() == Field.Type.TEXT ? text(value) : value;
   }
 
-  private String finish(
+  private void finish(
       StringJoiner line,
       IntFunction<Bound> bounds,
       List<String> reasons,
@@ -103,7 +112,7 @@ public final class CsvFormat {
       line.add(number(bound.estimate())).add(number(bound.low())).add(number(bound.high()));
     }
     line.add(String.join(" ", reasons)).add(Boolean.toString(late));
-    return line.add(JsonFormat.name(basis)).toString();
+    line.add(JsonFormat.name(basis));
   }
 
   private static StringJoiner newLine() {

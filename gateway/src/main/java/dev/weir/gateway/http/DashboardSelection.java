@@ -2,9 +2,11 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupValues;
+import dev.weir.gateway.store.ResultStore;
 import java.util.Collections;
 import java.util.Optional;
 
@@ -58,16 +60,17 @@ record DashboardSelection(GroupSelection covered, GroupValues pick, WindowRange.
   }
 
   /** The period, begun on a quarter of an hour, so that its start seldom moves and is shared. */
-  WindowRange range(Job job, long firstWindowMs, long toMs) {
-    WindowRange asked = period.within(firstWindowMs, toMs, job.windowLengthMs());
+  WindowRange range(ResultStore store, long toMs) {
+    ResultSchedule schedule = store.schedule(covered.query());
+    long firstWindowMs = store.firstPositionMs(covered.query());
+    WindowRange asked = period.within(firstWindowMs, toMs, schedule);
     if (asked.clipped()) {
       return asked;
     }
     // A window that straddles a quarter of an hour belongs to the one in which it starts.
-    long quarters = (asked.fromMs() - job.windowLengthMs()) / QUARTER_HOUR_MS + 1;
-    long lastQuarters = (toMs - job.windowLengthMs()) / QUARTER_HOUR_MS;
+    long quarters = (asked.fromMs() - schedule.slideMs()) / QUARTER_HOUR_MS + 1;
+    long lastQuarters = (toMs - schedule.slideMs()) / QUARTER_HOUR_MS;
     long startMs = Math.min(quarters, lastQuarters) * QUARTER_HOUR_MS;
-    return new WindowRange(
-        Math.max(firstWindowMs, job.windowOf(startMs + job.windowLengthMs() - 1)), toMs, false);
+    return new WindowRange(Math.max(firstWindowMs, schedule.roundUp(startMs)), toMs, false);
   }
 }

@@ -59,7 +59,7 @@ final class DashboardSummaries {
 
   /** Empty if there is no room for another. */
   private Optional<Start> startOf(DashboardSelection view, long toMs) {
-    WindowRange range = view.range(store.job(), store.firstWindowMs(), toMs);
+    WindowRange range = view.range(store, toMs);
     Query query = view.covered().query();
     Key key = new Key(query.name(), view.otherLimits(), range.fromMs(), range.clipped());
     if (!byKey.containsKey(key) && keys.offer(view.covered().access().caller(), key)) {
@@ -73,7 +73,7 @@ final class DashboardSummaries {
     long toMs = start.wantedToMs;
     for (DashboardSelection view : List.copyOf(start.views.values())) {
       var unused =
-          startOf(view, toMs + store.job().windowLengthMs())
+          startOf(view, toMs + start.slideMs)
               .filter(next -> next.key.fromMs < toMs)
               .map(next -> next.upTo(toMs, view));
     }
@@ -82,8 +82,10 @@ final class DashboardSummaries {
 
   /** Frees the totals that no tab has wanted for a few windows. */
   synchronized void forgetUnused() {
-    long sinceMs = System.currentTimeMillis() - 3 * store.job().windowLengthMs();
-    byKey.values().removeIf(start -> start.wantedAtMs < sinceMs && keys.remove(start.key));
+    long nowMs = System.currentTimeMillis();
+    byKey
+        .values()
+        .removeIf(start -> start.wantedAtMs < nowMs - 3 * start.slideMs && keys.remove(start.key));
   }
 
   private static DashboardSummary tooMany() {
@@ -95,6 +97,7 @@ final class DashboardSummaries {
   private final class Start {
     final Key key;
     final Query query;
+    final long slideMs;
 
     // Guarded by the outer lock.
     final Map<WindowRange.Asked, DashboardSelection> views = new HashMap<>();
@@ -112,6 +115,7 @@ final class DashboardSummaries {
     Start(Key key, Query query) {
       this.key = key;
       this.query = query;
+      this.slideMs = store.schedule(query).slideMs();
     }
 
     CompletableFuture<DashboardSummary> upTo(long toMs, DashboardSelection view) {
@@ -147,7 +151,7 @@ final class DashboardSummaries {
     }
 
     private TotalsAccumulator addUp(long toMs) {
-      int[] by = query.groupBy().isEmpty() ? new int[0] : new int[] {0};
+      int[] by = query.stated().groupBy().isEmpty() ? new int[0] : new int[] {0};
       return store.span(query, key.fromMs, toMs).running(key.limits, by);
     }
 
@@ -156,7 +160,7 @@ final class DashboardSummaries {
       if (!refreshing) {
         refreshing = true;
         CompletableFuture.delayedExecutor(
-                store.job().windowLengthMs() / 2,
+                slideMs / 2,
                 TimeUnit.MILLISECONDS,
                 task -> workers.submit(DashboardSummaries.this, task, this::refreshed))
             .execute(this::refresh);

@@ -1,8 +1,10 @@
 package dev.weir.gateway.http;
 
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.TopN;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.GroupFilter;
 import java.util.List;
@@ -22,7 +24,7 @@ record GroupSelection(Query query, List<Field> fields, GroupFilter filter, Acces
     if (!mayRead(job, query, access)) {
       throw ApiError.forbidden(
           access.reader()
-              ? "Your token is limited by %s, and '%s' mixes their values. Use another query."
+              ? "Your token is limited by %s, and '%s' mixes or ranks their values. Use another query."
                   .formatted(access.only().keySet(), query.name())
               : "Your token grants no groups. Ask for one with a weir_groups claim.");
     }
@@ -61,11 +63,19 @@ record GroupSelection(Query query, List<Field> fields, GroupFilter filter, Acces
   }
 
   static boolean mayRead(Job job, Query query, AccessRights access) {
-    return access.reader() && names(job, query).containsAll(access.only().keySet());
+    return access.reader() && independentFields(job, query).containsAll(access.only().keySet());
+  }
+
+  /** The fields whose values do not affect each other's rows. A ranking compares all the others. */
+  private static List<String> independentFields(Job job, Query query) {
+    List<Integer> groupBy = query.stated().groupBy();
+    List<Integer> apart =
+        query.composition().flatMap(Composition::top).map(TopN::partitionBy).orElse(groupBy);
+    return apart.stream().map(groupBy::indexOf).map(names(job, query)::get).toList();
   }
 
   static List<Field> fields(Job job, Query query) {
-    return job.groupFields(query);
+    return job.groupFields(query.stated());
   }
 
   static List<String> names(Job job, Query query) {

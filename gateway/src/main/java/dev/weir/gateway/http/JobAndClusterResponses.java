@@ -4,6 +4,8 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.NodeNote;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.health.ClusterState;
@@ -48,14 +50,19 @@ final class JobAndClusterResponses {
       List<String> breakdowns,
       double target,
       double confidence,
-      long deadlineMs) {}
+      long deadlineMs,
+      WindowView window,
+      boolean selective) {}
 
-  /** {@code field} is the one that is summed, or null. */
+  record WindowView(String kind, long sizeMs, long slideMs, boolean eventTime, long latenessMs) {}
+
+  /** {@code field} is the one that is aggregated, or null. */
   record MeasureView(String name, String kind, String field, double scale, boolean hasTotal) {}
 
   record ClusterView(
       long now,
       long deadlineMs,
+      long nextDue,
       boolean auditAlarm,
       List<Trouble> troubles,
       List<ClusterState.Member> nodes,
@@ -91,23 +98,47 @@ final class JobAndClusterResponses {
     return new QueryView(
         query.name(),
         groupBy,
-        query.measures().stream().map(m -> measure(job, m, totalled.contains(m))).toList(),
+        query.columns().stream().map(column -> column(job, column, totalled)).toList(),
         ResultsApi.breakdowns(job, query, access).stream()
             .flatMap(other -> GroupSelection.names(job, other).stream())
             .filter(name -> !groupBy.contains(name))
             .distinct()
             .toList(),
         query.target(),
-        query.confidence(),
-        query.deadlineMs());
+        query.stated().confidence(),
+        query.deadlineMs(),
+        window(job, query),
+        query.isSelective());
+  }
+
+  private static WindowView window(Job job, Query query) {
+    ResultSchedule schedule = ResultSchedule.of(job, query);
+    return new WindowView(
+        schedule.windows().kind().name().toLowerCase(Locale.ROOT),
+        schedule.windows().sizeMs(),
+        schedule.slideMs(),
+        query.isInEventTime(),
+        schedule.latenessMs());
+  }
+
+  private static MeasureView column(Job job, ResultColumn column, List<Measure> totalled) {
+    return column
+        .measure()
+        .map(measure -> measure(job, measure, totalled.contains(measure)))
+        .orElseGet(
+            () ->
+                new MeasureView(
+                    column.name(), column.isRank() ? "rank" : "computed", null, 1, false));
   }
 
   private static MeasureView measure(Job job, Measure measure, boolean hasTotal) {
     int field = measure.numerator().field();
     boolean counts = field == Aggregate.COUNT;
+    String aggregate =
+        counts ? "count" : measure.numerator().kind().name().toLowerCase(Locale.ROOT);
     return new MeasureView(
         measure.name(),
-        measure.denominator().isPresent() ? "ratio" : counts ? "count" : "sum",
+        measure.denominator().isPresent() ? "ratio" : aggregate,
         counts ? null : job.fields().get(field).name(),
         measure.scale(),
         hasTotal);
@@ -126,6 +157,12 @@ final class JobAndClusterResponses {
     JobHealth health = source.health();
     HealthEvidence evidence = health.evidence();
     long deadlineMs = source.store().job().deadlineMs();
+    ResultSchedule schedule = source.store().schedule(source.store().job().mostFrequentQuery());
+    long lastEndMs =
+        evidence.windows().stream()
+            .mapToLong(WindowHealth::windowEnd)
+            .max()
+            .orElse(evidence.nowMs());
     Optional<RecentWindowCloses.Close> close =
         source
             .cluster()
@@ -135,6 +172,7 @@ final class JobAndClusterResponses {
     return new ClusterView(
         evidence.nowMs(),
         deadlineMs,
+        schedule.dueMs(lastEndMs + schedule.slideMs()),
         evidence.auditAlarm(),
         health.troubles(evidence),
         evidence.nodes(),

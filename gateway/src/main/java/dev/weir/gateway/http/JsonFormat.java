@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.io.SerializedString;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.CoverageAudit;
@@ -33,7 +34,7 @@ final class JsonFormat {
   private JsonFormat() {}
 
   static ChunkedBody window(ChunkedBody body, WindowResult window, GroupSelection selection) {
-    Query query = window.query();
+    List<String> names = window.query().columns().stream().map(ResultColumn::name).toList();
     boolean late = window.late();
     body.then(
         out -> {
@@ -50,7 +51,10 @@ final class JsonFormat {
             int row = picked[index];
             out.writeStartObject();
             group(out, selection.fields(), rows.group(row));
-            measures(out, query.measures(), measure -> rows.bound(row, measure));
+            measures(out, names, measure -> rows.bound(row, measure));
+            if (rows.isUncertain(row)) {
+              out.writeBooleanField("uncertain", true);
+            }
             out.writeStringField("basis", name(result.basis(row)));
             marks(out, rows.reasons(row), late);
             out.writeEndObject();
@@ -81,7 +85,7 @@ final class JsonFormat {
               out.writeBooleanField("stale", totals.staleMs() > 0);
               out.writeNumberField("stale_ms", totals.staleMs());
               counts(out, totals.counts());
-              out.writeNumberField("confidence", totals.query().confidence());
+              out.writeNumberField("confidence", totals.query().stated().confidence());
               out.writeNumberField("groups", totals.groups());
               out.writeArrayFieldStart("rows");
             })
@@ -118,7 +122,7 @@ final class JsonFormat {
     out.writeStartObject();
     range(out, query, range);
     counts(out, counts);
-    out.writeNumberField("confidence", query.confidence());
+    out.writeNumberField("confidence", query.stated().confidence());
     out.writeFieldName("exact_by");
     out.writeNumber(exactByMs.map(String::valueOf).orElse("null"));
     out.writeFieldName("audit");
@@ -137,7 +141,7 @@ final class JsonFormat {
               out.writeStartObject();
               range(out, query, range);
               counts(out, points.get(points.size() - 1).counts());
-              out.writeNumberField("confidence", query.confidence());
+              out.writeNumberField("confidence", query.stated().confidence());
               out.writeNumberField("step_ms", stepMs);
               out.writeArrayFieldStart("points");
             })
@@ -161,7 +165,7 @@ final class JsonFormat {
       throws IOException {
     out.writeStartObject();
     range(out, query, range);
-    out.writeNumberField("confidence", query.confidence());
+    out.writeNumberField("confidence", query.stated().confidence());
     out.writeNumberField("windows", audit.windows());
     score(out, audit.overall());
     out.writeObjectFieldStart("by_basis");
@@ -218,7 +222,7 @@ final class JsonFormat {
   private static void total(
       JsonGenerator out, List<Measure> measures, GroupTotal total, WindowCountsByCertainty counts)
       throws IOException {
-    measures(out, measures, total.bounds()::get);
+    measures(out, measures.stream().map(Measure::name).toList(), total.bounds()::get);
     if (!total.pace().isEmpty()) {
       out.writeObjectFieldStart("pace");
       for (var measure : total.pace().entrySet()) {
@@ -242,13 +246,17 @@ final class JsonFormat {
     out.writeNumberField("window_start", window.startMs());
     out.writeNumberField("window_end", window.endMs());
     out.writeNumberField("committed_at", window.committedMs());
-    out.writeNumberField("confidence", window.query().confidence());
+    out.writeNumberField("confidence", window.query().stated().confidence());
     marks(out, window.reasons(), late);
     if (operator) {
       out.writeNumberField("events", window.sum(result -> result.summary().events()));
     }
+    if (operator && window.query().isInEventTime()) {
+      out.writeNumberField("events_late", window.sum(result -> result.summary().eventsLate()));
+      out.writeNumberField("events_wild", window.sum(result -> result.summary().eventsWild()));
+    }
     out.writeObjectFieldStart("unlisted");
-    for (Measure measure : window.query().measures()) {
+    for (ResultColumn measure : window.query().columns()) {
       if (measure.isAdditive()) {
         out.writeObjectFieldStart(measure.name());
         number(out, LOW, digits(window.leastUnlisted(measure.name())));
@@ -281,12 +289,12 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  private static void measures(JsonGenerator out, List<Measure> measures, IntFunction<Bound> bounds)
+  private static void measures(JsonGenerator out, List<String> names, IntFunction<Bound> bounds)
       throws IOException {
     out.writeObjectFieldStart("measures");
-    for (int measure = 0; measure < measures.size(); measure++) {
+    for (int measure = 0; measure < names.size(); measure++) {
       Bound bound = bounds.apply(measure);
-      out.writeObjectFieldStart(measures.get(measure).name());
+      out.writeObjectFieldStart(names.get(measure));
       String estimate = digits(bound.estimate());
       number(out, ESTIMATE, estimate);
       number(out, LOW, bound.low() == bound.estimate() ? estimate : digits(bound.low()));

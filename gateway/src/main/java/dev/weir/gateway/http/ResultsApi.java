@@ -4,6 +4,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.BreakdownTotals;
 import dev.weir.gateway.store.CumulativeSeries;
@@ -73,7 +74,7 @@ final class ResultsApi {
     }
     return csv
         ? CsvFormat.windows(windows, selection)
-        : JsonFormat.history(windows, range, windowsIn(range) - windows.size(), selection);
+        : JsonFormat.history(windows, range, windowsIn(range, query) - windows.size(), selection);
   }
 
   ChunkedBody totals(Query query) {
@@ -113,7 +114,11 @@ final class ResultsApi {
   static List<Query> breakdowns(Job job, Query query, AccessRights access) {
     return job.queries().stream()
         .filter(other -> other.where().equals(query.where()))
-        .filter(other -> !query.groupBy().containsAll(other.groupBy()))
+        .filter(other -> !query.stated().groupBy().containsAll(other.stated().groupBy()))
+        .filter(
+            other ->
+                other.composition().isEmpty() || !new TotalsRules(job, other).measures().isEmpty())
+        .filter(other -> other.isInEventTime() == query.isInEventTime())
         .filter(other -> GroupSelection.mayRead(job, other, access))
         .toList();
   }
@@ -156,19 +161,16 @@ final class ResultsApi {
   /** How long ago the first window that was asked for, but is not in the range, was due. */
   private long staleMs(WindowRange.Asked asked, WindowRange range, Query query) {
     boolean whole = asked.toMs().filter(toMs -> toMs <= range.toMs()).isPresent();
-    return whole
-        ? 0
-        : Math.max(0, nowMs - (range.toMs() + job.windowLengthMs() + query.deadlineMs()));
+    ResultSchedule schedule = store.schedule(query);
+    return whole ? 0 : Math.max(0, nowMs - schedule.dueMs(range.toMs() + schedule.slideMs()));
   }
 
   private List<Measure> totalled(Query query) {
-    List<Measure> measures = new TotalsRules(job, query).measures();
-    if (measures.isEmpty()) {
-      throw ApiError.badRequest(
-          "Ratios cannot be added up, nor can sums that may be negative. Add numerators and"
-              + " denominators to the query, and give what they sum a min of 0.");
+    TotalsRules rules = new TotalsRules(job, query);
+    if (rules.measures().isEmpty()) {
+      throw ApiError.badRequest(rules.whyNone());
     }
-    return measures;
+    return rules.measures();
   }
 
   /** A total as it grew over a range. */
@@ -176,17 +178,20 @@ final class ResultsApi {
     WindowRange.Asked asked = WindowRange.Asked.take(params);
     Optional<Long> step = params.one("step").map(text -> WindowRange.durationMs("step", text));
     GroupSelection selection = GroupSelection.take(job, query, params, access);
+    List<Measure> measures = totalled(query);
     WindowRange range = resolve(asked, query);
     long lengthMs = range.toMs() - range.fromMs();
     long stepMs =
-        Math.max(job.windowLengthMs(), step.orElse(lengthMs > 3_600_000 ? 900_000L : 60_000L));
+        Math.max(
+            store.schedule(query).slideMs(),
+            step.orElse(lengthMs > 3_600_000 ? 900_000L : 60_000L));
     if (lengthMs / stepMs > MOST_POINTS) {
       throw ApiError.badRequest(
           "That is over %d points. Lengthen 'step' or shorten the range.".formatted(MOST_POINTS));
     }
     CumulativeSeries series = store.series(query, range.fromMs(), range.toMs(), stepMs);
     return JsonFormat.cumulative(
-        query, range, stepMs, totalled(query), series.cumulative(selection.filter()));
+        query, range, stepMs, measures, series.cumulative(selection.filter()));
   }
 
   /** It is about all of the query's groups together, and any of its readers may see it. */
@@ -209,7 +214,7 @@ final class ResultsApi {
             BreakdownTotals.Pair.match(
                 store.recountedWindows(whole, range.fromMs(), range.toMs()),
                 store.recountedWindows(query, range.fromMs(), range.toMs()));
-        int missing = (int) windowsIn(range) - pairs.size();
+        int missing = (int) windowsIn(range, query) - pairs.size();
         return new Sum(
             breakdown.get().totals(pairs, missing, selection.filter(), by),
             store.counts(query, range.fromMs(), range.toMs()));
@@ -270,11 +275,12 @@ final class ResultsApi {
   }
 
   private WindowRange resolve(WindowRange.Asked asked, Query query) {
-    return asked.within(store.firstWindowMs(), latestWindow(query).endMs(), job.windowLengthMs());
+    return asked.within(
+        store.firstPositionMs(query), latestWindow(query).endMs(), store.schedule(query));
   }
 
-  private long windowsIn(WindowRange range) {
-    return (range.toMs() - range.fromMs()) / job.windowLengthMs();
+  private long windowsIn(WindowRange range, Query query) {
+    return (range.toMs() - range.fromMs()) / store.schedule(query).slideMs();
   }
 
   private WindowResult latestWindow(Query query) {

@@ -1,6 +1,6 @@
 package dev.weir.gateway.http;
 
-import dev.weir.core.job.WindowArithmetic;
+import dev.weir.core.job.ResultSchedule;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -11,7 +11,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The windows that start in [{@code fromMs}, {@code toMs}). Both are window boundaries.
+ * The windows that end after {@code fromMs} and by {@code toMs}, both of which are ends of windows.
+ * Unless windows overlap, those are the ones that start in [{@code fromMs}, {@code toMs}).
  *
  * @param clipped whether the request reached back before the job's first window
  */
@@ -55,10 +56,13 @@ record WindowRange(long fromMs, long toMs, boolean clipped) {
     }
 
     /** Cuts the range to what the job has run for. With no start, it is one window long. */
-    WindowRange within(long firstMs, long latestEndMs, long windowMs) {
-      long end = Math.min(roundUp(toMs.orElse(latestEndMs), windowMs), latestEndMs);
-      long asked = fromMs.or(() -> last.map(text -> startOfLast(text, end))).orElse(end - windowMs);
-      long start = Math.max(roundUp(asked, windowMs), firstMs);
+    WindowRange within(long firstMs, long latestEndMs, ResultSchedule schedule) {
+      long end = Math.min(schedule.roundUp(toMs.orElse(latestEndMs)), latestEndMs);
+      long asked =
+          fromMs
+              .or(() -> last.map(text -> startOfLast(text, end)))
+              .orElse(end - schedule.slideMs());
+      long start = Math.max(schedule.roundUp(asked), firstMs);
       return new WindowRange(start, Math.max(start, end), asked < firstMs);
     }
 
@@ -79,10 +83,6 @@ record WindowRange(long fromMs, long toMs, boolean clipped) {
               .formatted(name, name.equals("last") ? ", or as 'today'" : ""));
     }
     return Long.parseLong(duration.group(1)) * UNIT_MS.get(duration.group(2));
-  }
-
-  private static long roundUp(long timeMs, long windowMs) {
-    return WindowArithmetic.ceiling(timeMs, windowMs);
   }
 
   private static long time(String name, String text) {

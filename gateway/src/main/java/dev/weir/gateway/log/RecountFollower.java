@@ -127,7 +127,7 @@ final class RecountFollower implements RetryingThread.Work {
   }
 
   private static boolean isOfSameWindow(ShardResult one, ShardResult other) {
-    return one.startMs() == other.startMs()
+    return one.positionMs() == other.positionMs()
         && one.summary().query().equals(other.summary().query());
   }
 
@@ -157,7 +157,7 @@ final class RecountFollower implements RetryingThread.Work {
         if (failure.isPresent() && failure.get().why() == UnanswerableException.Why.FORGOTTEN) {
           LOG.warn(
               "Totals cannot use the recount of {}: {}",
-              recount[0].startMs(),
+              recount[0].positionMs(),
               failure.get().getMessage());
           return;
         }

@@ -2,8 +2,9 @@ package dev.weir.gateway.log;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.GroupValues;
@@ -32,6 +33,7 @@ public final class ResultParser {
   private static final byte[] MEASURES = JsonRecordScanner.name("measures");
   private static final byte[] REASONS = JsonRecordScanner.name("reasons");
   private static final byte[] BASIS = JsonRecordScanner.name("basis");
+  private static final byte[] UNCERTAIN = JsonRecordScanner.name("uncertain");
   private static final byte[] ESTIMATE = JsonRecordScanner.name("estimate");
   private static final byte[] LOW = JsonRecordScanner.name("low");
   private static final byte[] HIGH = JsonRecordScanner.name("high");
@@ -43,16 +45,21 @@ public final class ResultParser {
   /** Where a query's group fields and measures are among the job's. */
   private static final class Shape {
     final String query;
+    final long slideMs;
     final List<Field> groupFields;
     final int[] fields;
     final int[] measures;
 
     Shape(Job job, Query query, List<String> fieldNames, List<String> measureNames) {
       this.query = query.name();
-      groupFields = job.groupFields(query);
+      slideMs = ResultSchedule.of(job, query).slideMs();
+      groupFields = job.groupFields(query.stated());
       fields = groupFields.stream().map(Field::name).mapToInt(fieldNames::indexOf).toArray();
       measures =
-          query.measures().stream().map(Measure::name).mapToInt(measureNames::indexOf).toArray();
+          query.columns().stream()
+              .map(ResultColumn::name)
+              .mapToInt(measureNames::indexOf)
+              .toArray();
     }
   }
 
@@ -87,13 +94,13 @@ public final class ResultParser {
     this.groups = groups;
     List<String> names =
         job.queries().stream()
-            .flatMap(q -> q.measures().stream())
-            .map(Measure::name)
+            .flatMap(q -> q.columns().stream())
+            .map(ResultColumn::name)
             .distinct()
             .toList();
     List<String> groupNames =
         job.queries().stream()
-            .flatMap(q -> job.groupFields(q).stream())
+            .flatMap(q -> job.groupFields(q.stated()).stream())
             .map(Field::name)
             .distinct()
             .toList();
@@ -122,6 +129,7 @@ public final class ResultParser {
     String kind = null;
     Shape query = null;
     Basis basis = null;
+    boolean uncertain = false;
     Arrays.fill(fields, null);
     Arrays.fill(measures, UNKNOWN);
     Arrays.fill(standardErrors, Double.NaN);
@@ -138,6 +146,8 @@ public final class ResultParser {
         readMeasures();
       } else if (in.nameIs(BASIS)) {
         basis = basisNamed(in.text());
+      } else if (in.nameIs(UNCERTAIN)) {
+        uncertain = "true".equals(in.text());
       } else if (in.nameIs(REASONS)) {
         readReasons();
       } else {
@@ -145,7 +155,7 @@ public final class ResultParser {
       }
     }
     if (query != null && "row".equals(kind)) {
-      addRow(query, basis, offset);
+      addRow(query, basis, uncertain, offset);
     } else if (query != null && "window".equals(kind)) {
       endWindow(
           JsonRecords.read(Arrays.copyOfRange(buffer, start, start + length), WindowRecord.class),
@@ -188,7 +198,7 @@ public final class ResultParser {
     return rowsByQuery.computeIfAbsent(query, name -> new Begun(offset, new ShardRows.Builder()));
   }
 
-  private void addRow(Shape shape, Basis basis, long offset) {
+  private void addRow(Shape shape, Basis basis, boolean uncertain, long offset) {
     String[] values = new String[shape.fields.length];
     for (int position = 0; position < values.length; position++) {
       String value = fields[shape.fields[position]];
@@ -203,7 +213,7 @@ public final class ResultParser {
     ShardRows.Builder rows = begun(shape.query, offset).rows;
     GroupValues fresh = new GroupValues(values);
     GroupValues shared = groups.share(fresh);
-    rows.add(shared == null ? fresh : shared, bounds, errors, basis, reasons);
+    rows.add(shared == null ? fresh : shared, bounds, errors, basis, uncertain, reasons);
     if (shared == null) {
       rows.own(fresh);
     }
@@ -217,11 +227,12 @@ public final class ResultParser {
     rowsByQuery.remove(summary.query());
     ShardRows rows = begun.rows.build();
     if (rows.size() == summary.rows()) {
+      long positionMs = summary.endMs() - queries.get(summary.query()).slideMs;
       uncommitted.add(
           new Uncommitted(
               summary,
               rows,
-              new ResultLocation(recounts, shard, summary.startMs(), begun.firstOffset, offset)));
+              new ResultLocation(recounts, shard, positionMs, begun.firstOffset, offset)));
     } else {
       lastTornOffset = offset;
     }

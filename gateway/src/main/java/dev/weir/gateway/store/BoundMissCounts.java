@@ -1,7 +1,7 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -44,16 +44,17 @@ final class BoundMissCounts {
 
   static BoundMissCounts of(Query query, ShardResult result, ShardResult recount) {
     BoundMissCounts checks =
-        new BoundMissCounts(BASES.size() + query.measures().size() * SLICES.size());
-    for (int measure = 0; measure < query.measures().size(); measure++) {
-      checks.compare(query.measures().get(measure), measure, result, recount);
+        new BoundMissCounts(BASES.size() + query.columns().size() * SLICES.size());
+    for (int measure = 0; measure < query.columns().size(); measure++) {
+      checks.compare(query, measure, result, recount);
     }
     return checks;
   }
 
   /** Both have their rows in the order of their groups, so one pass pairs them. */
-  private void compare(Measure measure, int index, ShardResult result, ShardResult recount) {
-    boolean isRatio = !measure.isAdditive(); // An extreme is judged as a ratio is.
+  private void compare(Query query, int index, ShardResult result, ShardResult recount) {
+    ResultColumn measure = query.columns().get(index);
+    boolean isRatio = !measure.isAdditive(); // So are extremes and computed columns judged.
     ShardRows claims = result.rows();
     ShardRows truths = recount.rows();
     double largestUnlisted = 0;
@@ -66,12 +67,14 @@ final class BoundMissCounts {
               : claims.group(claim).compareTo(truths.group(truth));
       if (order > 0) {
         largestUnlisted = Math.max(largestUnlisted, truths.bound(truth++, index).orZero().low());
+      } else if (order < 0 && query.isSelective()) {
+        claim++; // The recount ruled this group out, and does not give its values.
       } else {
         Bound actual = order == 0 ? truths.bound(truth++, index) : Bound.UNDEFINED;
         checkRow(result, claim++, index, isRatio ? actual : actual.orZero(), isRatio);
       }
     }
-    if (!isRatio) {
+    if (!isRatio && !query.isSelective()) {
       Basis basis = result.summary().hasUnseen() ? Basis.EXTRAPOLATED : Basis.SAMPLED;
       double ceiling = result.summary().eachUnlisted(measure.name());
       count(cell(ceiling == 0 ? Basis.EXACT : basis), 1, largestUnlisted <= ceiling);

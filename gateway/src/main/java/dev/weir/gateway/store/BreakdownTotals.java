@@ -36,6 +36,9 @@ public final class BreakdownTotals {
 
   /** Empty unless one query divides exactly the other's groups, and adds no measure of its own. */
   public static Optional<BreakdownTotals> of(Job job, Query whole, Query parts) {
+    if (whole.composition().isPresent() || parts.composition().isPresent()) {
+      return Optional.empty();
+    }
     Set<Integer> divided =
         parts.groupBy().stream().filter(job.strata()::contains).collect(Collectors.toSet());
     TotalsRules ofWholes = new TotalsRules(job, whole);

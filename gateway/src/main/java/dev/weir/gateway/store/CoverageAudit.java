@@ -72,7 +72,7 @@ public record CoverageAudit(
 
   /** Takes the windows in order of time. */
   static CoverageAudit of(List<BoundMissCounts> windows, Query query) {
-    double allowed = 1 - query.confidence();
+    double allowed = 1 - query.stated().confidence();
     Map<Basis, Score> byBasis = new EnumMap<>(Basis.class);
     for (Basis basis : Basis.values()) {
       byBasis.put(
@@ -87,13 +87,14 @@ public record CoverageAudit(
   private static Map<String, Map<Slice, Score>> byMeasure(
       List<BoundMissCounts> windows, Query query) {
     Map<String, Map<Slice, Score>> byMeasure = new LinkedHashMap<>();
-    for (int measure = 0; measure < query.measures().size(); measure++) {
+    for (int measure = 0; measure < query.columns().size(); measure++) {
       Map<Slice, Score> scores = new EnumMap<>(Slice.class);
       for (Slice slice : Slice.values()) {
-        double allowed = (1 - query.confidence()) * (slice == Slice.AMOUNT ? AMOUNT_LEEWAY : 1);
+        double allowed =
+            (1 - query.stated().confidence()) * (slice == Slice.AMOUNT ? AMOUNT_LEEWAY : 1);
         scores.put(slice, score(windows, BoundMissCounts.cell(measure, slice), allowed));
       }
-      byMeasure.put(query.measures().get(measure).name(), scores);
+      byMeasure.put(query.columns().get(measure).name(), scores);
     }
     return byMeasure;
   }

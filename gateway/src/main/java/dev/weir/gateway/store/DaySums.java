@@ -21,32 +21,28 @@ final class DaySums {
   private final TotalsRules totalling;
   private final int shards;
   private final long windowMs;
+  private final long horizonMs;
   private final NavigableMap<Long, QuarterHourSums> byStart = new TreeMap<>();
   private long bytes;
 
   DaySums(Job job, Query query, int shards) {
     this.totalling = new TotalsRules(job, query);
     this.shards = shards;
-    this.windowMs = job.windowLengthMs();
-  }
-
-  /** Enough for "today" on the day when the clocks go back. */
-  static long horizonMs(long windowMs) {
-    return Math.max(
-        25 * 3_600_000 + QuarterHourSums.LENGTH_MS, QueryHistory.resultHorizonMs(windowMs));
+    this.windowMs = totalling.schedule().slideMs();
+    this.horizonMs = Horizons.ofTotalsMs(job);
   }
 
   /** Adds a result, unless it is here already. */
   void add(ShardResult result) {
     ShardQuarterHourSums sums = sums(result);
-    if (sums.entry(result.startMs()).isEmpty()) {
+    if (sums.entry(result.positionMs()).isEmpty()) {
       put(sums.plus(result));
     }
   }
 
   /** The sums to which a result or a recount belongs. */
   ShardQuarterHourSums sums(ShardResult result) {
-    return period(QuarterHourSums.startOf(result.startMs())).shards().get(result.shard());
+    return period(QuarterHourSums.startOf(result.positionMs())).shards().get(result.shard());
   }
 
   Optional<WindowIndexEntry> entry(long startMs, int shard) {
@@ -57,8 +53,7 @@ final class DaySums {
   void put(ShardQuarterHourSums sums) {
     long startMs = sums.key().periodMs();
     replace(startMs, period(startMs).with(sums));
-    while (byStart.firstKey()
-        < byStart.lastKey() - horizonMs(windowMs) - QuarterHourSums.LENGTH_MS) {
+    while (byStart.firstKey() < byStart.lastKey() - horizonMs - QuarterHourSums.LENGTH_MS) {
       bytes -= byStart.pollFirstEntry().getValue().bytes();
     }
   }

@@ -73,7 +73,7 @@ final class QuarterHourSums {
       byWindow = new TreeMap<>();
       for (ShardQuarterHourSums shard : shards) {
         for (WindowIndexEntry entry : shard.entries()) {
-          byWindow.computeIfAbsent(entry.startMs(), start -> new ArrayList<>()).add(entry);
+          byWindow.computeIfAbsent(entry.positionMs(), start -> new ArrayList<>()).add(entry);
         }
       }
     }

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /**
  * One query's results: every row of the last hour's commits, and a day of {@link DaySums}. Guarded
@@ -18,11 +20,10 @@ import java.util.TreeMap;
  */
 final class QueryHistory {
 
-  private static final long HOUR_MS = 3_600_000;
-
   private final Query query;
   private final int shards;
-  private final long windowMs;
+  private final ResultSchedule schedule;
+  private final long horizonMs;
 
   private final NavigableMap<Long, ShardResult[]> byWindow = new TreeMap<>();
   private final List<NavigableMap<Long, ShardResult>> byOffset = new ArrayList<>();
@@ -36,39 +37,55 @@ final class QueryHistory {
   private ResultsCursor forgotten;
   private long resultsFromMs;
 
-  QueryHistory(Job job, Query query, int shards) {
+  QueryHistory(Job job, Query query, int jobShards) {
     this.query = query;
+    this.shards = query.resultShards(jobShards);
     this.periods = new DaySums(job, query, shards);
-    this.shards = shards;
-    this.windowMs = job.windowLengthMs();
-    this.forgotten = ResultsCursor.start(shards);
+    this.schedule = ResultSchedule.of(job, query);
+    this.horizonMs = Horizons.ofRowsMs(job, query);
+    this.forgotten = ResultsCursor.start(jobShards);
     for (int shard = 0; shard < shards; shard++) {
       byOffset.add(new TreeMap<>());
     }
   }
 
-  /** Enough for "the last hour" and "the last 360 windows", with some to spare. */
-  static long resultHorizonMs(long windowMs) {
-    return Math.max(HOUR_MS, 360 * windowMs) + 6 * windowMs;
+  /**
+   * A cursor that covers this query's results so far, and none that is still to be added. The
+   * store's own head would not do: mergers and the composer write to one partition, and their
+   * transactions may end in another order than they began.
+   */
+  ResultsCursor head(ResultsCursor tail) {
+    ResultsCursor head = tail;
+    for (int shard = 0; shard < shards; shard++) {
+      long last = byOffset.get(shard).isEmpty() ? -1 : byOffset.get(shard).lastKey();
+      head =
+          head.with(shard, Math.max(Math.max(last, forgotten.offset(shard)), tail.offset(shard)));
+    }
+    return head;
+  }
+
+  /** Whether a cursor has reached another, in the partitions that hold this query's results. */
+  boolean hasReached(ResultsCursor cursor, ResultsCursor other) {
+    return IntStream.range(0, shards).allMatch(s -> cursor.offset(s) >= other.offset(s));
   }
 
   /** Says whether it completed a window. A window has one result, so any second is ignored. */
   boolean add(ShardResult result) {
     int shard = result.shard();
-    ShardResult[] held = byWindow.get(result.startMs());
+    ShardResult[] held = byWindow.get(result.positionMs());
     Optional<ResultLocation> known =
-        periods.entry(result.startMs(), shard).map(WindowIndexEntry::result);
+        periods.entry(result.positionMs(), shard).map(WindowIndexEntry::result);
     if ((held != null && held[shard] != null)
         || !known.stream().allMatch(result.location()::equals)) {
       return false;
     }
     ShardResult[] parts =
-        byWindow.computeIfAbsent(result.startMs(), start -> new ShardResult[shards]);
+        byWindow.computeIfAbsent(result.positionMs(), start -> new ShardResult[shards]);
     parts[shard] = result;
     byOffset.get(shard).put(result.offset(), result);
     resultBytes += result.bytes();
     Optional<WindowResult> window = whole(parts);
-    if (window.isPresent() && (latest == null || result.startMs() > latest.startMs())) {
+    if (window.isPresent() && (latest == null || window.get().endMs() > latest.endMs())) {
       latest = window.get();
     }
     notRolledUp.add(result);
@@ -103,7 +120,7 @@ final class QueryHistory {
   }
 
   private void expire() {
-    long keepFromMs = newestCommitMs - resultHorizonMs(windowMs);
+    long keepFromMs = newestCommitMs - horizonMs;
     while (oldestResult().filter(result -> result.committedMs() < keepFromMs).isPresent()) {
       forget(oldestResult().orElseThrow());
     }
@@ -133,10 +150,10 @@ final class QueryHistory {
     }
     int shard = result.shard();
     byOffset.get(shard).remove(result.offset());
-    ShardResult[] parts = byWindow.get(result.startMs());
+    ShardResult[] parts = byWindow.get(result.positionMs());
     parts[shard] = null;
     if (Arrays.stream(parts).allMatch(Objects::isNull)) {
-      byWindow.remove(result.startMs());
+      byWindow.remove(result.positionMs());
     }
     resultBytes -= result.bytes();
     markForgotten(result.location());
@@ -145,7 +162,7 @@ final class QueryHistory {
   private void markForgotten(ResultLocation location) {
     int shard = location.shard();
     forgotten = forgotten.with(shard, Math.max(forgotten.offset(shard), location.lastOffset()));
-    resultsFromMs = Math.max(resultsFromMs, location.startMs() + windowMs);
+    resultsFromMs = Math.max(resultsFromMs, location.positionMs() + schedule.slideMs());
   }
 
   long bytes() {
@@ -186,15 +203,15 @@ final class QueryHistory {
     requireResumable(cursor);
     for (ShardResult result = after(cursor); result != null; result = after(cursor)) {
       cursor = cursor.with(result.shard(), result.offset());
-      ShardResult[] parts = byWindow.get(result.startMs());
+      ShardResult[] parts = byWindow.get(result.positionMs());
       Optional<WindowResult> window = whole(parts);
       if (window.isEmpty()) {
         for (int shard = 0; shard < shards; shard++) {
-          if (parts[shard] == null && wasForgotten(result.startMs(), shard)) {
+          if (parts[shard] == null && wasForgotten(result.positionMs(), shard)) {
             throw cannotResume();
           }
         }
-        if (result.startMs() < loadedFromMs) {
+        if (result.positionMs() < loadedFromMs) {
           break;
         }
       } else if (Arrays.stream(parts).allMatch(cursor::covers)) {
@@ -204,9 +221,9 @@ final class QueryHistory {
     return Optional.empty();
   }
 
-  private boolean wasForgotten(long startMs, int shard) {
+  private boolean wasForgotten(long positionMs, int shard) {
     return periods
-        .entry(startMs, shard)
+        .entry(positionMs, shard)
         .filter(entry -> entry.result().lastOffset() <= forgotten.offset(shard))
         .isPresent();
   }
@@ -239,6 +256,6 @@ final class QueryHistory {
   private Optional<WindowResult> whole(ShardResult[] parts) {
     return Arrays.asList(parts).contains(null)
         ? Optional.empty()
-        : Optional.of(WindowResult.of(query, List.of(parts)));
+        : Optional.of(WindowResult.of(query, schedule, List.of(parts)));
   }
 }

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,7 +73,7 @@ public final class ResultStore {
     summed = false;
     version++;
     recounts++;
-    long windowsHeld = QueryHistory.resultHorizonMs(job.windowLengthMs()) / job.windowLengthMs();
+    long windowsHeld = Horizons.ofRowsMs(job) / job.windowLengthMs();
     cache = new RowCache(budgetBytes / 4, Math.toIntExact(windowsHeld * shards));
     for (Query query : job.queries()) {
       histories.put(query.name(), new QueryHistory(job, query, shards));
@@ -91,14 +92,23 @@ public final class ResultStore {
     return firstWindowMs;
   }
 
+  public ResultSchedule schedule(Query query) {
+    return ResultSchedule.of(job, query);
+  }
+
+  /** Where the ranges of a query begin at the earliest: the position of its first window. */
+  public long firstPositionMs(Query query) {
+    return schedule(query).firstEndMs(firstWindowMs) - schedule(query).slideMs();
+  }
+
   /** How far back in the log there is anything worth adding. */
   public long horizonMs() {
-    return DaySums.horizonMs(job.windowLengthMs());
+    return Horizons.ofTotalsMs(job);
   }
 
   /** How far back single windows are kept. */
   public long resultHorizonMs() {
-    return QueryHistory.resultHorizonMs(job.windowLengthMs());
+    return Horizons.ofRowsMs(job);
   }
 
   /** Lets totals and recounts use rows that are no longer in memory. */
@@ -116,7 +126,9 @@ public final class ResultStore {
   }
 
   public synchronized boolean hasResultOf(ShardResult recount) {
-    return periods(recount.summary().query()).entry(recount.startMs(), recount.shard()).isPresent();
+    return periods(recount.summary().query())
+        .entry(recount.positionMs(), recount.shard())
+        .isPresent();
   }
 
   /**
@@ -154,7 +166,7 @@ public final class ResultStore {
     }
     changes.values().forEach(sums -> periods(sums.key().query()).put(sums));
     changes.keySet().forEach(cache::put);
-    if (all[0].summary().query().equals(job.queries().get(0).name())) {
+    if (all[0].summary().query().equals(job.mostFrequentQuery().name())) {
       recountPace.add(all[0].committedMs());
     }
     version += changes.size();
@@ -228,9 +240,11 @@ public final class ResultStore {
   /** The start of the newest window that the sums have from every shard, or 0. */
   public synchronized long newestSummedMs() {
     return job.queries().stream()
-        .flatMap(query -> periods(query.name()).windows(0, Long.MAX_VALUE).stream())
-        .filter(window -> window.size() == shards)
-        .mapToLong(window -> window.get(0).startMs())
+        .flatMap(
+            query ->
+                periods(query.name()).windows(0, Long.MAX_VALUE).stream()
+                    .filter(window -> window.size() == query.resultShards(shards)))
+        .mapToLong(window -> window.get(0).positionMs())
         .max()
         .orElse(0);
   }
@@ -310,7 +324,9 @@ public final class ResultStore {
   /** The complete windows that start in a range, oldest first. */
   public synchronized List<WindowResult> windows(Query query, long fromMs, long toMs) {
     requireLoaded(fromMs);
-    return history(query).windows(fromMs, toMs);
+    List<WindowResult> windows = history(query).windows(fromMs, toMs);
+    requireWithinHorizon(query, fromMs);
+    return windows;
   }
 
   /** Whichever complete windows are held from some time on; for display, as some may be absent. */
@@ -328,13 +344,16 @@ public final class ResultStore {
             .map(
                 r ->
                     periods
-                        .entry(r.startMs(), r.shard())
+                        .entry(r.positionMs(), r.shard())
                         .map(WindowIndexEntry::best)
                         .orElse(r.location()))
             .toList();
     List<ShardResult> rows = rows(query.name(), best);
+    int each = query.resultShards(shards);
     return IntStream.range(0, windows.size())
-        .mapToObj(nth -> WindowResult.of(query, rows.subList(nth * shards, (nth + 1) * shards)))
+        .mapToObj(
+            nth ->
+                WindowResult.of(query, schedule(query), rows.subList(nth * each, (nth + 1) * each)))
         .toList();
   }
 
@@ -350,8 +369,7 @@ public final class ResultStore {
   /** The totals of that span. It is quicker for a long range that is asked about again. */
   public TotalsAccumulator totals(
       Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
-    long cutMs =
-        job.windowOf(RepeatedTotalsCache.cutMs(fromMs, toMs, filter) + job.windowLengthMs() - 1);
+    long cutMs = schedule(query).roundUp(RepeatedTotalsCache.cutMs(fromMs, toMs, filter));
     if (cutMs == fromMs || cutMs >= toMs) {
       return span(query, fromMs, toMs).running(filter, by);
     }
@@ -367,7 +385,7 @@ public final class ResultStore {
     long atMs = fromMs;
     do {
       long nextStepMs = (atMs / stepMs + 1) * stepMs;
-      atMs = Math.min(toMs, job.windowOf(nextStepMs + job.windowLengthMs() - 1));
+      atMs = Math.min(toMs, schedule(query).roundUp(nextStepMs));
       boundsMs.add(atMs);
     } while (atMs < toMs);
     return new CumulativeSeries(
@@ -390,23 +408,27 @@ public final class ResultStore {
     } else if (expectingRecounts) {
       throw stillRebuilding();
     }
+    requireWithinHorizon(query, fromMs);
+    return periods(query.name());
+  }
+
+  private void requireWithinHorizon(Query query, long fromMs) {
     long oldestMs = history(query).latest().map(WindowResult::endMs).orElse(0L) - horizonMs();
     if (fromMs < oldestMs) {
       throw new UnanswerableException(
           UnanswerableException.Why.FORGOTTEN,
-          "Totals reach back %d hours. Start after %s."
+          "This gateway reaches back %d hours. Start after %s."
               .formatted(horizonMs() / 3_600_000, Instant.ofEpochMilli(oldestMs)));
     }
-    return periods(query.name());
   }
 
   public synchronized Head head(Query query) {
-    return new Head(latest(query), head);
+    return new Head(latest(query), history(query).head(tail));
   }
 
   /** Throws unless every window after a cursor can still be sent. */
   public synchronized void requireResumable(Query query, ResultsCursor cursor) {
-    if (!cursor.covers(tail)) {
+    if (!history(query).hasReached(cursor, tail)) {
       throw rebuilding() ? stillRebuilding() : QueryHistory.cannotResume();
     }
     history(query).requireResumable(cursor);

@@ -186,7 +186,7 @@ final class Rollup implements ShardContribution {
     }
     boolean theirUnseen = in.flag();
     UnlistedAllowance theirUnlisted = UnlistedAllowance.read(in, totalling.slots());
-    int fields = totalling.query().groupBy().size();
+    int fields = totalling.query().stated().groupBy().size();
     ColumnarTable theirTable =
         ColumnarTable.read(in, fields, besideColumn + unlisted.width(), sharing);
     return new Rollup(totalling, certainty, theirReasons, theirUnseen, theirUnlisted, theirTable);

@@ -67,7 +67,7 @@ interface ShardContribution {
 
     @Override
     public boolean hasUnseen() {
-      return result.summary().hasUnseen();
+      return result.hasUnseen();
     }
   }
 }

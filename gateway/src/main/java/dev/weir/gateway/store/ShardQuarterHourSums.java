@@ -79,15 +79,15 @@ public final class ShardQuarterHourSums {
     return entries;
   }
 
-  Optional<WindowIndexEntry> entry(long startMs) {
-    int index = indexOf(startMs);
+  Optional<WindowIndexEntry> entry(long positionMs) {
+    int index = indexOf(positionMs);
     return index < 0 ? Optional.empty() : Optional.of(entries.get(index));
   }
 
-  private int indexOf(long startMs) {
-    WindowIndexEntry probe = new WindowIndexEntry(startMs, false, null, null);
+  private int indexOf(long positionMs) {
+    WindowIndexEntry probe = new WindowIndexEntry(positionMs, false, null, null);
     return Collections.binarySearch(
-        entries, probe, Comparator.comparingLong(WindowIndexEntry::startMs));
+        entries, probe, Comparator.comparingLong(WindowIndexEntry::positionMs));
   }
 
   boolean hasSums() {
@@ -105,24 +105,24 @@ public final class ShardQuarterHourSums {
   /** Adds the result of a window that has no entry yet. */
   ShardQuarterHourSums plus(ShardResult result) {
     Certainty certainty = totalling.certainty(result);
-    boolean late = result.late(totalling.query().deadlineMs());
+    boolean late = result.late(totalling.schedule());
     List<WindowIndexEntry> more = new ArrayList<>(entries);
     more.add(
-        -1 - indexOf(result.startMs()),
-        new WindowIndexEntry(result.startMs(), late, result.location(), certainty));
+        -1 - indexOf(result.positionMs()),
+        new WindowIndexEntry(result.positionMs(), late, result.location(), certainty));
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
     sums.computeIfPresent(certainty, (same, rollup) -> rollup.plus(List.of(result)));
     return new ShardQuarterHourSums(totalling, key, more, sums);
   }
 
   boolean canUse(ShardResult recount) {
-    return entry(recount.startMs()).filter(entry -> !entry.isRecounted()).isPresent()
+    return entry(recount.positionMs()).filter(entry -> !entry.isRecounted()).isPresent()
         && !recount.summary().hasUnseen();
   }
 
   /** The rows that {@link #recounted} needs: the result, and those in the same rollup. */
   List<ResultLocation> neededFor(ShardResult recount) {
-    WindowIndexEntry old = entry(recount.startMs()).orElseThrow();
+    WindowIndexEntry old = entry(recount.positionMs()).orElseThrow();
     return entries.stream()
         .filter(each -> hasSums() ? each.certainty() == old.certainty() : each.equals(old))
         .map(WindowIndexEntry::best)
@@ -137,7 +137,7 @@ public final class ShardQuarterHourSums {
 
   /** Checks a window's result against its recount, and puts the recount in its place. */
   ShardQuarterHourSums recounted(ShardResult recount, Map<ResultLocation, ShardResult> rows) {
-    int index = indexOf(recount.startMs());
+    int index = indexOf(recount.positionMs());
     WindowIndexEntry old = entries.get(index);
     Certainty certainty = totalling.certainty(recount);
     BoundMissCounts checks = BoundMissCounts.of(totalling.query(), rows.get(old.result()), recount);
@@ -155,7 +155,7 @@ public final class ShardQuarterHourSums {
     changed.set(
         index,
         new WindowIndexEntry(
-            old.startMs(), old.late(), old.result(), certainty, recount.location(), checks));
+            old.positionMs(), old.late(), old.result(), certainty, recount.location(), checks));
     return new ShardQuarterHourSums(totalling, key, changed, sums);
   }
 
@@ -195,11 +195,11 @@ public final class ShardQuarterHourSums {
     long previousMs = -1;
     for (int left = in.count(); left > 0; left--) {
       WindowIndexEntry entry = WindowIndexEntry.read(in, empty.key.shard);
-      if (entry.startMs() <= previousMs
-          || QuarterHourSums.startOf(entry.startMs()) != empty.key.periodMs) {
+      if (entry.positionMs() <= previousMs
+          || QuarterHourSums.startOf(entry.positionMs()) != empty.key.periodMs) {
         return null;
       }
-      previousMs = entry.startMs();
+      previousMs = entry.positionMs();
       entries.add(entry);
     }
     Map<Certainty, Rollup> sums = new EnumMap<>(Certainty.class);

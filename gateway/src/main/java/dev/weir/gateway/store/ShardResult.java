@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
 
 /**
@@ -14,8 +15,14 @@ public record ShardResult(
     return summary.shard();
   }
 
-  public long startMs() {
-    return summary.startMs();
+  /** See {@link ResultLocation#positionMs}. */
+  public long positionMs() {
+    return location.positionMs();
+  }
+
+  /** Whether some of its events were never looked at. In event time only its rows may show that. */
+  boolean hasUnseen() {
+    return summary.hasUnseen() || rows.anyExtrapolated();
   }
 
   /** The offset of its {@code window} record. */
@@ -35,8 +42,8 @@ public record ShardResult(
   }
 
   /** The merger knows only when it asked to commit; the log knows when the commit took place. */
-  boolean late(long deadlineMs) {
-    return summary.late() || committedMs > summary.endMs() + deadlineMs;
+  boolean late(ResultSchedule schedule) {
+    return summary.late() || committedMs > schedule.dueMs(summary.endMs());
   }
 
   long bytes() {

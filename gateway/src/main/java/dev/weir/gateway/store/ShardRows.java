@@ -3,7 +3,9 @@ package dev.weir.gateway.store;
 import dev.weir.core.merge.Result.Basis;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -22,6 +24,8 @@ public final class ShardRows {
   private final List<List<String>> reasons;
   private final long bytes;
   private final int offTarget;
+  private final Set<GroupValues> uncertain;
+  private final boolean anyExtrapolated;
 
   private ShardRows(Builder builder) {
     measures = builder.measures;
@@ -31,7 +35,9 @@ public final class ShardRows {
             List.copyOf(builder.rows.keySet()),
             builder.rows.values().stream().map(cells -> Arrays.copyOf(cells, width)).toList());
     reasons = List.copyOf(builder.reasons);
-    bytes = table.bytes() + builder.newGroupBytes;
+    uncertain = Set.copyOf(builder.uncertain);
+    anyExtrapolated = builder.anyExtrapolated;
+    bytes = table.bytes() + builder.newGroupBytes + (long) Long.BYTES * uncertain.size();
     offTarget = builder.offTarget;
   }
 
@@ -54,6 +60,15 @@ public final class ShardRows {
 
   public List<String> reasons(int row) {
     return reasons.get((int) table.get(row, 0));
+  }
+
+  /** Whether a row may or may not pass its query's HAVING, or be in its top N. */
+  public boolean isUncertain(int row) {
+    return !uncertain.isEmpty() && uncertain.contains(group(row));
+  }
+
+  boolean anyExtrapolated() {
+    return anyExtrapolated;
   }
 
   /** Null if the row did not say. */
@@ -87,6 +102,8 @@ public final class ShardRows {
 
     private final SortedMap<GroupValues, double[]> rows = new TreeMap<>();
     private final List<List<String>> reasons = new ArrayList<>();
+    private final Set<GroupValues> uncertain = new HashSet<>();
+    private boolean anyExtrapolated;
     private long newGroupBytes;
     private int offTarget;
     private int measures;
@@ -98,6 +115,7 @@ public final class ShardRows {
         List<Bound> bounds,
         double[] errors,
         Basis basis,
+        boolean isUncertain,
         List<String> rowReasons) {
       if (!reasons.contains(rowReasons)) {
         reasons.add(List.copyOf(rowReasons));
@@ -117,6 +135,10 @@ public final class ShardRows {
         hasErrors |= !Double.isNaN(error);
       }
       rows.put(group, cells);
+      if (isUncertain) {
+        uncertain.add(group);
+      }
+      anyExtrapolated |= basis == Basis.EXTRAPOLATED;
       offTarget += rowReasons.stream().allMatch(GroupTotal.INVALID_INPUT::equals) ? 0 : 1;
       return this;
     }

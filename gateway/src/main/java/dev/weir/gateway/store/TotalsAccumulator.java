@@ -54,7 +54,7 @@ public final class TotalsAccumulator {
     this.by = by;
     unlisted = totalling.noneUnlisted();
     isByGroup =
-        IntStream.range(0, totalling.query().groupBy().size())
+        IntStream.range(0, totalling.query().stated().groupBy().size())
             .filter(position -> IntStream.of(by).noneMatch(kept -> kept == position))
             .allMatch(position -> filter.allowedAt(position).map(Set::size).orElse(0) == 1);
   }

@@ -6,6 +6,8 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -21,7 +23,8 @@ import java.util.stream.IntStream;
 /**
  * How a query's measures are totalled. Sums and counts add up, each in a <em>slot</em> of its own
  * and in the events' own whole units, in which exact terms add exactly. A ratio is the ratio of two
- * totals, so it has a total only if the query also lists its numerator and its denominator.
+ * totals, so it has a total only if the query also lists its numerator and its denominator. Nothing
+ * has a total where windows overlap, or where groups may be left out on purpose.
  */
 public final class TotalsRules {
 
@@ -29,6 +32,8 @@ public final class TotalsRules {
   private static final String ACCURACY = "accuracy";
 
   private final Query query;
+  private final ResultSchedule schedule;
+  private final List<ResultColumn> columns;
   private final boolean breakdown;
   private final double z;
   private final int[] measureOfSlot;
@@ -36,15 +41,18 @@ public final class TotalsRules {
 
   public TotalsRules(Job job, Query query) {
     this.query = query;
+    schedule = ResultSchedule.of(job, query);
+    columns = query.columns();
     breakdown = job.isBreakdown(query);
-    z = ConfidenceConstants.stated(query.confidence()).z();
+    z = ConfidenceConstants.stated(query.stated().confidence()).z();
     measureOfSlot =
-        IntStream.range(0, query.measures().size())
-            .filter(m -> query.measures().get(m).isAdditive())
-            .filter(m -> !job.isSigned(query.measures().get(m))) // The rule for totals floors at 0.
+        IntStream.range(0, schedule.overlaps() || query.isSelective() ? 0 : columns.size())
+            .filter(m -> columns.get(m).isAdditive()) // The rule for totals floors at 0.
+            .filter(m -> !job.isSigned(columns.get(m).measure().orElseThrow()))
             .toArray();
     totalled =
-        query.measures().stream()
+        columns.stream()
+            .flatMap(column -> column.measure().stream())
             .filter(m -> slotOf(m.numerator()) >= 0)
             .filter(m -> m.denominator().map(d -> slotOf(d) >= 0).orElse(true))
             .toList();
@@ -55,8 +63,25 @@ public final class TotalsRules {
     return totalled;
   }
 
+  /** Why {@link #measures} is empty, for whoever asked for a total. */
+  public String whyNone() {
+    if (schedule.overlaps()) {
+      return "This query's windows overlap, so a total would count events more than once. Add a"
+          + " query with TUMBLE, and total that.";
+    }
+    return query.isSelective()
+        ? "HAVING or a top-N leaves groups out of this query's windows, so a total would be too"
+            + " low. Add a query without it, and total that."
+        : "Only sums and counts that cannot be negative are added up. Select a ratio's numerator"
+            + " and denominator too, and give what they sum a min of 0.";
+  }
+
   Query query() {
     return query;
+  }
+
+  ResultSchedule schedule() {
+    return schedule;
   }
 
   Certainty certainty(ShardResult result) {
@@ -66,6 +91,7 @@ public final class TotalsRules {
     ShardRows rows = result.rows();
     boolean exact = unlisted(result.summary()).isNone();
     for (int row = 0; row < rows.size(); row++) {
+      exact &= slots() > 0 || (rows.isExact(row) && !rows.isUncertain(row));
       for (int measure : measureOfSlot) {
         double width = rows.bound(row, measure).orZero().width();
         if (Double.isInfinite(width)) {
@@ -103,6 +129,9 @@ public final class TotalsRules {
   }
 
   private BoundAccumulator.Kind kind(ShardResult result, int row) {
+    if (query.isInEventTime()) {
+      return BoundAccumulator.Kind.WORST_CASE;
+    }
     WindowRecord window = result.summary();
     List<String> reasons = result.rows().reasons(row);
     boolean luckAlone = reasons.isEmpty() || reasons.equals(List.of(ACCURACY));
@@ -255,7 +284,7 @@ public final class TotalsRules {
   }
 
   private Measure measure(int slot) {
-    return query.measures().get(measureOfSlot[slot]);
+    return columns.get(measureOfSlot[slot]).measure().orElseThrow();
   }
 
   private int slotOf(Aggregate aggregate) {

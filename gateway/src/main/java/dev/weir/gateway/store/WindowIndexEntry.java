@@ -12,7 +12,7 @@ import java.util.List;
  * @param best the recount if there is one, and else the result
  */
 record WindowIndexEntry(
-    long startMs,
+    long positionMs,
     boolean late,
     ResultLocation result,
     Certainty certainty,
@@ -23,8 +23,8 @@ record WindowIndexEntry(
 
   private static final List<Certainty> CERTAINTIES = List.of(Certainty.values());
 
-  WindowIndexEntry(long startMs, boolean late, ResultLocation result, Certainty certainty) {
-    this(startMs, late, result, certainty, result, BoundMissCounts.NONE);
+  WindowIndexEntry(long positionMs, boolean late, ResultLocation result, Certainty certainty) {
+    this(positionMs, late, result, certainty, result, BoundMissCounts.NONE);
   }
 
   boolean isRecounted() {
@@ -32,7 +32,7 @@ record WindowIndexEntry(
   }
 
   void write(WireWriter out) {
-    out.number(startMs).flag(late).number(CERTAINTIES.indexOf(certainty)).flag(isRecounted());
+    out.number(positionMs).flag(late).number(CERTAINTIES.indexOf(certainty)).flag(isRecounted());
     write(out, result);
     if (isRecounted()) {
       write(out, best);
@@ -45,24 +45,24 @@ record WindowIndexEntry(
   }
 
   static WindowIndexEntry read(WireReader in, int shard) {
-    long startMs = in.number();
+    long positionMs = in.number();
     boolean late = in.flag();
     Certainty certainty = CERTAINTIES.get(in.integer());
     boolean recounted = in.flag();
-    ResultLocation result = read(in, false, shard, startMs);
+    ResultLocation result = read(in, false, shard, positionMs);
     return recounted
         ? new WindowIndexEntry(
-            startMs,
+            positionMs,
             late,
             result,
             certainty,
-            read(in, true, shard, startMs),
+            read(in, true, shard, positionMs),
             BoundMissCounts.read(in))
-        : new WindowIndexEntry(startMs, late, result, certainty);
+        : new WindowIndexEntry(positionMs, late, result, certainty);
   }
 
-  private static ResultLocation read(WireReader in, boolean recount, int shard, long startMs) {
+  private static ResultLocation read(WireReader in, boolean recount, int shard, long positionMs) {
     long firstOffset = in.number();
-    return new ResultLocation(recount, shard, startMs, firstOffset, firstOffset + in.number());
+    return new ResultLocation(recount, shard, positionMs, firstOffset, firstOffset + in.number());
   }
 }

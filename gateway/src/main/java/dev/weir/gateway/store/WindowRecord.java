@@ -2,6 +2,8 @@ package dev.weir.gateway.store;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -13,6 +15,8 @@ import java.util.OptionalDouble;
  * @param eventsUnopened the events in blocks that were skipped
  * @param eventsMissing null if their number is unknown
  * @param eventsUnread those of the missing events that have a learned allowance
+ * @param eventsLate in event time, those that came after a window of theirs had closed
+ * @param eventsWild in event time, those whose time is null or too far ahead
  */
 public record WindowRecord(
     String query,
@@ -24,6 +28,8 @@ public record WindowRecord(
     long eventsUnopened,
     Long eventsMissing,
     long eventsUnread,
+    long eventsLate,
+    long eventsWild,
     Map<String, Ceiling> unlisted,
     List<String> reasons,
     boolean late) {
@@ -44,16 +50,20 @@ public record WindowRecord(
   /** Whether it is whole, and about a window that a shard of this job could have published. */
   public boolean fits(Job job, int expectedShard) {
     return shard == expectedShard
-        && job.queries().stream().anyMatch(known -> known.name().equals(query))
         && startMs >= 0
         && startMs < LATEST_MS
-        && startMs == job.windowOf(startMs)
-        && endMs == startMs + job.windowLengthMs()
+        && job.queries().stream().anyMatch(known -> isWindowOf(job, known))
         && unlisted != null
         && unlisted.keySet().stream().allMatch(measure -> unlisted(measure) >= 0)
         && unlisted.keySet().stream().allMatch(measure -> likelyUnlisted(measure).orElse(0) >= 0)
         && reasons != null
         && reasons.stream().allMatch(Objects::nonNull);
+  }
+
+  private boolean isWindowOf(Job job, Query known) {
+    return known.name().equals(query)
+        && shard < known.resultShards(Integer.MAX_VALUE)
+        && ResultSchedule.of(job, known).isWindow(startMs, endMs);
   }
 
   /** The most that the groups without a row can add up to in a sum or a count. */

@@ -1,6 +1,7 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -14,20 +15,20 @@ import java.util.function.ToLongFunction;
 public record WindowResult(
     Query query, List<ShardResult> shards, long committedMs, boolean late, List<String> reasons) {
 
-  static WindowResult of(Query query, List<ShardResult> shards) {
+  static WindowResult of(Query query, ResultSchedule schedule, List<ShardResult> shards) {
     long committedMs = 0;
     boolean late = false;
     Set<String> reasons = new TreeSet<>();
     for (ShardResult result : shards) {
       committedMs = Math.max(committedMs, result.committedMs());
-      late |= result.late(query.deadlineMs());
+      late |= result.late(schedule);
       reasons.addAll(result.summary().reasons());
     }
     return new WindowResult(query, shards, committedMs, late, List.copyOf(reasons));
   }
 
   public long startMs() {
-    return shards.get(0).startMs();
+    return shards.get(0).summary().startMs();
   }
 
   public long endMs() {

@@ -56,10 +56,10 @@ async function loadJob(signal) {
 
 /** A query that only breaks down an earlier one appears inside that one's view, not as a tab. */
 function tabs(job, current, cluster) {
-  const refines = (query, earlier) =>
+  const refines = (query, earlier) => !query.selective && query.window.size_ms === earlier.window.size_ms && query.window.kind === earlier.window.kind &&
     earlier.group_by.every(field => query.group_by.includes(field)) && query.group_by.some(field => earlier.breakdowns.includes(field));
   const queries = job.queries.filter((query, i) => !job.queries.slice(0, i).some(earlier => refines(query, earlier)));
-  const title = query => (queries.length === 1 && query.group_by.length ? plural(label(query.group_by[0])) : label(query.name));
+  const title = query => (queries.length === 1 && query.group_by.length && !query.selective ? plural(label(query.group_by[0])) : label(query.name));
   const href = query => (query === current ? link({ view: undefined }) : `#query=${encodeURIComponent(query.name)}`);
   return [
     queries.map(query => element('a', { href: href(query), 'aria-current': !cluster && query === current }, title(query))),

@@ -20,6 +20,7 @@ export class Chart {
   #plot;
   #shape;
   #top;
+  #floor;
   #offChart = [];
 
   constructor({ axis, full = axis, fromZero = true, height = 200 }, signal) {
@@ -41,11 +42,13 @@ export class Chart {
     const fitting = lines.flatMap(line => line.bounds?.filter(fits).map(bound => bound?.high) ?? []);
     this.#offChart = timesMs.map((ms, i) => lines.some(line => line.bounds && !fits(line.bounds[i])));
     this.#top = greatest([highest, ...fitting, this.#offChart.includes(true) && limit]) || 1;
+    // The scale goes below zero only if some estimate does.
+    this.#floor = 1.2 * Math.min(0, ...lines.map(line => Math.min(0, ...valuesOf(line))));
     const columns = lines.flatMap(line => (line.bounds
       ? [
         valuesOf(line),
         line.bounds.map(bound => (bound?.low == null ? null : fits(bound) ? bound.high : 2 * this.#top)),
-        line.bounds.map(bound => bound?.low ?? null),
+        line.bounds.map(bound => (bound?.low == null ? null : Math.max(bound.low, 2 * this.#floor - this.#top))),
       ]
       : [line.values]));
     this.#note.hidden = !this.#offChart.includes(true);
@@ -102,7 +105,7 @@ export class Chart {
     // A phone has no room for seconds.
     const spacing = this.#size().width < 450 ? { space: 42, incrs: [1, 2, 5, 15, 30, 60, 120, 240, 360].map(minutes => 60 * minutes) } : { space: 80 };
     const range = (plot, least) => {
-      const bottom = this.fromZero ? 0 : Math.max(0, least - 0.1 * (this.#top - least || least));
+      const bottom = this.fromZero || this.#floor < 0 ? this.#floor : Math.max(0, least - 0.1 * (this.#top - least || least));
       return [bottom, this.#top + 0.08 * (this.#top - bottom)];
     };
     return {

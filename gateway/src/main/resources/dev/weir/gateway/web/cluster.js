@@ -96,7 +96,7 @@ function tilesOf(cluster, job) {
   const expected = cluster.nodes.filter(node => !node.replaced).length;
   const up = cluster.nodes.filter(node => !node.silent).length;
   const idle = has(cluster, 'no_input');
-  const overdue = window && cluster.now > window.window_end + job.window_ms + cluster.deadline_ms + REFRESH_MS;
+  const overdue = window && cluster.now > cluster.next_due + REFRESH_MS;
   return [
     tile('Brokers up', answering < cluster.brokers.length && has(cluster, 'kafka')?.severity, `${answering} of ${cluster.brokers.length}`, 'Kafka'),
     cluster.nodes.some(node => isUnheard(cluster, node))

@@ -3,7 +3,7 @@ import { Chart, seriesColor } from './chart.js';
 import { card, cells, choices, element, fill, link, table, toast } from './dom.js';
 import * as words from './words.js';
 
-const RANGES = new Map([['5m', 300_000], ['15m', 900_000], ['1h', 3_600_000]]);
+const RANGES = new Map([['5m', 300_000], ['15m', 900_000], ['1h', 3_600_000], ['6h', 21_600_000], ['24h', 86_400_000]]);
 const MOST_LINES = 8;
 const MOST_ROWS = 50;
 
@@ -15,21 +15,24 @@ export class RecentWindows {
 
   /** The subtitle is kept up with the latest window. */
   constructor(view, subtitle) {
-    const { job, query, params, signal } = view;
+    const { query, params, signal } = view;
     Object.assign(this, { view, query, subtitle });
     this.focus = params.get('focus');
-    this.range = RANGES.has(params.get('range')) ? params.get('range') : '5m';
-    const [first, ...rest] = query.measures;
+    const offered = rangesFor(query.window.slide_ms);
+    this.range = offered.includes(params.get('range')) ? params.get('range') : offered[0];
+    this.rank = query.measures.find(measure => measure.kind === 'rank');
+    const [first = this.rank, ...rest] = query.measures.filter(measure => measure !== this.rank);
+    this.sizedBy = first;
     const second = rest.find(measure => measure.kind === 'ratio') ?? rest[0];
     this.charts = [first, second].filter(Boolean).map(measure =>
       ({ measure, chart: new Chart({ ...words.unitOf(measure), fromZero: this.focus === null }, signal) }));
     const split = view.splitBy.map(words.noun).join(' and ');
     const by = this.focus !== null ? ` in ${this.focus}` : split && ` by ${split}`;
     const download = () => view.download('history', { ...view.filter, last: this.range }, query.name);
-    const ranges = new Map([...RANGES].map(([name, ms]) => [name, `${ms / 60_000} min`]));
+    const ranges = new Map(offered.map(name => [name, words.duration(RANGES.get(name))]));
     this.nodes = [
       element('div.title.minor', null,
-        element('h2', null, 'Window by window', element('small', null, ` each ${words.seconds(job.window_ms)}`)),
+        element('h2', null, 'Window by window', element('small', null, ` ${words.windows(query.window)}`)),
         choices('Time range', ranges, this.range, range => link({ range })),
         element('button', { id: 'csv', onclick: download }, 'CSV')),
       element('div.columns', null, this.charts.map(({ measure, chart }) => card(words.label(measure.name) + by, measure.kind === 'ratio' && 'a gap is a window in which it is not known', chart.node))),
@@ -49,12 +52,12 @@ export class RecentWindows {
   }
 
   async receive(window) {
-    this.#windows.set(window.window_start, window);
+    this.#windows.set(window.window_end, window);
     if (!this.#hasHistory) {
       this.#hasHistory = true;
       try {
         const history = await this.view.ask('history', { last: this.range });
-        history.windows.forEach(past => this.#windows.set(past.window_start, past));
+        history.windows.forEach(past => this.#windows.set(past.window_end, past));
       } catch (problem) {
         // The live windows are still worth drawing. Unless the refusal is final, the next asks again.
         this.#hasHistory = problem.final;
@@ -70,23 +73,23 @@ export class RecentWindows {
 
   #draw() {
     const latest = this.latest();
-    const windowMs = this.view.job.window_ms;
-    const earliestMs = latest.window_start - RANGES.get(this.range);
-    for (const start of this.#windows.keys()) if (start < earliestMs) this.#windows.delete(start);
-    const starts = [];
-    for (let start = Math.min(...this.#windows.keys()); start <= latest.window_start; start += windowMs) starts.push(start);
-    const windows = starts.map(start => this.#windows.get(start));
+    const earliestMs = latest.window_end - RANGES.get(this.range);
+    for (const end of this.#windows.keys()) if (end < earliestMs) this.#windows.delete(end);
+    const ends = [];
+    for (let end = Math.min(...this.#windows.keys()); end <= latest.window_end; end += this.query.window.slide_ms) ends.push(end);
+    const windows = ends.map(end => this.#windows.get(end));
     const rowsByName = windows.map(window => new Map(window?.rows.map(row => [this.#nameOf(row), row])));
     const names = this.#largest(windows);
     const shown = this.focus === null ? names : [this.focus];
     const colorOf = name => seriesColor(Math.max(0, names.indexOf(name)));
     for (const { measure, chart } of this.charts) {
-      chart.draw(starts.map(start => start + windowMs), shown.map(name =>
-        ({ name, color: colorOf(name), bounds: windows.map((window, i) => boundIn(window, rowsByName[i].get(name), measure)) })));
+      chart.draw(ends, shown.map(name =>
+        ({ name, color: colorOf(name), bounds: windows.map((window, i) => boundIn(this.query, window, rowsByName[i].get(name), measure)) })));
     }
     const rows = rowsOf(latest);
-    fill(this.subtitle, `Latest window, to ${words.clock(latest.window_end)} `, words.badges(rows), words.because(rows));
-    fill(this.#strip, windows.map((window, i) => stripCell(window, starts[i] + windowMs)));
+    fill(this.subtitle, `Latest window, to ${words.clock(latest.window_end)} `, words.badges(rows), words.because(rows),
+      latest.events_late > 0 && ` ${words.whole(latest.events_late)} event(s) came too late for their windows.`);
+    fill(this.#strip, windows.map((window, i) => stripCell(window, ends[i])));
     this.#drawTable(latest, name => (names.includes(name) ? colorOf(name) : 'transparent'));
   }
 
@@ -100,28 +103,35 @@ export class RecentWindows {
   }
 
   #size(row) {
-    return row.measures[this.query.measures[0].name].estimate ?? 0;
+    return row.measures[this.sizedBy.name].estimate ?? 0;
   }
 
   #drawTable(latest, colorOf) {
     const { measures } = this.query;
-    const rows = [...latest.rows].sort((a, b) => this.#size(b) - this.#size(a)).slice(0, MOST_ROWS).map(row => {
+    const place = row => (this.rank ? row.measures[this.rank.name].estimate : -this.#size(row));
+    const rows = [...latest.rows].sort((a, b) => place(a) - place(b)).slice(0, MOST_ROWS).map(row => {
       const name = this.#nameOf(row);
       const focused = name === this.focus;
       return element(focused ? 'tr.focused' : 'tr', null, cells(
         element('a', { href: link({ focus: focused ? undefined : name }) },
           element('span.swatch', { style: { background: colorOf(name) } }), name),
         ...measures.map(measure => words.figure(measure, row.measures[measure.name])),
-        words.badge(words.qualityOf([row]), words.because([row]))));
+        [words.badge(words.qualityOf([row]), words.because([row])), row.uncertain && words.badge('uncertain')]));
     });
     const headings = [this.view.splitBy.map(words.label).join(' · '), ...measures.map(measure => words.label(measure.name)), 'Quality'];
-    fill(this.#table, rows.length ? table(headings, rows) : element('p.soft', null, 'No events were seen for it in this window.'));
+    fill(this.#table, rows.length ? table(headings, rows) : element('p.soft', null, this.query.selective ? 'No group qualifies in this window.' : 'No events were seen for it in this window.'));
   }
 }
 
-/** A group without a row is at most what the window says of unlisted groups. */
-function boundIn(window, row, measure) {
-  const unlisted = window?.unlisted[measure.name];
+/** Up to three ranges that hold a few windows each, and that a gateway keeps rows for. */
+function rangesFor(slideMs) {
+  const fitting = [...RANGES].filter(([, ms]) => ms >= 5 * slideMs && ms <= Math.max(3_600_000, 360 * slideMs));
+  return fitting.length ? fitting.slice(0, 3).map(([name]) => name) : ['24h'];
+}
+
+/** A group without a row is at most what the window says of unlisted groups, unless it was ruled out. */
+function boundIn(query, window, row, measure) {
+  const unlisted = query.selective ? null : window?.unlisted[measure.name];
   if (row && words.isUnknown(measure, row.measures[measure.name])) return null;
   return row ? row.measures[measure.name] : unlisted && { estimate: 0, ...unlisted };
 }

@@ -13,7 +13,7 @@ const PERIODS = new Map([['today', 'Today'], ['1h', '1 h'], ['6h', '6 h'], ['24h
 const zone = () => Intl.DateTimeFormat().resolvedOptions().timeZone;
 
 export async function showResults(root, job, query, params, signal) {
-  while (query.group_by.length && !params.has('pick') && !signal.aborted) {
+  while (query.group_by.length && !query.selective && !params.has('pick') && !signal.aborted) {
     try {
       const rows = await largestLately(query, signal);
       showConnection('live');
@@ -42,7 +42,8 @@ async function largestLately(query, signal) {
 class View {
   constructor(job, query, params, signal) {
     Object.assign(this, { job, query, params, signal });
-    [this.field, ...this.splitBy] = query.group_by;
+    // HAVING or a top-N has chosen the rows already, so they are shown together.
+    [this.field, ...this.splitBy] = query.selective ? [undefined, ...query.group_by] : query.group_by;
     this.pick = params.get('pick');
     this.period = PERIODS.has(params.get('period')) ? params.get('period') : 'today';
     this.filter = this.field ? { [`group.${this.field}`]: this.pick } : {};
@@ -76,7 +77,7 @@ class View {
 }
 
 function show(root, view) {
-  const { job, query, field, pick } = view;
+  const { query, field, pick } = view;
   const subtitle = element('p.soft', null, 'Loading…');
   const running = view.totalled.length ? new RunningTotal(view) : null;
   const leaders = field ? new Leaders(view) : null;
@@ -95,12 +96,13 @@ function show(root, view) {
   const showFreshness = () => {
     if (!connected) return;
     const endMs = recent.latest()?.window_end;
-    const stalled = Date.now() - endMs > 3 * job.window_ms + query.deadline_ms;
+    const stalled = Date.now() - endMs > 3 * query.window.slide_ms + query.window.lateness_ms + query.deadline_ms;
     showConnection(stalled ? 'waiting' : 'live', stalled && `Connected, but no window has been completed since ${words.clock(endMs)}.`);
     if (!endMs) fill(subtitle, 'Waiting for the first window');
   };
   view.every(2000, showFreshness);
-  follow(view.path('dashboard'), { ...(field && { pick }), last: view.period, tz: zone() }, view.signal, {
+  const [stream, params] = query.selective ? ['stream', {}] : ['dashboard', { ...(field && { pick }), last: view.period, tz: zone() }];
+  follow(view.path(stream), params, view.signal, {
     onOpen: () => {
       connected = true;
       showFreshness();

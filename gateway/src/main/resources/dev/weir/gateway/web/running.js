@@ -89,9 +89,9 @@ export class RunningTotal {
     if ((wanted === this.#fetchedFor && !gap) || Date.now() < this.#nextFetchMs) return;
     const first = this.#nextFetchMs === 0;
     this.#nextFetchMs = Date.now() + MINUTE_MS * (0.5 + Math.random());
-    if (!first) await new Promise(resolve => setTimeout(resolve, this.view.job.window_ms * Math.random()));
+    if (!first) await new Promise(resolve => setTimeout(resolve, Math.min(MINUTE_MS, this.view.query.window.slide_ms) * Math.random()));
     const { from, to } = summary;
-    const step = to - from > 60 * MINUTE_MS ? '15m' : to - from > 20 * MINUTE_MS ? '1m' : `${this.view.job.window_ms / 1000}s`;
+    const step = to - from > 60 * MINUTE_MS ? '15m' : to - from > 20 * MINUTE_MS ? '1m' : `${Math.ceil(this.view.query.window.slide_ms / 1000)}s`;
     try {
       const { points } = await this.view.ask('cumulative', { from, to, step });
       const zero = { estimate: 0, low: 0, high: 0 };

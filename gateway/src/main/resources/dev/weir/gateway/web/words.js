@@ -22,6 +22,16 @@ const finePercent = number({ style: 'percent', minimumFractionDigits: 2, maximum
 export const compact = number({ notation: 'compact', maximumSignificantDigits: 3 });
 export const percent = number({ style: 'percent', maximumSignificantDigits: 3 });
 export const seconds = ms => `${significant(Math.round(ms / 10) / 100)} s`;
+export const duration = ms =>
+  (ms % 86_400_000 === 0 && ms > 86_400_000 ? `${ms / 86_400_000} days` : ms % 3_600_000 === 0 ? `${ms / 3_600_000} h` : ms % 60_000 === 0 ? `${ms / 60_000} min` : seconds(ms));
+
+/** A query's windows, such as "each 10 s" or "the last 1 min, every 10 s". */
+export function windows({ kind, size_ms: sizeMs, slide_ms: slideMs, event_time: eventTime }) {
+  const [size, slide] = [sizeMs, slideMs].map(duration);
+  const shape = { tumble: `each ${size}`, hop: `the last ${size}, every ${slide}`, cumulate: `so far in each ${size}, every ${slide}` }[kind];
+  return eventTime ? `${shape}, by the events’ own times` : shape;
+}
+
 export const clock = ms => new Date(ms).toLocaleTimeString([], { hourCycle: 'h23' });
 
 let money;
@@ -42,14 +52,17 @@ export function unitOf(measure) {
   }
   if (measure.field?.endsWith('_micros') && measure.scale === 1) return money;
   if (measure.kind === 'count' && measure.scale === 1) return { full: whole, axis: compact };
-  return { full: value => (value < 1000 ? significant : whole)(value), axis: compact };
+  return { full: value => (Math.abs(value) < 1000 ? significant : whole)(value), axis: compact };
 }
+
+/** The lowest double stands for no lower limit. */
+export const hasLow = bound => bound.low !== -Number.MAX_VALUE;
 
 const arm = bound => Math.max(bound.estimate - bound.low, (bound.high ?? Infinity) - bound.estimate);
 
 /** A ratio whose range reaches past twice its estimate says nothing that a reader could use. */
 export const isUnknown = (measure, bound) =>
-  measure.kind === 'ratio' && bound.low !== bound.high && !(arm(bound) <= bound.estimate);
+  bound.low !== bound.high && (bound.estimate === null || (measure.kind === 'ratio' && !(arm(bound) <= Math.abs(bound.estimate))));
 
 export const estimate = (measure, bound) =>
   (isUnknown(measure, bound) ? 'Not known yet' : bound.estimate === null ? '–' : unitOf(measure).full(bound.estimate));
@@ -66,15 +79,20 @@ export function whenExact({ recounts }, { exact_by: exactBy }) {
 /** The wider arm of a bound; nothing if it is exact. */
 function margin(measure, bound) {
   if (bound.low === bound.high) return '';
-  if (bound.high === null) return bound.low ? `at least ${unitOf(measure).full(bound.low)}` : 'uncertain';
-  if (!(arm(bound) <= bound.estimate)) return `up to ${unitOf(measure).full(bound.high)}`;
-  return `±${number({ style: 'percent', maximumSignificantDigits: 2, roundingMode: 'ceil' })(arm(bound) / bound.estimate)}`;
+  if (measure.kind === 'max') return 'or more';
+  if (measure.kind === 'min') return 'or less';
+  if (bound.high === null) return bound.low && hasLow(bound) ? `at least ${unitOf(measure).full(bound.low)}` : 'uncertain';
+  if (measure.kind === 'rank' || (bound.low < 0 && hasLow(bound) && !(arm(bound) <= Math.abs(bound.estimate)))) {
+    return `${unitOf(measure).full(bound.low)} to ${unitOf(measure).full(bound.high)}`;
+  }
+  if (!(arm(bound) <= Math.abs(bound.estimate))) return `up to ${unitOf(measure).full(bound.high)}`;
+  return `±${number({ style: 'percent', maximumSignificantDigits: 2, roundingMode: 'ceil' })(arm(bound) / Math.abs(bound.estimate))}`;
 }
 
 const range = (measure, bound) =>
   bound.low === bound.high
     ? 'Exact'
-    : `From ${unitOf(measure).full(bound.low ?? 0)} to ${bound.high === null ? 'no limit' : unitOf(measure).full(bound.high)}`;
+    : `From ${hasLow(bound) ? unitOf(measure).full(bound.low ?? 0) : 'no limit'} to ${bound.high === null ? 'no limit' : unitOf(measure).full(bound.high)}`;
 
 /** An estimate with its margin. */
 export const figure = (measure, bound) => (isUnknown(measure, bound)
@@ -115,7 +133,7 @@ export const qualityOf = rows => (rows.some(isDegraded) ? 'degraded' : weakestBa
 export function qualityOfBound(bound, row, target) {
   if (row.reasons.some(reason => reason !== 'accuracy')) return 'degraded';
   if (bound.low === bound.high) return 'exact';
-  return arm(bound) > target * bound.estimate ? 'degraded' : row.basis;
+  return arm(bound) > target * Math.abs(bound.estimate) ? 'degraded' : row.basis;
 }
 
 export const badge = (quality, title) => element(`span.badge.${quality}`, { title }, label(quality));
@@ -129,7 +147,8 @@ export function glossary(query) {
     sampled: `Every event was seen, and a random sample was read in full. The truth is in the band at least ${percent(query.confidence)} of the time.`,
     extrapolated: `Some events were skipped unseen. The band makes the same promise, if they were like the ones that were read.`,
     degraded: `The band is wider than ±${percent(query.target)}, or events were missing. Go by the band, not the line.`,
-    late: `Published more than ${seconds(query.deadline_ms)} after its window ended. The numbers still hold.`,
+    ...(query.selective && { uncertain: 'The sample cannot tell whether this row belongs in the answer. Rows without this mark do.' }),
+    late: `Published more than ${duration(query.window.lateness_ms + query.deadline_ms)} after its window ended. The numbers still hold.`,
   };
   return element('dl.glossary', null, Object.entries(meanings).map(([quality, meaning]) =>
     element('div', null, element('dt', null, badge(quality)), element('dd', null, meaning))));

@@ -69,9 +69,9 @@ public final class GatewayTotals {
     sources.put("totals", source(store(span)));
     var byWindow =
         recounts.stream()
-            .filter(recount -> span.contains(recount.startMs()))
+            .filter(recount -> span.contains(recount.positionMs()))
             .collect(
-                Collectors.groupingBy(each -> List.of(each.startMs(), each.summary().query())));
+                Collectors.groupingBy(each -> List.of(each.positionMs(), each.summary().query())));
     if (!byWindow.isEmpty()) {
       ResultStore store = store(span);
       byWindow.values().forEach(window -> store.addRecount(window.toArray(ShardResult[]::new)));
@@ -83,7 +83,7 @@ public final class GatewayTotals {
   private ResultStore store(WindowRange span) {
     ResultStore store = new ResultStore(job, shards, span.fromMs(), Long.MAX_VALUE);
     store.loaded(ResultsCursor.start(shards), 0);
-    results.stream().filter(result -> span.contains(result.startMs())).forEach(store::add);
+    results.stream().filter(result -> span.contains(result.positionMs())).forEach(store::add);
     return store;
   }
 

@@ -1,0 +1,28 @@
+package dev.weir.core.job;
+
+import java.util.Optional;
+
+/**
+ * One of the measures of a published row, as a consumer of results sees it.
+ *
+ * @param measure what it gives, under the column's name; empty if it is computed from several
+ *     measures, or is a rank
+ */
+public record ResultColumn(String name, Optional<Measure> measure, boolean isRank) {
+
+  static ResultColumn of(Measure measure) {
+    return new ResultColumn(measure.name(), Optional.of(measure), false);
+  }
+
+  static ResultColumn of(Query stated, Composition.Column column) {
+    return column.value() instanceof RowExpression.MeasureValue value
+        ? of(stated.measures().get(value.index()).named(column.name()))
+        : new ResultColumn(
+            column.name(), Optional.empty(), column.value() instanceof RowExpression.Rank);
+  }
+
+  /** Whether it is a sum or a count, and so has an {@code unlisted} bound. */
+  public boolean isAdditive() {
+    return measure.filter(Measure::isAdditive).isPresent();
+  }
+}

@@ -1,0 +1,54 @@
+package dev.weir.core.job;
+
+/**
+ * Which windows of a query are published, and when each is due, whether it is composed or not.
+ *
+ * @param latenessMs how long after its end a window still takes events; 0 on the log's clock
+ * @param leadInMs the job owes no window that ends within this time of its first pane's start
+ */
+public record ResultSchedule(Windows windows, long latenessMs, long deadlineMs, long leadInMs) {
+
+  public static ResultSchedule of(Job job, Query query) {
+    return query
+        .composition()
+        .map(
+            composition ->
+                new ResultSchedule(
+                    composition.windows(),
+                    composition.eventTime().map(EventTime::latenessMs).orElse(0L),
+                    query.deadlineMs(),
+                    Composition.leadInMs(job)))
+        .orElseGet(
+            () ->
+                new ResultSchedule(Windows.tumble(job.windowLengthMs()), 0, query.deadlineMs(), 0));
+  }
+
+  /** The time from one window's end to the next. */
+  public long slideMs() {
+    return windows.slideMs();
+  }
+
+  /** Whether an event can be in more than one window. */
+  public boolean overlaps() {
+    return windows.slideMs() < windows.sizeMs();
+  }
+
+  public boolean isWindow(long startMs, long endMs) {
+    return roundUp(endMs) == endMs && windows.startOf(endMs) == startMs;
+  }
+
+  /** The first end of a window at or after a time. */
+  public long roundUp(long timeMs) {
+    return windows.endAfter(timeMs - 1);
+  }
+
+  /** The end of the first window that is owed by a job whose first pane starts then. */
+  public long firstEndMs(long firstPaneMs) {
+    return windows.endAfter(firstPaneMs + leadInMs);
+  }
+
+  /** A result that is committed after this is late. */
+  public long dueMs(long endMs) {
+    return endMs + latenessMs + deadlineMs;
+  }
+}
