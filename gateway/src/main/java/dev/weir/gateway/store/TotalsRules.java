@@ -130,6 +130,7 @@ public final class TotalsRules {
 
   private BoundAccumulator.Kind kind(ShardResult result, int row) {
     if (query.isInEventTime()) {
+      // Neighbouring windows draw on the same panes, so their errors may not cancel at all.
       return BoundAccumulator.Kind.WORST_CASE;
     }
     WindowRecord window = result.summary();

@@ -176,7 +176,7 @@ class RecountTest {
     second.restore(new DaySumsSnapshot(taken.results(), taken.recounts(), reread));
     kafka.values().stream()
         .filter(result -> !result.location().recount())
-        .filter(result -> result.startMs() >= START + (2 * HOUR + 30) * WINDOW)
+        .filter(result -> result.positionMs() >= START + (2 * HOUR + 30) * WINDOW)
         .forEach(second::add);
     for (ResultStore store : List.of(first, second)) {
       recounts.subList(190, 700).forEach(recount -> recount(store, recount));

@@ -98,7 +98,11 @@ class PublishedWindowTest {
   private static ResultRecord.Row row(int group, Bound spend) {
     List<Bound> measures = List.of(spend, exact(100), exact(0), exact(0));
     return new ResultRecord.Row(
-        HEADING, SumsArrayLayout.nameOf(group), measures, /* basis= */ null);
+        HEADING,
+        SumsArrayLayout.nameOf(group),
+        measures,
+        /* basis= */ null,
+        /* uncertain= */ false);
   }
 
   private static ResultRecord.Closing closing(int rows) {
@@ -108,7 +112,7 @@ class PublishedWindowTest {
   private static ResultRecord.Closing closing(int rows, long events, OptionalLong missing) {
     var unlisted = Map.of("spend", exact(0), "impressions", exact(0), "clicks", exact(0));
     return new ResultRecord.Closing(
-        HEADING, 1, rows, events, events, missing, 0, unlisted, Optional.empty());
+        HEADING, 1, rows, events, events, missing, 0, 0, 0, unlisted, Optional.empty());
   }
 
   private static Bound exact(double value) {

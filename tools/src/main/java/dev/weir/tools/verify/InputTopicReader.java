@@ -289,7 +289,7 @@ final class InputTopicReader {
         } else if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
           census.accept(record.offset(), record.timestamp(), record.key(), record.value());
         } else {
-          census.acceptUnstamped(record.offset(), record.key(), record.value());
+          census.acceptUnstamped(record.offset(), record.timestamp(), record.key(), record.value());
         }
       }
     } catch (OffsetOutOfRangeException overtakenByRetention) {

@@ -11,7 +11,7 @@ import java.util.Locale;
 /** Writes a report for a person to read, with the verdict last. */
 public final class ReportText {
 
-  private static final String WINDOW = "%-8s  %-20s  %11s  %7s  %8s  %8s  %8s  %7s  %s";
+  private static final String WINDOW = "%-8s  %-8s  %-20s  %11s  %7s  %8s  %8s  %8s  %7s  %s";
   private static final String SLICE = "%-48s  %9s  %7s";
   private static final DateTimeFormatter CLOCK =
       DateTimeFormatter.ofPattern("HH:mm:ss", Locale.ROOT).withZone(ZoneOffset.UTC);
@@ -24,6 +24,7 @@ public final class ReportText {
         out,
         WINDOW,
         "start",
+        "end",
         "query",
         "events",
         "decoded",
@@ -37,6 +38,7 @@ public final class ReportText {
           out,
           WINDOW,
           CLOCK.format(Instant.ofEpochMilli(window.windowStart())),
+          CLOCK.format(Instant.ofEpochMilli(window.windowEnd())),
           window.query(),
           grouped(window.events()),
           window.events() == 0 ? "-" : percent((double) window.eventsDecoded() / window.events()),

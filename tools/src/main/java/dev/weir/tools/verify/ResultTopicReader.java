@@ -1,6 +1,7 @@
 package dev.weir.tools.verify;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.tools.verify.audit.ResultDelivery;
@@ -23,7 +24,11 @@ import org.apache.kafka.common.TopicPartition;
  *
  * <p>A consumer never sees a commit marker, but the marker takes up an offset and has a stamp. So a
  * run of consecutive offsets that ends in a gap is one transaction, and a search by time finds its
- * marker. That assumes one writer to a partition at a time, as there is in Weir.
+ * marker. That assumes one writer to a partition at a time.
+ *
+ * <p>In a job with both plain and composed queries, a merger and the composer share a partition,
+ * and nothing shows whose marker a gap is. There a gap ends the transaction of each writer that has
+ * just finished a window, so rows that became visible before their window record go unnoticed.
  */
 final class ResultTopicReader implements AutoCloseable {
 
@@ -38,6 +43,8 @@ final class ResultTopicReader implements AutoCloseable {
   private final Consumer<ConsumerRecord<byte[], byte[]>> copy;
   private final List<TopicPartition> partitions;
   private final long[] positions;
+  private final boolean twoWriters;
+  private final long latenessMs;
   private long transactions;
   private long intactFromMs = Long.MIN_VALUE;
 
@@ -53,11 +60,18 @@ final class ResultTopicReader implements AutoCloseable {
       Consumer<ConsumerRecord<byte[], byte[]>> copy) {
     this.wanted = wanted;
     this.copy = copy;
+    latenessMs =
+        job.queries().stream()
+            .mapToLong(query -> ResultSchedule.of(job, query).latenessMs())
+            .max()
+            .orElseThrow();
     consumer =
         kafka.consumer(
             Map.of(
                 "fetch.max.wait.ms", 10, "max.poll.records", 5_000, "request.timeout.ms", 15_000));
     parser = new ResultParser(job);
+    twoWriters =
+        job.queries().stream().map(query -> query.composition().isPresent()).distinct().count() > 1;
     partitions =
         consumer.partitionsFor(topic).stream()
             .map(info -> new TopicPartition(topic, info.partition()))
@@ -125,30 +139,46 @@ final class ResultTopicReader implements AutoCloseable {
 
   private void noteDeletionBefore(ResultRecord first) {
     if (first instanceof ResultRecord.WellFormed result) {
-      intactFromMs = Math.max(intactFromMs, result.heading().windowEndMs());
+      intactFromMs = Math.max(intactFromMs, result.heading().windowEndMs() + latenessMs);
     }
   }
 
   private void deliver(
       TopicPartition partition, List<Appended> records, long end, Consumer<ResultDelivery> sink) {
-    int first = 0;
+    List<Appended> plain = new ArrayList<>();
+    List<Appended> composed = new ArrayList<>();
+    boolean shared = twoWriters && partition.partition() == 0;
     for (int i = 0; i < records.size(); i++) {
+      Appended last = records.get(i);
+      (shared && isComposed(last.result()) ? composed : plain).add(last);
       long next = i + 1 < records.size() ? records.get(i + 1).offset() : end;
-      if (next > records.get(i).offset() + 1) {
-        long committedMs = commitTime(partition, records.get(i));
-        transactions++;
-        for (Appended record : records.subList(first, i + 1)) {
-          sink.accept(
-              new ResultDelivery(record.result(), transactions, record.stampMs(), committedMs));
+      if (next > last.offset() + 1) {
+        long committedMs = commitTime(partition, last);
+        for (List<Appended> open : List.of(plain, composed)) {
+          if (!open.isEmpty()
+              && !(shared && open.get(open.size() - 1).result() instanceof ResultRecord.Row)) {
+            long transaction = ++transactions;
+            open.forEach(
+                each ->
+                    sink.accept(
+                        new ResultDelivery(
+                            each.result(), transaction, each.stampMs(), committedMs)));
+            open.clear();
+          }
         }
-        first = i + 1;
       }
     }
+    plain.addAll(composed);
     // No marker follows these, so each became visible by itself.
-    for (Appended record : records.subList(first, records.size())) {
+    for (Appended record : plain) {
       sink.accept(
           new ResultDelivery(record.result(), ++transactions, record.stampMs(), record.stampMs()));
     }
+  }
+
+  private static boolean isComposed(ResultRecord record) {
+    return record instanceof ResultRecord.WellFormed result
+        && result.heading().query().composition().isPresent();
   }
 
   private long commitTime(TopicPartition partition, Appended last) {

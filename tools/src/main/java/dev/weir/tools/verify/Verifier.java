@@ -3,6 +3,7 @@ package dev.weir.tools.verify;
 import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
@@ -40,6 +41,9 @@ public final class Verifier {
 
   /** A stamp that is further ahead is taken to be a producer's, and is not waited for. */
   private static final long MOST_SKEW_MS = 10_000;
+
+  /** A composed window that closes later than this after the last event is not waited for. */
+  private static final long LONGEST_WAIT_MS = 90_000;
 
   /**
    * What to verify.
@@ -145,7 +149,7 @@ public final class Verifier {
     long dueMs = nowMs - deadlineMs;
     long lastStampMs = input.lastStampMs().orElse(0);
     long inputEndMs =
-        (lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs) + job.windowLengthMs();
+        closeAfter(lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs);
     long endMs = version.map(JobVersion::endMs).orElse(Long.MAX_VALUE);
     long toMs = job.windowOf(Math.min(endMs, options.toMs().orElse(Math.max(dueMs, inputEndMs))));
     Thread.sleep(Math.max(0, toMs - dueMs));
@@ -181,6 +185,15 @@ public final class Verifier {
         Thread.sleep(RETRY_MS);
       }
     }
+  }
+
+  /** When every query has closed a window that holds a time, but for those that take too long. */
+  private long closeAfter(long timeMs) {
+    return job.queries().stream()
+        .map(query -> ResultSchedule.of(job, query))
+        .mapToLong(schedule -> schedule.roundUp(timeMs + 1) + schedule.latenessMs())
+        .filter(closeMs -> closeMs <= timeMs + LONGEST_WAIT_MS)
+        .reduce(timeMs + job.windowLengthMs(), Math::max);
   }
 
   private ResultTopicReader open(String topic, GatewayTotals totals, boolean recounts) {

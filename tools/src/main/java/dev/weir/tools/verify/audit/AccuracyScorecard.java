@@ -4,13 +4,12 @@ import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
 import dev.weir.core.job.Aggregate;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
 import dev.weir.tools.verify.audit.PublishedWindow.Shard;
 import dev.weir.tools.verify.audit.ResultRecord.Closing;
 import dev.weir.tools.verify.audit.ResultRecord.Row;
-import dev.weir.tools.verify.truth.ExactGroupTotals;
-import dev.weir.tools.verify.truth.WindowTruth;
+import dev.weir.tools.verify.truth.ExactAnswer;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,32 +27,38 @@ final class AccuracyScorecard {
 
   private AccuracyScorecard() {}
 
-  static AuditReport.Window of(PublishedWindow answer, WindowTruth truth) {
+  static AuditReport.Window of(PublishedWindow answer, ExactAnswer truth, long events) {
     Query query = answer.query();
-    Map<List<String>, ExactGroupTotals> groups = truth.groups(query);
-    List<Row> rows = answer.shards().stream().flatMap(shard -> shard.rows.stream()).toList();
+    List<ResultColumn> columns = query.columns();
+    Set<List<String>> groups = truth.required();
+    List<Row> rows = answer.rows();
     Set<List<String>> good = new HashSet<>();
     for (Shard shard : answer.shards()) {
       if (answer.isOnTime(shard)) {
-        shard.rows.stream().filter(ValueChecks::meetsTarget).map(Row::group).forEach(good::add);
+        shard.rows.stream()
+            .filter(row -> !row.uncertain() && ValueChecks.meetsTarget(row, columns))
+            .map(Row::group)
+            .forEach(good::add);
       }
     }
-    good.retainAll(groups.keySet());
+    good.retainAll(groups);
     int spend = spendMeasure(query);
     double[] arms = rows.stream().mapToDouble(AccuracyScorecard::widestArm).sorted().toArray();
     Map<List<String>, Row> rowOf = new HashMap<>();
     rows.forEach(row -> rowOf.put(row.group(), row));
     Stream<List<String>> tight =
-        groups.keySet().stream()
+        groups.stream()
             .filter(rowOf::containsKey)
             .filter(
                 group -> ValueChecks.meetsTarget(rowOf.get(group).measures().get(spend), query));
-    ToDoubleFunction<List<String>> spendOf = group -> groups.get(group).value(query, spend);
-    double allSpend = sum(groups.keySet().stream().mapToDouble(spendOf));
+    ToDoubleFunction<List<String>> spendOf =
+        group -> columns.get(spend).isRank() ? 0 : truth.value(group, spend);
+    double allSpend = sum(groups.stream().mapToDouble(spendOf));
     return new AuditReport.Window(
         query.name(),
         answer.startMs(),
-        truth.events(),
+        answer.endMs(),
+        events,
         answer.closings().stream().mapToLong(Closing::eventsDecoded).sum(),
         groups.size(),
         rows.size(),
@@ -63,7 +68,7 @@ final class AccuracyScorecard {
         sum(rows.stream().mapToDouble(row -> row.measures().get(spend).estimate())),
         quantile(arms, 0.5),
         quantile(arms, 1),
-        medianArms(query, groups.keySet().stream().map(rowOf::get).toList()),
+        medianArms(query, groups.stream().map(rowOf::get).toList()),
         AuditReport.share(sum(tight.mapToDouble(spendOf)), allSpend),
         rows.stream().collect(groupingBy(row -> row.basis().word(), TreeMap::new, counting())),
         delayMs(answer),
@@ -78,24 +83,24 @@ final class AccuracyScorecard {
   /** A null among the rows stands for a group that has none. */
   private static Map<String, Double> medianArms(Query query, List<Row> rows) {
     Map<String, Double> medians = new LinkedHashMap<>();
-    for (int i = 0; i < query.measures().size(); i++) {
+    for (int i = 0; i < query.columns().size(); i++) {
       int measure = i;
       DoubleStream arms =
           rows.stream()
               .mapToDouble(
                   row ->
                       row == null ? Double.POSITIVE_INFINITY : row.measures().get(measure).arm());
-      medians.put(query.measures().get(i).name(), quantile(arms.sorted().toArray(), 0.5));
+      medians.put(query.columns().get(i).name(), quantile(arms.sorted().toArray(), 0.5));
     }
     return medians;
   }
 
   /** The measure that stands for spend in any job: the first plain sum, or else the first. */
   private static int spendMeasure(Query query) {
-    List<Measure> measures = query.measures();
+    List<ResultColumn> measures = query.columns();
     return IntStream.range(0, measures.size())
         .filter(i -> measures.get(i).isAdditive())
-        .filter(i -> measures.get(i).numerator().field() != Aggregate.COUNT)
+        .filter(i -> measures.get(i).measure().orElseThrow().numerator().field() != Aggregate.COUNT)
         .findFirst()
         .orElse(0);
   }
@@ -116,7 +121,7 @@ final class AccuracyScorecard {
       return null;
     }
     return answer.shards().stream().mapToLong(Shard::committedMs).max().orElseThrow()
-        - answer.endMs();
+        - answer.closeMs();
   }
 
   private static double widestArm(Row row) {

@@ -1,7 +1,10 @@
 package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.tools.verify.truth.ExactAnswer;
 import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.QueryTruth;
 import dev.weir.tools.verify.truth.WindowRange;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.ArrayList;
@@ -73,17 +76,20 @@ public final class Audit {
     return answers.byWindow().keySet().stream().mapToLong(Long::longValue).findFirst();
   }
 
-  /** The start of the latest window that has its final result. */
+  /** The start of the latest pane such that the windows which close with it have final results. */
   public OptionalLong lastCompleteWindowMs() {
     return answers.byWindow().descendingKeySet().stream()
         .mapToLong(Long::longValue)
-        .filter(answers::isComplete)
+        .filter(start -> answers.of(start).stream().allMatch(PublishedWindow::isComplete))
         .findFirst();
   }
 
   /** Whether every window in a span has its final result. */
   public boolean isComplete(WindowRange span) {
-    return Arrays.stream(span.windows(job.windowLengthMs())).allMatch(answers::isComplete);
+    return Arrays.stream(span.windows(job.windowLengthMs()))
+        .allMatch(
+            start ->
+                answers.of(start, span.fromMs()).stream().allMatch(PublishedWindow::isComplete));
   }
 
   /** Judges the windows that are {@code owed} a result, all of which the census must have read. */
@@ -108,20 +114,25 @@ public final class Audit {
       if (scope == Scope.VALUES && !answers.isComplete(start)) {
         continue;
       }
-      boolean intact = census.isIntact(start);
-      WindowTruth truth = census.window(start);
-      expired += intact ? 0 : 1;
-      unplaced += truth.mayHoldUnplaced() ? 1 : 0;
-      for (PublishedWindow answer : answers.of(start)) {
-        checkAlone(answer, findings);
-        if (intact) {
-          checkAgainst(truth, answer, findings, coverage);
-          windows.add(AccuracyScorecard.of(answer, truth));
-        } else if (scope == Scope.EVERYTHING) {
-          new ShardChecks(answer, findings).checkAcknowledged(truth.acknowledged());
+      WindowTruth pane = census.window(start);
+      expired += census.isIntact(start) ? 0 : 1;
+      unplaced += pane.mayHoldUnplaced() ? 1 : 0;
+      for (PublishedWindow answer : answers.of(start, owed.fromMs())) {
+        if (scope == Scope.VALUES && !answer.isComplete()) {
+          continue;
         }
-        if (scope == Scope.EVERYTHING && owed.contains(truth.admitByMs())) {
-          checkAdmitted(answer, truth.admitByMs(), findings);
+        checkAlone(answer, findings);
+        QueryTruth truth = new QueryTruth(job, answer.query(), census);
+        if (truth.isIntact(answer.endMs())) {
+          windows.add(checkAgainst(truth, answer, findings, coverage));
+        } else if (scope == Scope.EVERYTHING) {
+          new ShardChecks(answer, findings)
+              .checkAcknowledged(truth.counts(answer.endMs()).acknowledged());
+        }
+        if (scope == Scope.EVERYTHING
+            && answer.query().composition().isEmpty()
+            && owed.contains(pane.admitByMs())) {
+          checkAdmitted(answer, pane.admitByMs(), findings);
         }
       }
     }
@@ -186,16 +197,28 @@ public final class Audit {
     }
   }
 
-  private void checkAgainst(
-      WindowTruth truth, PublishedWindow answer, BreachTally findings, BoundCoverage coverage) {
-    if (truth.mayHoldUnplaced() && answer.admitsMissingInput()) {
-      return; // Nobody can know the truth, and the answer says so.
+  private AuditReport.Window checkAgainst(
+      QueryTruth truth, PublishedWindow answer, BreachTally findings, BoundCoverage coverage) {
+    Query query = answer.query();
+    WindowTruth counts = truth.counts(answer.endMs());
+    ExactAnswer exact = truth.answer(answer.endMs());
+    // Otherwise nobody can know the truth, and the answer says so.
+    if (!counts.mayHoldUnplaced() || !answer.admitsMissingInput()) {
+      MissingInputCheck.check(job, answer, findings);
+      boolean unsampled =
+          query.isSelective() && answers.showsExact(query, truth.arrivals(answer.endMs()));
+      new ValueChecks(answer, findings, coverage).check(exact, unsampled);
+      ShardChecks checks = new ShardChecks(answer, findings);
+      if (scope == Scope.EVERYTHING) {
+        checks.checkCounts(counts);
+      }
+      if (query.isInEventTime()
+          && answer.isWhollyExact()
+          && answers.showsExact(query, truth.lastSlide(answer.endMs()))) {
+        checks.checkUnplaced(truth.unplaced(answer.endMs()));
+      }
     }
-    MissingInputCheck.check(job, answer, findings);
-    new ValueChecks(answer, findings, coverage).check(truth.groups(answer.query()));
-    if (scope == Scope.EVERYTHING) {
-      new ShardChecks(answer, findings).checkCounts(truth);
-    }
+    return AccuracyScorecard.of(answer, exact, counts.events());
   }
 
   /** Records with no broker's stamp were appended in some window from the first to the last. */

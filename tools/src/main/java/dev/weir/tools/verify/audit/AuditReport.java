@@ -171,11 +171,13 @@ public record AuditReport(
    * @param spendWithinTarget the share of the true spend whose own bound is within the target, on
    *     time or not
    * @param rowsByBasis how many rows state each basis
-   * @param delayMs from the window's end to the commit of its last shard, or null if one is absent
+   * @param delayMs from the window's end, plus any lateness, to the commit of its last shard, or
+   *     null if one is absent
    */
   public record Window(
       String query,
       long windowStart,
+      long windowEnd,
       long events,
       long eventsDecoded,
       int groups,

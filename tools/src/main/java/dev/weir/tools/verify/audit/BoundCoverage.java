@@ -25,20 +25,25 @@ final class BoundCoverage {
 
   private final Map<Slice, MissRateCheck> slices = new HashMap<>();
 
-  void add(Row row, int measure, boolean missed) {
+  void add(PublishedWindow window, Row row, int measure, String name, boolean missed) {
     Heading heading = row.heading();
-    String name = heading.query().measures().get(measure).name();
-    boolean independent = isIndependent(row);
+    boolean independent = heading.query().composition().isEmpty() && isIndependent(row);
     for (String answers : kinds(row, row.measures().get(measure))) {
-      rate(heading.query(), name, answers).add(heading.windowStartMs(), missed, independent);
+      rate(heading.query(), name, answers).add(window.trial(), missed, independent);
       // The measures of one row rise and fall together.
-      rate(heading.query(), ALL, answers).add(heading.windowStartMs(), missed, false);
+      rate(heading.query(), ALL, answers).add(window.trial(), missed, false);
     }
   }
 
   /** A window's unlisted bounds are one promise, about all of its groups at once. */
-  void addUnlisted(Query query, long windowStartMs, boolean missed) {
-    rate(query, ALL, "unlisted").add(windowStartMs, missed, true);
+  void addUnlisted(PublishedWindow window, boolean missed) {
+    rate(window.query(), ALL, "unlisted")
+        .add(window.trial(), missed, window.query().composition().isEmpty());
+  }
+
+  /** One claim about HAVING or a top-N: that a row belongs, or that a group with none does not. */
+  void addSelection(PublishedWindow window, String kind, boolean missed) {
+    rate(window.query(), "selection", kind).add(window.trial(), missed, false);
   }
 
   List<AuditReport.Slice> judge(BreachTally findings) {
@@ -80,6 +85,7 @@ final class BoundCoverage {
 
   private MissRateCheck rate(Query query, String measure, String answers) {
     return slices.computeIfAbsent(
-        new Slice(query.name(), measure, answers), slice -> new MissRateCheck(query.confidence()));
+        new Slice(query.name(), measure, answers),
+        slice -> new MissRateCheck(query.stated().confidence()));
   }
 }

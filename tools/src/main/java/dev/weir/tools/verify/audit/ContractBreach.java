@@ -17,6 +17,9 @@ public enum ContractBreach {
   BASIS("A row's basis is 'exact', and one of its bounds is not."),
   COVERAGE("Bounds miss the truth more often than their confidence and chance allow."),
   UNLISTED("A group with no row is outside an exact unlisted bound."),
+  WRONG_SELECTION(
+      "An exact answer lacks a row that passes HAVING and top-N, or has one that does not."),
+  NEEDLESS_DOUBT("A row is marked uncertain, and its query has no HAVING or top-N."),
   EVENT_COUNT("A count of events does not agree with the log."),
   DEGRADED_FLAG("'degraded' and 'reasons' do not agree."),
   UNFLAGGED_WIDTH("A bound is wider than the target, and not flagged 'accuracy'."),

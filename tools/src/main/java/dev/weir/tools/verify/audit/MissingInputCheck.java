@@ -3,6 +3,7 @@ package dev.weir.tools.verify.audit;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.ResultColumn;
 import dev.weir.tools.verify.audit.ResultRecord.Closing;
 import dev.weir.tools.verify.audit.ResultRecord.Row;
 import java.util.List;
@@ -19,17 +20,18 @@ final class MissingInputCheck {
   private MissingInputCheck() {}
 
   static void check(Job job, PublishedWindow answer, BreachTally findings) {
-    List<Measure> measures = answer.query().measures();
+    List<ResultColumn> columns = answer.query().columns();
     for (PublishedWindow.Shard shard : answer.shards()) {
       double missing =
           shard.closings.stream().mapToDouble(MissingInputCheck::missing).max().orElse(0);
       for (Row row : missing == 0 ? List.<Row>of() : flagged(shard.rows)) {
-        for (int i = 0; i < measures.size(); i++) {
-          Measure measure = measures.get(i);
+        for (int i = 0; i < columns.size(); i++) {
+          ResultColumn measure = columns.get(i);
           Bound bound = row.measures().get(i);
           if (measure.isAdditive()
               && ValueChecks.meetsTarget(bound, answer.query())
-              && !(bound.high() - bound.low() >= (1 - TOLERANCE) * missing * cap(job, measure))) {
+              && !(bound.high() - bound.low()
+                  >= (1 - TOLERANCE) * missing * cap(job, measure.measure().orElseThrow()))) {
             String what = "%s of %s is %s".formatted(measure.name(), row.group(), bound);
             findings.add(ContractBreach.TIGHT_OVER_MISSING, answer.at(what));
           }

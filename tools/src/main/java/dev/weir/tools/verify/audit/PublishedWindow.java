@@ -1,6 +1,7 @@
 package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.tools.verify.audit.ResultRecord.Closing;
 import dev.weir.tools.verify.audit.ResultRecord.Row;
 import java.time.Instant;
@@ -34,13 +35,15 @@ final class PublishedWindow {
   }
 
   private final Query query;
+  private final ResultSchedule schedule;
   private final long startMs;
   private final long endMs;
   private final Map<Integer, Shard> shards = new TreeMap<>();
 
-  PublishedWindow(Query query, long startMs, long endMs) {
+  PublishedWindow(Query query, ResultSchedule schedule, long endMs) {
     this.query = query;
-    this.startMs = startMs;
+    this.schedule = schedule;
+    this.startMs = schedule.windows().startOf(endMs);
     this.endMs = endMs;
   }
 
@@ -66,8 +69,44 @@ final class PublishedWindow {
     return endMs;
   }
 
+  long closeMs() {
+    return endMs + schedule.latenessMs();
+  }
+
   long deadlineMs() {
-    return endMs + query.deadlineMs();
+    return schedule.dueMs(endMs);
+  }
+
+  /** Whether a job that began with some pane, or earlier, must publish it. */
+  boolean isOwed(long firstPaneMs) {
+    return endMs >= schedule.firstEndMs(firstPaneMs);
+  }
+
+  /** The same for windows that hold the same events, whose bounds therefore miss together. */
+  long trial() {
+    return Math.floorDiv(endMs - 1, schedule.windows().sizeMs());
+  }
+
+  boolean isPublished() {
+    return !shards.isEmpty();
+  }
+
+  List<Row> rows() {
+    return shards().stream().flatMap(shard -> shard.rows.stream()).toList();
+  }
+
+  /** Whether it says that every event was read, and that none of its bounds is an estimate. */
+  boolean isWhollyExact() {
+    List<Closing> closings = closings();
+    return isComplete()
+        && !admitsMissingInput()
+        && closings.stream()
+            .allMatch(
+                closing ->
+                    closing.eventsDecoded() == closing.events()
+                        && closing.unlisted().values().stream().allMatch(Bound::isExact))
+        && rows().stream()
+            .allMatch(row -> !row.uncertain() && row.measures().stream().allMatch(Bound::isExact));
   }
 
   Collection<Shard> shards() {
@@ -106,7 +145,8 @@ final class PublishedWindow {
 
   /** Says where something was found. */
   String at(String what) {
-    return "%s, window %d (%s): %s"
-        .formatted(query.name(), startMs, Instant.ofEpochMilli(startMs), what);
+    String end = schedule.overlaps() ? " to " + endMs : "";
+    return "%s, window %d%s (%s): %s"
+        .formatted(query.name(), startMs, end, Instant.ofEpochMilli(startMs), what);
   }
 }

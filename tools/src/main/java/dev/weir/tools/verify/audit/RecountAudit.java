@@ -3,8 +3,8 @@ package dev.weir.tools.verify.audit;
 import dev.weir.core.job.Job;
 import dev.weir.tools.verify.audit.ResultRecord.Closing;
 import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.QueryTruth;
 import dev.weir.tools.verify.truth.WindowRange;
-import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +34,19 @@ final class RecountAudit {
   }
 
   private boolean isAwaited(long startMs) {
-    return results.isComplete(startMs)
-        && !recounts.isComplete(startMs)
-        && results.of(startMs).stream().anyMatch(this::isDue);
+    return firstAwaited(startMs).isPresent();
+  }
+
+  /** Plain queries are recounted together, so if one is due a recount they all are. */
+  private Optional<PublishedWindow> firstAwaited(long startMs) {
+    return results.of(startMs).stream()
+        .filter(result -> result.isComplete() && isDue(result))
+        .filter(
+            result ->
+                result.query().composition().isEmpty()
+                    ? results.isComplete(startMs) && !recounts.isComplete(startMs)
+                    : !recounts.ending(result.query(), result.endMs()).isComplete())
+        .findFirst();
   }
 
   private boolean isDue(PublishedWindow result) {
@@ -54,6 +64,7 @@ final class RecountAudit {
 
   private static boolean isExact(PublishedWindow.Shard shard) {
     return shard.rows.stream().flatMap(row -> row.measures().stream()).allMatch(Bound::isExact)
+        && shard.rows.stream().noneMatch(ResultRecord.Row::uncertain)
         && shard.closings.stream()
             .allMatch(
                 each ->
@@ -74,23 +85,35 @@ final class RecountAudit {
     Map<String, Integer> unrecountable = new TreeMap<>();
     for (long start : span.windows(job.windowLengthMs())) {
       if (demandedFromMs.isPresent() && isAwaited(start)) {
-        findings.add(ContractBreach.LOST_RECOUNT, results.of(start).get(0).at("none has come"));
+        findings.add(
+            ContractBreach.LOST_RECOUNT, firstAwaited(start).orElseThrow().at("none has come"));
       }
       if (!recounts.has(start)) {
         continue;
       }
-      recounts.of(start).forEach(recount -> check(recount, census, findings));
-      Optional<String> cause = causeOf(recounts.of(start));
+      List<PublishedWindow> written = written(start);
+      written.forEach(recount -> check(recount, census, findings));
+      Optional<String> cause = causeOf(written);
       cause.ifPresent(why -> unrecountable.merge(why, 1, Integer::sum));
       exact += cause.isEmpty() ? 1 : 0;
       if (cause.isPresent()
           && start >= demandedFromMs.orElse(Long.MAX_VALUE)
           && !isPlausible(cause.get(), start, census)) {
         String claim = "it says " + cause.get() + ", but the log has its input";
-        findings.add(ContractBreach.LOST_RECOUNT, recounts.of(start).get(0).at(claim));
+        findings.add(ContractBreach.LOST_RECOUNT, written.get(0).at(claim));
       }
     }
     return new AuditReport.Recounts(exact, awaited(span), unrecountable);
+  }
+
+  /** The recounts that close with a pane, counting every plain query's if any has one. */
+  private List<PublishedWindow> written(long startMs) {
+    List<PublishedWindow> all = recounts.of(startMs);
+    boolean anyPlain =
+        all.stream().anyMatch(each -> each.isPublished() && each.query().composition().isEmpty());
+    return all.stream()
+        .filter(each -> each.query().composition().isEmpty() ? anyPlain : each.isPublished())
+        .toList();
   }
 
   private static Optional<String> causeOf(List<PublishedWindow> answers) {
@@ -107,7 +130,8 @@ final class RecountAudit {
             .flatMap(answer -> answer.closings().stream())
             .anyMatch(closing -> closing.eventsMissing().isEmpty());
     return cause.equals("too_large")
-        || !census.isIntact(startMs)
+        || !written(startMs).stream()
+            .allMatch(each -> new QueryTruth(job, each.query(), census).isIntact(each.endMs()))
         || (cause.equals("input_lost") && resultLostInput);
   }
 
@@ -127,10 +151,14 @@ final class RecountAudit {
             ContractBreach.WRONG_RECOUNT, recount.at("shard " + shard.number + " is not exact"));
       }
     }
-    WindowTruth truth = census.window(recount.startMs());
-    if (census.isIntact(recount.startMs()) && causeOf(List.of(recount)).isEmpty()) {
-      new ValueChecks(recount, found, new BoundCoverage()).check(truth.groups(recount.query()));
-      checks.checkCounts(truth);
+    QueryTruth truth = new QueryTruth(job, recount.query(), census);
+    long endMs = recount.endMs();
+    if (truth.isIntact(endMs) && causeOf(List.of(recount)).isEmpty()) {
+      new ValueChecks(recount, found, new BoundCoverage()).check(truth.answer(endMs), true);
+      checks.checkCounts(truth.counts(endMs));
+      if (recount.query().isInEventTime()) {
+        checks.checkUnplaced(truth.unplaced(endMs));
+      }
     }
     for (AuditReport.Violation violation : found.violations()) {
       boolean repeated = violation.breach() == ContractBreach.REPEATED_RESULT;

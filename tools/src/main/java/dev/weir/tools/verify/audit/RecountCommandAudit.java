@@ -42,7 +42,7 @@ public final class RecountCommandAudit {
     List<AuditReport.Bill> bills = new ArrayList<>();
     for (Query query : job.queries()) {
       List<AuditReport.Window> run = lastRun(query, report);
-      if (!run.isEmpty()) {
+      if (!run.isEmpty() && query.composition().isEmpty()) {
         bills.add(judge(query, run, findings));
       }
     }

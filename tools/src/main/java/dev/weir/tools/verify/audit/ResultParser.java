@@ -6,8 +6,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.tools.verify.audit.ResultRecord.Heading;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -37,6 +38,8 @@ public final class ResultParser {
   private final Job job;
   private final ObjectMapper mapper;
   private final Map<String, List<Field>> groupFields = new HashMap<>();
+  private final Map<String, List<ResultColumn>> columns = new HashMap<>();
+  private final Map<String, ResultSchedule> schedules = new HashMap<>();
 
   /** Millions of rows may be held at once, and most repeat the last heading and an old group. */
   private final Map<List<String>, List<String>> groups = new HashMap<>();
@@ -45,7 +48,11 @@ public final class ResultParser {
 
   public ResultParser(Job job) {
     this.job = job;
-    job.queries().forEach(query -> groupFields.put(query.name(), job.groupFields(query)));
+    for (Query query : job.queries()) {
+      groupFields.put(query.name(), job.groupFields(query.stated()));
+      columns.put(query.name(), query.columns());
+      schedules.put(query.name(), ResultSchedule.of(job, query));
+    }
     mapper = job.fields().stream().anyMatch(field -> field.scale() > 0) ? WITH_DECIMALS : JSON;
   }
 
@@ -80,8 +87,7 @@ public final class ResultParser {
             field(json, "degraded", JsonNode::isBoolean).asBoolean(),
             Set.copyOf(reasons.valueStream().map(JsonNode::asText).toList()),
             field(json, "late", JsonNode::isBoolean).asBoolean());
-    if (job.windowOf(heading.windowStartMs()) != heading.windowStartMs()
-        || heading.windowEndMs() != heading.windowStartMs() + job.windowLengthMs()) {
+    if (!schedules.get(name).isWindow(heading.windowStartMs(), heading.windowEndMs())) {
       throw new IOException(
           "no window is " + json.get("window_start") + " to " + json.get("window_end"));
     }
@@ -99,13 +105,17 @@ public final class ResultParser {
       String text = isDecimal ? value.decimalValue().toPlainString() : value.asText();
       group.add(value.isNull() ? null : text);
     }
-    List<Bound> measures = new ArrayList<>(heading.query().measures().size());
-    for (Measure measure : heading.query().measures()) {
+    List<Bound> measures = new ArrayList<>(columns.get(heading.query().name()).size());
+    for (ResultColumn measure : columns.get(heading.query().name())) {
       JsonNode bound = field(json.path("measures"), measure.name(), JsonNode::isObject);
       measures.add(new Bound(limit(bound, "estimate"), limit(bound, "low"), limit(bound, "high")));
     }
     return new ResultRecord.Row(
-        heading, groups.computeIfAbsent(group, first -> first), measures, basis(json));
+        heading,
+        groups.computeIfAbsent(group, first -> first),
+        measures,
+        basis(json),
+        json.path("uncertain").asBoolean());
   }
 
   private static Basis basis(JsonNode row) throws IOException {
@@ -120,9 +130,9 @@ public final class ResultParser {
     };
   }
 
-  private static ResultRecord closing(JsonNode json, Heading heading) throws IOException {
+  private ResultRecord closing(JsonNode json, Heading heading) throws IOException {
     Map<String, Bound> unlisted = new HashMap<>();
-    for (Measure measure : heading.query().measures()) {
+    for (ResultColumn measure : columns.get(heading.query().name())) {
       // A ratio or an extreme need not be bounded for groups that may not exist.
       if (measure.isAdditive() || json.path("unlisted").has(measure.name())) {
         JsonNode bound = field(json.path("unlisted"), measure.name(), JsonNode::isObject);
@@ -139,6 +149,8 @@ public final class ResultParser {
             ? OptionalLong.empty()
             : OptionalLong.of(count(json, "events_missing")),
         count(json, "events_invalid"),
+        heading.query().isInEventTime() ? count(json, "events_late") : 0,
+        json.path("events_wild").asLong(),
         unlisted,
         Optional.ofNullable(json.path("unrecountable").textValue()));
   }

@@ -32,7 +32,8 @@ public sealed interface ResultRecord {
    * @param group in the order of GROUP BY
    * @param measures in the query's order
    */
-  record Row(Heading heading, List<String> group, List<Bound> measures, Basis basis)
+  record Row(
+      Heading heading, List<String> group, List<Bound> measures, Basis basis, boolean uncertain)
       implements WellFormed {}
 
   /** A record of kind {@code window}, which closes a shard's rows. */
@@ -44,6 +45,8 @@ public sealed interface ResultRecord {
       long eventsDecoded,
       OptionalLong eventsMissing,
       long eventsInvalid,
+      long eventsLate,
+      long eventsWild,
       Map<String, Bound> unlisted,
       Optional<String> unrecountable)
       implements WellFormed {

@@ -4,6 +4,7 @@ import dev.weir.tools.verify.audit.PublishedWindow.Shard;
 import dev.weir.tools.verify.audit.ResultRecord.Closing;
 import dev.weir.tools.verify.audit.ResultRecord.Heading;
 import dev.weir.tools.verify.audit.ResultRecord.Row;
+import dev.weir.tools.verify.truth.QueryTruth;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.List;
 import java.util.OptionalInt;
@@ -22,7 +23,7 @@ final class ShardChecks {
 
   /** There is exactly one final result, and it has the rows that it says. */
   void checkShape(OptionalInt agreedShards) {
-    int shards = agreedShards.orElse(answer.shardCount());
+    int shards = answer.query().resultShards(agreedShards.orElse(answer.shardCount()));
     if (!answer.isComplete()) {
       List<Integer> closed = answer.closings().stream().map(c -> c.heading().shard()).toList();
       findings.add(
@@ -47,8 +48,12 @@ final class ShardChecks {
   /** Flags agree with each other, and with the counts of missing and invalid events. */
   void checkFlags() {
     for (Shard shard : answer.shards()) {
-      if (anyRecord(shard, h -> Math.abs(h.confidence() - answer.query().confidence()) > 1e-9)) {
-        report(ContractBreach.CONFIDENCE, shard, "it should be " + answer.query().confidence());
+      if (anyRecord(
+          shard, h -> Math.abs(h.confidence() - answer.query().stated().confidence()) > 1e-9)) {
+        report(
+            ContractBreach.CONFIDENCE,
+            shard,
+            "it should be " + answer.query().stated().confidence());
       }
       if (anyRecord(shard, heading -> heading.degraded() == heading.reasons().isEmpty())) {
         report(ContractBreach.DEGRADED_FLAG, shard, "one is set without the other");
@@ -126,6 +131,14 @@ final class ShardChecks {
           answer.at(
               "every event was decoded, yet %d of %d invalid ones were counted"
                   .formatted(invalid, truth.invalid())));
+    }
+  }
+
+  /** In event time, where nothing was estimated, the events that missed a window are counted. */
+  void checkUnplaced(QueryTruth.Unplaced truth) {
+    for (Closing closing : answer.closings()) {
+      checkCount("events_late", closing.eventsLate(), truth.late(), truth.late());
+      checkCount("events_wild", closing.eventsWild(), truth.wild(), truth.wild());
     }
   }
 

@@ -5,8 +5,11 @@ import static java.util.stream.Collectors.joining;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.tools.verify.truth.ExactGroupTotals;
 import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.QueryTruth;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,40 +53,69 @@ final class TotalsAudit {
   /** Judges one source over some consecutive windows, whose truth is known. */
   void check(String name, TotalsSource source, WindowRange span) {
     for (Query query : job.queries()) {
-      if (job.isBreakdown(query)) {
+      ResultSchedule schedule = ResultSchedule.of(job, query);
+      if (schedule.overlaps() || query.isSelective()) {
+        continue; // It has no totals.
+      }
+      if (job.isBreakdown(query) && query.composition().isEmpty()) {
         continue; // Its totals draw on another query's rows too.
       }
+      WindowRange whole = wholeWindows(query, schedule, span);
       for (int length : LENGTHS) {
-        long stepMs = length * job.windowLengthMs();
-        for (long fromMs = span.fromMs(); fromMs + stepMs <= span.toMs(); fromMs += stepMs) {
+        long stepMs = length * schedule.slideMs();
+        for (long fromMs = whole.fromMs(); fromMs + stepMs <= whole.toMs(); fromMs += stepMs) {
           check(name + " over " + length, source, query, new WindowRange(fromMs, fromMs + stepMs));
         }
       }
     }
   }
 
+  /** The stretch of a query's windows whose events all arrive in some panes. */
+  private WindowRange wholeWindows(Query query, ResultSchedule schedule, WindowRange panes) {
+    QueryTruth truth = new QueryTruth(job, query, census);
+    long endMs = schedule.firstEndMs(panes.fromMs());
+    while (truth.arrivals(endMs).fromMs() < panes.fromMs()) {
+      endMs += schedule.slideMs();
+    }
+    return new WindowRange(endMs - schedule.slideMs(), panes.toMs() - schedule.latenessMs());
+  }
+
   private void check(String name, TotalsSource source, Query query, WindowRange span) {
     Function<List<Integer>, TotalsSource.Served> totals = source.over(query, span);
-    for (List<Integer> by : subsets(query)) {
+    Query stated = query.stated();
+    var groups = new QueryTruth(job, query, census).total(span);
+    List<ResultColumn> columns = query.columns();
+    for (List<Integer> by : subsets(stated)) {
       TotalsSource.Served served = totals.apply(by);
-      Map<List<String>, ExactGroupTotals> truths = truths(query, span, by);
+      Map<List<String>, ExactGroupTotals> truths = truths(stated, groups, by);
       served
           .listed()
           .keySet()
-          .forEach(key -> truths.putIfAbsent(key, ExactGroupTotals.zero(query)));
-      String kind = name + " by " + names(query, by);
+          .forEach(key -> truths.putIfAbsent(key, ExactGroupTotals.zero(stated)));
+      String kind = name + " by " + names(stated, by);
       truths.forEach(
           (key, truth) -> {
             Map<String, Bound> bounds = served.listed().getOrDefault(key, served.withoutRows());
-            for (int m = 0; m < query.measures().size(); m++) {
-              Measure measure = query.measures().get(m);
-              if (bounds.containsKey(measure.name())) {
-                var total = new Total(query, measure, kind, span, key);
-                judge(total, bounds.get(measure.name()), truth.value(query, m));
+            for (ResultColumn column : columns) {
+              if (bounds.containsKey(column.name())) {
+                Measure measure = column.measure().orElseThrow();
+                var total = new Total(stated, measure, kind, span, key);
+                judge(
+                    total,
+                    bounds.get(column.name()),
+                    truth.value(stated, indexOf(measure, stated)));
               }
             }
           });
     }
+  }
+
+  /** A column has its own name for a measure. */
+  private static int indexOf(Measure measure, Query stated) {
+    return stated.measures().stream()
+        .map(each -> each.named(measure.name()))
+        .toList()
+        .indexOf(measure);
   }
 
   private record Total(
@@ -119,19 +151,14 @@ final class TotalsAudit {
   }
 
   private Map<List<String>, ExactGroupTotals> truths(
-      Query query, WindowRange span, List<Integer> by) {
+      Query query, Map<List<String>, ExactGroupTotals> groups, List<Integer> by) {
     Map<List<String>, ExactGroupTotals> truths = new HashMap<>();
-    for (long start : span.windows(job.windowLengthMs())) {
-      census
-          .window(start)
-          .groups(query)
-          .forEach(
-              (group, totals) ->
-                  truths
-                      .computeIfAbsent(
-                          by.stream().map(group::get).toList(), k -> ExactGroupTotals.zero(query))
-                      .absorb(totals));
-    }
+    groups.forEach(
+        (group, totals) ->
+            truths
+                .computeIfAbsent(
+                    by.stream().map(group::get).toList(), k -> ExactGroupTotals.zero(query))
+                .absorb(totals));
     return truths;
   }
 

@@ -2,11 +2,11 @@ package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
 import dev.weir.tools.verify.audit.ResultRecord.Row;
-import dev.weir.tools.verify.truth.ExactGroupTotals;
+import dev.weir.tools.verify.truth.ExactAnswer;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -18,6 +18,7 @@ final class ValueChecks {
 
   private final PublishedWindow answer;
   private final Query query;
+  private final List<ResultColumn> columns;
   private final BreachTally findings;
   private final BoundCoverage coverage;
   private final Set<List<String>> listed = new HashSet<>();
@@ -25,83 +26,111 @@ final class ValueChecks {
   ValueChecks(PublishedWindow answer, BreachTally findings, BoundCoverage coverage) {
     this.answer = answer;
     this.query = answer.query();
+    this.columns = query.columns();
     this.findings = findings;
     this.coverage = coverage;
   }
 
-  /** Whether no arm of a row is wider than its query's target. */
-  static boolean meetsTarget(Row row) {
-    Query query = row.heading().query();
-    return IntStream.range(0, row.measures().size())
-        .allMatch(i -> meetsTarget(row.measures().get(i), query, query.measures().get(i)));
-  }
-
-  private static boolean meetsTarget(Bound bound, Query query, Measure measure) {
-    double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
-    return meetsTarget(bound, query) || arm <= measure.absoluteTarget() * (1 + FRACTION_TOLERANCE);
+  /** Whether no arm of a row is wider than its query's target. A rank has no target. */
+  static boolean meetsTarget(Row row, List<ResultColumn> columns) {
+    for (int i = 0; i < columns.size(); i++) {
+      Bound bound = row.measures().get(i);
+      double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
+      double allowed = columns.get(i).measure().map(Measure::absoluteTarget).orElse(0.0);
+      if (!(columns.get(i).isRank()
+          || meetsTarget(bound, row.heading().query())
+          || arm <= allowed * (1 + FRACTION_TOLERANCE))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   static boolean meetsTarget(Bound bound, Query query) {
     return bound.arm() <= query.target() * (1 + FRACTION_TOLERANCE);
   }
 
-  void check(Map<List<String>, ExactGroupTotals> truth) {
-    ExactGroupTotals zero = ExactGroupTotals.zero(query);
-    for (PublishedWindow.Shard shard : answer.shards()) {
-      for (Row row : shard.rows) {
-        if (listed.add(row.group())) {
-          checkRow(row, truth.getOrDefault(row.group(), zero));
-        } else {
-          findings.add(ContractBreach.REPEATED_GROUP, answer.at(row.group().toString()));
-        }
+  /**
+   * Judges every row, and every group that has none.
+   *
+   * @param unsampled whether the choice of rows is known to rest on exact values alone
+   */
+  void check(ExactAnswer truth, boolean unsampled) {
+    for (Row row : answer.rows()) {
+      if (listed.add(row.group())) {
+        checkFlags(row);
+        checkBounds(row, truth);
+      } else {
+        findings.add(ContractBreach.REPEATED_GROUP, answer.at(row.group().toString()));
       }
     }
-    if (answer.isComplete()) {
-      checkUnlisted(truth);
+    if (!answer.isComplete()) {
+      return;
+    }
+    List<List<String>> absent = truth.required().stream().filter(g -> !listed.contains(g)).toList();
+    if (!query.isSelective()) {
+      checkUnlisted(truth, absent);
+    } else if (unsampled) {
+      checkExactSelection(truth, absent);
+    } else {
+      scoreSelection(truth, absent);
     }
   }
 
-  private void checkRow(Row row, ExactGroupTotals totals) {
-    if (!meetsTarget(row) && !row.heading().reasons().contains(DegradedReasons.ACCURACY)) {
+  private void checkFlags(Row row) {
+    if (!meetsTarget(row, columns) && !row.heading().reasons().contains(DegradedReasons.ACCURACY)) {
       findings.add(
           ContractBreach.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
     }
     if (row.basis() == Basis.EXACT && !row.measures().stream().allMatch(Bound::isExact)) {
       findings.add(ContractBreach.BASIS, answer.at(row.group() + " has " + row.measures()));
     }
-    for (int i = 0; i < query.measures().size(); i++) {
-      Bound bound = row.measures().get(i);
-      double tolerance = tolerance(query.measures().get(i));
-      double truth = totals.value(query, i);
-      if (bound.low() > bound.high() || !bound.covers(bound.estimate(), tolerance)) {
-        report(ContractBreach.ESTIMATE_OUTSIDE_BOUND, row.group(), i, bound, truth);
-      }
-      if (bound.isExact()) {
-        boolean agreeOnUndefined = Double.isNaN(truth) == Double.isNaN(bound.estimate());
-        if (!agreeOnUndefined || !bound.covers(truth, tolerance)) {
-          report(ContractBreach.EXACT_IS_WRONG, row.group(), i, bound, truth);
-        }
-      } else if (query.measures().get(i).isExtreme()) {
-        boolean invented = Double.isNaN(truth) && !Double.isNaN(bound.estimate());
-        if (invented || !bound.covers(truth, tolerance)) {
-          report(ContractBreach.EXTREME_OUTSIDE_BOUND, row.group(), i, bound, truth);
-        }
-      } else if (!Double.isNaN(truth)) {
-        coverage.add(row, i, !bound.covers(truth, tolerance));
+    if (row.uncertain() && !query.isSelective()) {
+      findings.add(ContractBreach.NEEDLESS_DOUBT, answer.at(row.group().toString()));
+    }
+  }
+
+  private void checkBounds(Row row, ExactAnswer truth) {
+    for (int i = 0; i < columns.size(); i++) {
+      if (!columns.get(i).isRank()) {
+        checkBound(row, i, truth.value(row.group(), i));
+      } else if (truth.isRanked(row.group())) {
+        checkBound(row, i, truth.rankNearest(row.group(), row.measures().get(i).estimate()));
       }
     }
   }
 
-  private void checkUnlisted(Map<List<String>, ExactGroupTotals> truth) {
-    List<List<String>> unlisted = truth.keySet().stream().filter(g -> !listed.contains(g)).toList();
+  private void checkBound(Row row, int column, double truth) {
+    Bound bound = row.measures().get(column);
+    double tolerance = tolerance(columns.get(column));
+    if (bound.low() > bound.high() || !bound.covers(bound.estimate(), tolerance)) {
+      report(ContractBreach.ESTIMATE_OUTSIDE_BOUND, row.group(), column, bound, truth);
+    }
+    if (bound.isExact()) {
+      boolean agreeOnUndefined = Double.isNaN(truth) == Double.isNaN(bound.estimate());
+      if (!agreeOnUndefined || !bound.covers(truth, tolerance)) {
+        report(ContractBreach.EXACT_IS_WRONG, row.group(), column, bound, truth);
+      }
+    } else if (columns.get(column).measure().filter(Measure::isExtreme).isPresent()) {
+      boolean invented = Double.isNaN(truth) && !Double.isNaN(bound.estimate());
+      if (invented || !bound.covers(truth, tolerance)) {
+        report(ContractBreach.EXTREME_OUTSIDE_BOUND, row.group(), column, bound, truth);
+      }
+    } else if (!Double.isNaN(truth)) {
+      coverage.add(
+          answer, row, column, columns.get(column).name(), !bound.covers(truth, tolerance));
+    }
+  }
+
+  private void checkUnlisted(ExactAnswer truth, List<List<String>> unlisted) {
     boolean estimated = false;
     boolean missed = false;
-    for (int i = 0; i < query.measures().size(); i++) {
-      Bound bound = loosestUnlisted(query.measures().get(i));
+    for (int i = 0; i < columns.size(); i++) {
+      Bound bound = loosestUnlisted(columns.get(i));
       estimated |= !bound.isExact() && !bound.isOpen();
       for (List<String> group : unlisted) {
-        double value = truth.get(group).value(query, i);
-        if (!bound.covers(value, tolerance(query.measures().get(i)))) {
+        double value = truth.value(group, i);
+        if (!bound.covers(value, tolerance(columns.get(i)))) {
           missed = true;
           if (bound.isExact()) {
             report(ContractBreach.UNLISTED, group, i, bound, value);
@@ -110,12 +139,46 @@ final class ValueChecks {
       }
     }
     if (estimated || missed) {
-      coverage.addUnlisted(query, answer.startMs(), missed);
+      coverage.addUnlisted(answer, missed);
     }
   }
 
+  private void checkExactSelection(ExactAnswer truth, List<List<String>> absent) {
+    absent.forEach(group -> wrongSelection(group + " has no row"));
+    listed.stream()
+        .filter(group -> !truth.allows(group))
+        .forEach(group -> wrongSelection(group + " has a row"));
+    if (listed.size() != truth.rows()) {
+      wrongSelection(listed.size() + " rows, and there should be " + truth.rows());
+    }
+  }
+
+  private void wrongSelection(String what) {
+    findings.add(ContractBreach.WRONG_SELECTION, answer.at(what));
+  }
+
+  /** A group that was never seen may lack a row, if it is as small as the window says. */
+  private void scoreSelection(ExactAnswer truth, List<List<String>> absent) {
+    answer.rows().stream()
+        .filter(row -> !row.uncertain())
+        .forEach(
+            row ->
+                coverage.addSelection(answer, "certain rows belong", !truth.allows(row.group())));
+    Set<List<String>> lacking = new HashSet<>(absent);
+    for (List<String> group : truth.required()) {
+      boolean missed = lacking.contains(group) && !isWithinUnlisted(truth, group);
+      coverage.addSelection(answer, "groups that belong have rows", missed);
+    }
+  }
+
+  private boolean isWithinUnlisted(ExactAnswer truth, List<String> group) {
+    return IntStream.range(0, columns.size())
+        .filter(i -> columns.get(i).isAdditive())
+        .allMatch(i -> loosestUnlisted(columns.get(i)).covers(truth.value(group, i), 0));
+  }
+
   /** Which shard owns a group is Weir's own business, so any shard's bound may be the one. */
-  private Bound loosestUnlisted(Measure measure) {
+  private Bound loosestUnlisted(ResultColumn measure) {
     Bound open = new Bound(0, Double.NaN, Double.NaN);
     return answer.closings().stream()
         .map(closing -> closing.unlisted().getOrDefault(measure.name(), open))
@@ -123,13 +186,15 @@ final class ValueChecks {
         .orElseThrow();
   }
 
-  private static double tolerance(Measure measure) {
-    return measure.denominator().isEmpty() ? 0 : FRACTION_TOLERANCE;
+  private static double tolerance(ResultColumn column) {
+    return column.measure().filter(measure -> measure.denominator().isEmpty()).isPresent()
+        ? 0
+        : FRACTION_TOLERANCE;
   }
 
   private void report(
       ContractBreach breach, List<String> group, int measure, Bound bound, double truth) {
-    String name = query.measures().get(measure).name();
+    String name = columns.get(measure).name();
     findings.add(
         breach, answer.at("%s of %s is %s, given as %s".formatted(name, group, truth, bound)));
   }

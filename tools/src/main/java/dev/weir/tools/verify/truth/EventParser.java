@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.weir.core.job.Encoding;
+import dev.weir.core.job.EventTimeSlot;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import java.io.IOException;
@@ -51,6 +52,9 @@ public final class EventParser {
 
   private final Member top = new Member();
 
+  /** For each slot of event time, the field that holds its time. */
+  private final Map<Integer, Integer> slots = new HashMap<>();
+
   /** A member that is some fields' value, or is on the way to them. */
   private static final class Member {
     final Map<String, Member> inner = new HashMap<>();
@@ -61,6 +65,9 @@ public final class EventParser {
   public EventParser(Job job) {
     this.job = job;
     members = job.members().size();
+    for (int slot : job.slotFields()) {
+      slots.put(slot, EventTimeSlot.of(job.fields().get(slot)).orElseThrow().timeField());
+    }
     binary = job.encoding().equals(Encoding.JSON) ? null : new BinaryEventParser(job.encoding());
     for (int field = 0; field < members; field++) {
       Member member = top;
@@ -87,6 +94,26 @@ public final class EventParser {
       }
     }
     return new ParsedEvent(Arrays.asList(fromValue), true);
+  }
+
+  /**
+   * The same, but a valid event's slots of event time hold the time itself, so that the verifier
+   * places it by its own rule.
+   */
+  ParsedEvent parse(byte[] key, byte[] value, long recordTimeMs) {
+    ParsedEvent event = parse(key, value);
+    if (event.valid()) {
+      slots.forEach(
+          (slot, time) ->
+              event
+                  .fields()
+                  .set(
+                      slot,
+                      time == EventTimeSlot.RECORD_TIME
+                          ? (Object) recordTimeMs
+                          : event.fields().get(time)));
+    }
+    return event;
   }
 
   /** The fields that a key gives, or null if it is not well formed. */

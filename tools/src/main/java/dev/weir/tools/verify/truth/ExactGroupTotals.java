@@ -13,10 +13,12 @@ import java.math.MathContext;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.apache.commons.math3.fraction.BigFraction;
 
 /**
  * For one group, four exact numbers for each of a query's measures: its numerator, its denominator,
- * how many values went into the numerator, and for a MIN or MAX the value itself.
+ * how many values went into the numerator, and for a MIN or MAX the value itself. The last number
+ * counts its events.
  */
 public final class ExactGroupTotals {
 
@@ -34,7 +36,7 @@ public final class ExactGroupTotals {
 
   /** The totals of a group with no events. */
   public static ExactGroupTotals zero(Query query) {
-    long[] sums = new long[SLOTS * query.measures().size()];
+    long[] sums = new long[SLOTS * query.measures().size() + 1];
     Arrays.setAll(sums, slot -> slot % SLOTS == EXTREME ? Long.MIN_VALUE : 0);
     return new ExactGroupTotals(sums);
   }
@@ -52,6 +54,16 @@ public final class ExactGroupTotals {
 
   /** The same to 34 digits, or empty. */
   public Optional<BigDecimal> decimal(Query query, int index) {
+    return fraction(query, index).map(ExactGroupTotals::decimalOf);
+  }
+
+  static BigDecimal decimalOf(BigFraction value) {
+    return new BigDecimal(value.getNumerator())
+        .divide(new BigDecimal(value.getDenominator()), MathContext.DECIMAL128);
+  }
+
+  /** The same with no rounding at all. */
+  Optional<BigFraction> fraction(Query query, int index) {
     Measure measure = query.measures().get(index);
     if (isUndefined(measure, index)) {
       return Optional.empty();
@@ -60,7 +72,11 @@ public final class ExactGroupTotals {
         measure.factor().numerator().multiply(BigInteger.valueOf(numerator(measure, index)));
     BigInteger below =
         measure.factor().denominator().multiply(BigInteger.valueOf(denominator(measure, index)));
-    return Optional.of(new BigDecimal(above).divide(new BigDecimal(below), MathContext.DECIMAL128));
+    return Optional.of(new BigFraction(above, below));
+  }
+
+  long events() {
+    return sums[sums.length - 1];
   }
 
   private boolean isUndefined(Measure measure, int index) {
@@ -83,6 +99,7 @@ public final class ExactGroupTotals {
   }
 
   void add(Job job, Query query, List<Object> fields, long times) {
+    add(sums.length - 1, times);
     for (int i = 0; i < query.measures().size(); i++) {
       Measure measure = query.measures().get(i);
       long value = SqlEvaluator.contribution(measure.numerator(), fields);

@@ -42,7 +42,8 @@ public record InputCensus(
           .groups(query)
           .forEach(
               (group, totals) ->
-                  all.computeIfAbsent(group, g -> ExactGroupTotals.zero(query)).absorb(totals));
+                  all.computeIfAbsent(group, g -> ExactGroupTotals.zero(query.stated()))
+                      .absorb(totals));
     }
     return all;
   }

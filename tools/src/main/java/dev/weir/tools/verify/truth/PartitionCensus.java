@@ -62,19 +62,19 @@ public final class PartitionCensus {
     }
     acks.accept(offset, key, value);
     if (span.contains(start)) {
-      window(start).add(job, parser.parse(key, value));
+      window(start).add(job, parser.parse(key, value, timestampMs));
     }
   }
 
   /** Takes a record that its producer stamped. */
-  public void acceptUnstamped(long offset, byte[] key, byte[] value) {
+  public void acceptUnstamped(long offset, long timestampMs, byte[] key, byte[] value) {
     skipTo(offset, span.toMs());
     nextOffset = offset + 1;
     acks.accept(offset, key, value);
     if (unstamped == null) {
       unstamped = new WindowTruth();
     }
-    unstamped.add(job, parser.parse(key, value));
+    unstamped.add(job, parser.parse(key, value, timestampMs));
   }
 
   /** Whether a broker's stamp has shown that no later record is in the span. */

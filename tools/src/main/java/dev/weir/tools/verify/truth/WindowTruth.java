@@ -2,6 +2,8 @@ package dev.weir.tools.verify.truth;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import java.util.ArrayList;
@@ -11,10 +13,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.commons.math3.util.ArithmeticUtils;
 
 /**
  * The exact answers to every query for one window. A group is the text of each of its values, in
  * the order of GROUP BY, with null for a field that is absent.
+ *
+ * <p>For a composed query it is one pane, from which {@link QueryTruth} makes windows. In event
+ * time a group then has one more value: its events' time, rounded down.
  */
 public final class WindowTruth {
 
@@ -41,8 +47,9 @@ public final class WindowTruth {
     for (Query query : job.queries()) {
       if (SqlEvaluator.holds(query.where(), fields)) {
         table(query.name())
-            .computeIfAbsent(groupOf(job, query, fields), group -> ExactGroupTotals.zero(query))
-            .add(job, query, fields, times);
+            .computeIfAbsent(
+                groupOf(job, query, fields), group -> ExactGroupTotals.zero(query.stated()))
+            .add(job, query.stated(), fields, times);
       }
     }
   }
@@ -69,17 +76,21 @@ public final class WindowTruth {
 
   /** Adds the same window of other partitions, and takes over their state. */
   public WindowTruth absorb(WindowTruth other) {
-    events += other.events;
-    invalid += other.invalid;
-    otherOffsets += other.otherOffsets;
-    acknowledged += other.acknowledged;
-    mayHoldUnplaced |= other.mayHoldUnplaced;
+    addCounts(other);
     noteUnplacedBy(other.admitByMs);
     other.groupsByQuery.forEach(
         (query, groups) ->
             groups.forEach(
                 (group, totals) -> table(query).merge(group, totals, ExactGroupTotals::absorb)));
     return this;
+  }
+
+  void addCounts(WindowTruth other) {
+    events += other.events;
+    invalid += other.invalid;
+    otherOffsets += other.otherOffsets;
+    acknowledged += other.acknowledged;
+    mayHoldUnplaced |= other.mayHoldUnplaced;
   }
 
   /** The committed records, valid or not. */
@@ -124,12 +135,25 @@ public final class WindowTruth {
   }
 
   private static List<String> groupOf(Job job, Query query, List<Object> fields) {
-    String[] group = new String[query.groupBy().size()];
-    for (int i = 0; i < group.length; i++) {
-      int field = query.groupBy().get(i);
+    List<Integer> groupBy = query.stated().groupBy();
+    String[] group = new String[groupBy.size() + (query.isInEventTime() ? 1 : 0)];
+    for (int i = 0; i < groupBy.size(); i++) {
+      int field = groupBy.get(i);
       group[i] = job.fields().get(field).literal(Objects.toString(fields.get(field), null));
     }
+    if (query.isInEventTime()) {
+      group[groupBy.size()] = timeOf(job, query.composition().orElseThrow(), fields);
+    }
     return Arrays.asList(group);
+  }
+
+  /** Every edge of a window, and the limit on early events, is a multiple of what it rounds to. */
+  private static String timeOf(Job job, Composition composition, List<Object> fields) {
+    EventTime time = composition.eventTime().orElseThrow();
+    long unitMs = ArithmeticUtils.gcd(job.windowLengthMs(), time.earlinessMs());
+    return fields.get(time.slotField()) instanceof Long timeMs
+        ? Long.toString(timeMs - Math.floorMod(timeMs, unitMs))
+        : null;
   }
 
   /** The form in a file. JSON has no maps keyed by lists. */

@@ -85,7 +85,7 @@ class InputCensusTest {
   @Test
   void aRecordStampedByItsProducerIsInTheWindowOfBothItsNeighbours() {
     PartitionCensus partition = feed(partition(0, List.of()), 0, 1_000);
-    partition.acceptUnstamped(1, KEY, VALUE);
+    partition.acceptUnstamped(1, 0, KEY, VALUE);
     InputCensus census = feed(partition, 2, 2_000, 15_000).finish(4);
 
     assertThat(census.windows().values()).extracting(WindowTruth::events).containsExactly(3L, 1L);
@@ -95,7 +95,7 @@ class InputCensusTest {
   @Test
   void betweenNeighboursOfDifferentWindowsItIsCountedInNoneAndOwedAFlag() {
     PartitionCensus partition = feed(partition(0, List.of()), 0, 1_000);
-    partition.acceptUnstamped(1, KEY, VALUE);
+    partition.acceptUnstamped(1, 0, KEY, VALUE);
     InputCensus census =
         JsonRecords.read(
             JsonRecords.write(feed(partition, 2, 25_000, 35_000).finish(4)), InputCensus.class);

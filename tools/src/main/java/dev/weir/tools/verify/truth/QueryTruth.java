@@ -1,0 +1,134 @@
+package dev.weir.tools.verify.truth;
+
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.EventTime;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The exact answers to one query, for any of its windows, from a census of panes. A window is named
+ * by its end, and takes an event whose time is inside it, if the event arrived before the window
+ * closed and not too long before that time. On the log's clock an event's time is its arrival.
+ */
+public final class QueryTruth {
+
+  /** Counts of events that pass WHERE: those that missed a window, and those that fit none. */
+  public record Unplaced(long late, long wild) {}
+
+  private final Job job;
+  private final Query query;
+  private final InputCensus census;
+  private final ResultSchedule schedule;
+  private final long earlinessMs;
+
+  public QueryTruth(Job job, Query query, InputCensus census) {
+    this.job = job;
+    this.query = query;
+    this.census = census;
+    schedule = ResultSchedule.of(job, query);
+    earlinessMs =
+        query.composition().flatMap(Composition::eventTime).map(EventTime::earlinessMs).orElse(0L);
+  }
+
+  /** The panes in which a window's events can arrive. */
+  public WindowRange arrivals(long endMs) {
+    return new WindowRange(
+        job.windowOf(schedule.windows().startOf(endMs) - earlinessMs),
+        endMs + schedule.latenessMs());
+  }
+
+  /** The panes whose late and wild events a window reports. Each pane has one such window. */
+  public WindowRange lastSlide(long endMs) {
+    long closeMs = endMs + schedule.latenessMs();
+    return new WindowRange(closeMs - schedule.slideMs(), closeMs);
+  }
+
+  /** Whether the census has all that the log was given for a window. */
+  public boolean isIntact(long endMs) {
+    WindowRange panes = arrivals(endMs);
+    return panes.fromMs() >= census.span().fromMs()
+        && Arrays.stream(panes.windows(job.windowLengthMs())).allMatch(census::isIntact);
+  }
+
+  /** The counts of the records between a window's start and end by the log's clock. */
+  public WindowTruth counts(long endMs) {
+    WindowTruth counts = new WindowTruth();
+    panes(new WindowRange(schedule.windows().startOf(endMs), endMs))
+        .values()
+        .forEach(counts::addCounts);
+    if (panes(arrivals(endMs)).values().stream().anyMatch(WindowTruth::mayHoldUnplaced)) {
+      counts.noteUnplaced();
+    }
+    return counts;
+  }
+
+  public ExactAnswer answer(long endMs) {
+    return ExactAnswer.of(
+        job, query, total(new WindowRange(schedule.windows().startOf(endMs), endMs)));
+  }
+
+  /** Each group's totals over one window or, if they do not overlap, over consecutive ones. */
+  public Map<List<String>, ExactGroupTotals> total(WindowRange times) {
+    if (!query.isInEventTime()) {
+      return census.total(query, times);
+    }
+    Map<List<String>, ExactGroupTotals> all = new HashMap<>();
+    WindowRange arrivals =
+        new WindowRange(
+            job.windowOf(times.fromMs() - earlinessMs), times.toMs() + schedule.latenessMs());
+    panes(arrivals)
+        .forEach(
+            (paneMs, pane) ->
+                pane.groups(query)
+                    .forEach(
+                        (key, totals) -> {
+                          String time = key.get(key.size() - 1);
+                          if (!isWild(time, paneMs)
+                              && isTaken(Long.parseLong(time), paneMs, times)) {
+                            all.computeIfAbsent(
+                                    key.subList(0, key.size() - 1),
+                                    group -> ExactGroupTotals.zero(query.stated()))
+                                .absorb(totals);
+                          }
+                        }));
+    return all;
+  }
+
+  private boolean isTaken(long timeMs, long paneMs, WindowRange times) {
+    return times.contains(timeMs) && (schedule.overlaps() || !missedItsFirstWindow(timeMs, paneMs));
+  }
+
+  /** For a query in event time, what arrived during a window's {@link #lastSlide}. */
+  public Unplaced unplaced(long endMs) {
+    long late = 0;
+    long wild = 0;
+    for (var pane : panes(lastSlide(endMs)).entrySet()) {
+      for (var group : pane.getValue().groups(query).entrySet()) {
+        String time = group.getKey().get(group.getKey().size() - 1);
+        if (isWild(time, pane.getKey())) {
+          wild += group.getValue().events();
+        } else if (missedItsFirstWindow(Long.parseLong(time), pane.getKey())) {
+          late += group.getValue().events();
+        }
+      }
+    }
+    return new Unplaced(late, wild);
+  }
+
+  private boolean isWild(String time, long paneMs) {
+    return time == null || Long.parseLong(time) >= paneMs + job.windowLengthMs() + earlinessMs;
+  }
+
+  private boolean missedItsFirstWindow(long timeMs, long paneMs) {
+    return schedule.roundUp(timeMs + 1) + schedule.latenessMs() <= paneMs;
+  }
+
+  private Map<Long, WindowTruth> panes(WindowRange range) {
+    return census.windows().subMap(range.fromMs(), range.toMs());
+  }
+}
