@@ -61,9 +61,9 @@ class WindowSummarizerTest {
       long start, String group, Number estimate, Number low, Number high) {
     return result(
         """
-        {"kind":"row","query":"q","window_start":%s,"shard":0,"group":{"campaign":"%s"},"reasons":[],
-         "measures":{"spend":{"estimate":%s,"low":%s,"high":%s}}}"""
-            .formatted(start, group, estimate, low, high),
+        {"kind":"row","query":"q","window_start":%s,"window_end":%s,"shard":0,"reasons":[],
+         "group":{"campaign":"%s"},"measures":{"spend":{"estimate":%s,"low":%s,"high":%s}}}"""
+            .formatted(start, start + 10_000, group, estimate, low, high),
         0);
   }
 

@@ -8,17 +8,23 @@ import java.util.Optional;
  * @param measure what it gives, under the column's name; empty if it is computed from several
  *     measures, or is a rank
  */
-public record ResultColumn(String name, Optional<Measure> measure, boolean isRank) {
+public record ResultColumn(
+    String name, Optional<Measure> measure, boolean isRank, double absoluteTarget) {
 
   static ResultColumn of(Measure measure) {
-    return new ResultColumn(measure.name(), Optional.of(measure), false);
+    return new ResultColumn(measure.name(), Optional.of(measure), false, measure.absoluteTarget());
   }
 
   static ResultColumn of(Query stated, Composition.Column column) {
-    return column.value() instanceof RowExpression.MeasureValue value
-        ? of(stated.measures().get(value.index()).named(column.name()))
-        : new ResultColumn(
-            column.name(), Optional.empty(), column.value() instanceof RowExpression.Rank);
+    Optional<Measure> measure =
+        column.value() instanceof RowExpression.MeasureValue value
+            ? Optional.of(stated.measures().get(value.index()).named(column.name()))
+            : Optional.empty();
+    return new ResultColumn(
+        column.name(),
+        measure,
+        column.value() instanceof RowExpression.Rank,
+        column.absoluteTarget());
   }
 
   /** Whether it is a sum or a count, and so has an {@code unlisted} bound. */

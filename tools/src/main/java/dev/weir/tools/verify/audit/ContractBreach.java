@@ -19,7 +19,7 @@ public enum ContractBreach {
   UNLISTED("A group with no row is outside an exact unlisted bound."),
   WRONG_SELECTION(
       "An exact answer lacks a row that passes HAVING and top-N, or has one that does not."),
-  NEEDLESS_DOUBT("A row is marked uncertain, and its query has no HAVING or top-N."),
+
   EVENT_COUNT("A count of events does not agree with the log."),
   DEGRADED_FLAG("'degraded' and 'reasons' do not agree."),
   UNFLAGGED_WIDTH("A bound is wider than the target, and not flagged 'accuracy'."),

@@ -36,7 +36,7 @@ final class ValueChecks {
     for (int i = 0; i < columns.size(); i++) {
       Bound bound = row.measures().get(i);
       double arm = Math.max(bound.estimate() - bound.low(), bound.high() - bound.estimate());
-      double allowed = columns.get(i).measure().map(Measure::absoluteTarget).orElse(0.0);
+      double allowed = columns.get(i).absoluteTarget();
       if (!(columns.get(i).isRank()
           || meetsTarget(bound, row.heading().query())
           || arm <= allowed * (1 + FRACTION_TOLERANCE))) {
@@ -86,7 +86,9 @@ final class ValueChecks {
       findings.add(ContractBreach.BASIS, answer.at(row.group() + " has " + row.measures()));
     }
     if (row.uncertain() && !query.isSelective()) {
-      findings.add(ContractBreach.NEEDLESS_DOUBT, answer.at(row.group().toString()));
+      findings.add(
+          ContractBreach.MALFORMED,
+          answer.at(row.group() + " is uncertain, and nothing selects rows"));
     }
   }
 

@@ -24,6 +24,8 @@ import org.apache.commons.math3.fraction.BigFraction;
  */
 record ExactRow(Job job, Query stated, List<String> group, ExactGroupTotals totals) {
 
+  private static final Comparator<ExactRow> ALL_TIE = Comparator.comparingInt(unused -> 0);
+
   Optional<BigFraction> evaluate(RowExpression expression) {
     if (expression instanceof RowExpression.MeasureValue measure) {
       return totals.fraction(stated, measure.index());
@@ -113,8 +115,7 @@ record ExactRow(Job job, Query stated, List<String> group, ExactGroupTotals tota
                         row ->
                             row.isText(key.value()) ? null : row.evaluate(key.value()).orElse(null))
                     .thenComparing(by(key, row -> row.text(key.value()))))
-        .reduce(Comparator::thenComparing)
-        .orElse((one, other) -> 0);
+        .reduce(ALL_TIE, Comparator::thenComparing);
   }
 
   private static <T extends Comparable<T>> Comparator<ExactRow> by(

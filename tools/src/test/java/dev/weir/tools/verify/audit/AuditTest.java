@@ -267,9 +267,12 @@ class AuditTest {
 
   @Test
   void everyBreachHasALieThatProvesIt() {
-    Stream<ContractBreach> ofTotals = TotalsAuditTest.lies().map(TotalsAuditTest.Lie::breach);
+    Stream<ContractBreach> others =
+        Stream.concat(
+            TotalsAuditTest.lies().map(TotalsAuditTest.Lie::breach),
+            ComposedAuditTest.lies().map(ComposedAuditTest.Lie::breach));
 
-    assertThat(Stream.concat(lies().map(Lie::breach), ofTotals)).contains(ContractBreach.values());
+    assertThat(Stream.concat(lies().map(Lie::breach), others)).contains(ContractBreach.values());
   }
 
   @Test
