@@ -1,0 +1,83 @@
+package dev.weir.lab.differential;
+
+import dev.weir.core.job.Job;
+import dev.weir.lab.differential.InProcessCluster.Reading;
+import dev.weir.tools.verify.GatewayTotals;
+import dev.weir.tools.verify.audit.Audit;
+import dev.weir.tools.verify.audit.AuditReport;
+import dev.weir.tools.verify.audit.ResultDelivery;
+import dev.weir.tools.verify.audit.ResultParser;
+import dev.weir.tools.verify.audit.ResultRecord;
+import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.PartitionCensus;
+import dev.weir.tools.verify.truth.WindowRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Two minutes of random sales, which stand in for an input topic. Three seconds have none. */
+final class SaleLog {
+
+  /** Both are multiples of every pane. */
+  static final WindowRange SPAN = new WindowRange(1_800_000_000_000L, 1_800_000_120_000L);
+
+  private static final WindowRange SILENCE =
+      new WindowRange(SPAN.fromMs() + 70_000, SPAN.fromMs() + 73_000);
+
+  final List<Sale> sales = new ArrayList<>();
+
+  SaleLog(Random random, int eventsPerSecond) {
+    random
+        .longs(eventsPerSecond * (SPAN.toMs() - SPAN.fromMs()) / 1000, SPAN.fromMs(), SPAN.toMs())
+        .filter(timeMs -> !SILENCE.contains(timeMs))
+        .sorted()
+        .forEach(timeMs -> sales.add(Sale.random(random, timeMs)));
+  }
+
+  /** Every record that a job publishes. */
+  List<byte[]> resultsOf(Job job, Random random, Supplier<Reading> readings) {
+    InProcessCluster cluster = new InProcessCluster(job, SPAN.fromMs(), random);
+    List<byte[]> records = new ArrayList<>();
+    int next = 0;
+    for (long paneMs : SPAN.windows(job.windowLengthMs())) {
+      List<List<Sale>> partitions =
+          IntStream.range(0, InProcessCluster.PARTITIONS)
+              .<List<Sale>>mapToObj(p -> new ArrayList<>())
+              .toList();
+      for (;
+          next < sales.size() && sales.get(next).arrivedMs() < paneMs + job.windowLengthMs();
+          next++) {
+        partitions.get(next % partitions.size()).add(sales.get(next));
+      }
+      records.addAll(cluster.run(paneMs, partitions, readings.get()));
+    }
+    return records;
+  }
+
+  /**
+   * What {@code weir verify} says of some results, and of a gateway's totals, if all were on time.
+   */
+  AuditReport verify(Job job, List<byte[]> records) {
+    PartitionCensus partition = new PartitionCensus(job, 0, SPAN, 0, List.of());
+    for (int offset = 0; offset < sales.size(); offset++) {
+      Sale sale = sales.get(offset);
+      partition.accept(offset, sale.arrivedMs(), sale.key(), sale.value());
+    }
+    InputCensus census = partition.finish(sales.size());
+    Audit audit = new Audit(job, OptionalInt.of(job.shards()), Audit.Scope.EVERYTHING);
+    GatewayTotals totals = new GatewayTotals(job, job.shards());
+    audit.judgeTotals(totals::sources);
+    ResultParser parser = new ResultParser(job);
+    for (int offset = 0; offset < records.size(); offset++) {
+      ResultRecord record = parser.parse(records.get(offset));
+      audit.add(new ResultDelivery(record, 0, SPAN.fromMs(), SPAN.fromMs()));
+      if (record instanceof ResultRecord.WellFormed result) {
+        totals.add(false, result.heading().shard(), offset, records.get(offset));
+      }
+    }
+    return audit.report(census, SPAN);
+  }
+}
