@@ -54,6 +54,11 @@ public record ResultRecord(String text, JsonNode json, long appendedMs) {
     return json.path("late").asBoolean();
   }
 
+  /** Whether no node saw the window's boundary, so that producers' timestamps stood in for it. */
+  public boolean isCutByTimestamps() {
+    return json.has("cut_by");
+  }
+
   /** Whether this is a row that may or may not pass HAVING, or be in the top N. */
   public boolean isUncertain() {
     return json.path("uncertain").asBoolean();

@@ -54,6 +54,7 @@ public final class WindowSummarizer {
     private long eventsLate;
     private double widestArm;
     private boolean late;
+    private boolean cutByTimestamps;
     private long appendedMs;
 
     void addRow(ResultRecord row) {
@@ -72,6 +73,7 @@ public final class WindowSummarizer {
       rows += window.json().path("rows").asInt();
       reasons.addAll(window.reasons());
       late |= window.isLate();
+      cutByTimestamps |= window.isCutByTimestamps();
       appendedMs = Math.max(appendedMs, window.appendedMs());
     }
 
@@ -92,6 +94,7 @@ public final class WindowSummarizer {
           Double.isFinite(widestArm) ? widestArm : null,
           List.copyOf(reasons),
           late,
+          cutByTimestamps,
           appendedMs - window.windowEnd());
     }
   }

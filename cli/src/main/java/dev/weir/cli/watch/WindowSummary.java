@@ -27,6 +27,7 @@ public record WindowSummary(
     Double widestArm,
     List<String> reasons,
     boolean late,
+    boolean cutByTimestamps,
     long delayMs) {
 
   private static final String COLUMNS = "%-8s  %-20s  %11s  %7s  %6s  %9s  %8s  %11s  %7s  %s";
@@ -62,7 +63,8 @@ public record WindowSummary(
   }
 
   private String remarks() {
-    return (rowsUncertain == 0 ? "" : ", " + rowsUncertain + " uncertain")
+    return (cutByTimestamps ? ", cut by timestamps" : "")
+        + (rowsUncertain == 0 ? "" : ", " + rowsUncertain + " uncertain")
         + (eventsLate == 0
             ? ""
             : ", " + TerminalFormats.number((double) eventsLate) + " event(s) too late");

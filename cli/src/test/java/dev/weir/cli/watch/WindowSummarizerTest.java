@@ -22,7 +22,7 @@ class WindowSummarizerTest {
     assertThat(summary)
         .isEqualTo(
             new WindowSummary(
-                "q", 0, 10_000, 1000, 250, 0, 1, 0, 0, 0.01, 0.01, List.of(), false, 300));
+                "q", 0, 10_000, 1000, 250, 0, 1, 0, 0, 0.01, 0.01, List.of(), false, false, 300));
     assertThat(summary.line()).contains("1,000", "25%", "+/-1.00%", "0.30 s", "estimated");
   }
 

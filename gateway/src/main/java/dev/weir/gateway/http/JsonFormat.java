@@ -248,6 +248,9 @@ final class JsonFormat {
     out.writeNumberField("committed_at", window.committedMs());
     out.writeNumberField("confidence", window.query().stated().confidence());
     marks(out, window.reasons(), late);
+    if (window.cutBy().isPresent()) {
+      out.writeStringField("cut_by", window.cutBy().get());
+    }
     if (operator) {
       out.writeNumberField("events", window.sum(result -> result.summary().events()));
     }

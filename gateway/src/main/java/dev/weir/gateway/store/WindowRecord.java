@@ -16,6 +16,7 @@ import java.util.OptionalDouble;
  * @param eventsMissing null if their number is unknown
  * @param eventsUnread those of the missing events that have a learned allowance
  * @param eventsLate in event time, those that came after a window of theirs had closed
+ * @param cutBy null, or how the window was cut if no node saw its boundary
  * @param eventsWild in event time, those whose time is null or too far ahead
  */
 public record WindowRecord(
@@ -32,7 +33,8 @@ public record WindowRecord(
     long eventsWild,
     Map<String, Ceiling> unlisted,
     List<String> reasons,
-    boolean late) {
+    boolean late,
+    String cutBy) {
 
   /** The year 10000, which RFC 3339 cannot write. */
   private static final long LATEST_MS = 253_402_300_800_000L;

@@ -3,6 +3,8 @@ package dev.weir.gateway.store;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
@@ -33,6 +35,14 @@ public record WindowResult(
 
   public long endMs() {
     return shards.get(0).summary().endMs();
+  }
+
+  /** How a window by arrival was cut, if no node saw its boundary. */
+  public Optional<String> cutBy() {
+    return shards.stream()
+        .map(result -> result.summary().cutBy())
+        .filter(Objects::nonNull)
+        .findFirst();
   }
 
   /** The most that a group without a row can have, whichever shard it belongs to. */

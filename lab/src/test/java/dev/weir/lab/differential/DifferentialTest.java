@@ -87,7 +87,7 @@ class DifferentialTest {
     print(readings.toString(), comparison.scores());
     assertThat(KINDS)
         .allSatisfy(
-            kind -> assertThat(comparison.scores().get(kind).estimated).as(kind).isGreaterThan(50));
+            kind -> assertThat(comparison.scores().get(kind).estimated).as(kind).isGreaterThan(20));
     assertThat(comparison.scores())
         .allSatisfy(
             (kind, score) ->

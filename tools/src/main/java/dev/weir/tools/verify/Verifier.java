@@ -148,8 +148,7 @@ public final class Verifier {
     long nowMs = System.currentTimeMillis();
     long dueMs = nowMs - deadlineMs;
     long lastStampMs = input.lastStampMs().orElse(0);
-    long inputEndMs =
-        closeAfter(lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs);
+    long inputEndMs = closeAfter(lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs);
     long endMs = version.map(JobVersion::endMs).orElse(Long.MAX_VALUE);
     long toMs = job.windowOf(Math.min(endMs, options.toMs().orElse(Math.max(dueMs, inputEndMs))));
     Thread.sleep(Math.max(0, toMs - dueMs));

@@ -94,6 +94,13 @@ final class ValueChecks {
 
   private void checkBounds(Row row, ExactAnswer truth) {
     for (int i = 0; i < columns.size(); i++) {
+      if (columns.get(i).isAdditive()
+          && !truth.hasEvents(row.group())
+          && row.measures().get(i).estimate() == 0
+          && row.measures().get(i).isExact()) {
+        continue; // A sample may list a group none of whose events pass WHERE. It adds up to
+        // nothing.
+      }
       if (!columns.get(i).isRank()) {
         checkBound(row, i, truth.value(row.group(), i));
       } else if (truth.isRanked(row.group())) {

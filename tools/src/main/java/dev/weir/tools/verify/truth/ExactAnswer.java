@@ -89,6 +89,10 @@ public final class ExactAnswer {
         : Collections.unmodifiableSet(groups.keySet());
   }
 
+  public boolean hasEvents(List<String> group) {
+    return groups.containsKey(group);
+  }
+
   /** For a selective query, whether some right answer has a row for a group. */
   public boolean allows(List<String> group) {
     return passing.containsKey(group) && passing.get(group).first() <= limit;

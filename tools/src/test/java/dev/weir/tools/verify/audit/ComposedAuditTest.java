@@ -37,7 +37,8 @@ class ComposedAuditTest {
           queries:
             big:
               sql: >
-                SELECT shop, SUM(price) AS revenue, SUM(price) - COUNT(*) AS margin FROM sales
+                SELECT shop, SUM(price) AS revenue, SUM(price) - COUNT(*) AS margin,
+                       MAX(price) AS dearest FROM sales
                 GROUP BY HOP(sold, INTERVAL '2' SECOND, INTERVAL '4' SECOND), shop
                 HAVING SUM(price) > 5
           """);
@@ -68,8 +69,9 @@ class ComposedAuditTest {
       return record(
           """
           "kind":"row","basis":"exact","group":{"shop":"%s"},"measures":{
-          "revenue":{"estimate":%d,"low":%2$d,"high":%2$d},"margin":{"estimate":%d,"low":%3$d,"high":%3$d}}"""
-              .formatted(shop, revenue, revenue - 2));
+          "revenue":{"estimate":%d,"low":%2$d,"high":%2$d},"margin":{"estimate":%d,"low":%3$d,"high":%3$d},
+          "dearest":{"estimate":%d,"low":%4$d,"high":%4$d}}"""
+              .formatted(shop, revenue, revenue - 2, revenue / 2));
     }
 
     private ObjectNode record(String members) {
@@ -125,6 +127,16 @@ class ComposedAuditTest {
                     .put("estimate", 7)
                     .put("low", 7)
                     .put("high", 7)),
+        new Lie(
+            "a MAX is above its bound",
+            ContractBreach.EXTREME_OUTSIDE_BOUND,
+            w ->
+                w.rows
+                    .get(0)
+                    .withObject("/measures/dearest")
+                    .put("estimate", 1)
+                    .put("low", 1)
+                    .put("high", 9)),
         new Lie(
             "the late sale is not reported",
             ContractBreach.EVENT_COUNT,
