@@ -45,6 +45,7 @@ final class AllowedFunctions {
           CAST TRY_CAST COALESCE NULLIF IF IFNULL GREATEST LEAST
           ABS SIGN MOD FLOOR CEIL ROUND TRUNCATE POWER SQRT EXP LN LOG10
           UPPER LOWER CHAR_LENGTH TRIM LTRIM RTRIM SUBSTRING SUBSTR LEFT RIGHT POSITION REPLACE
+          CHARACTER_LENGTH REVERSE INSTR
           CONCAT SPLIT_INDEX MD5 SHA256 REGEXP REGEXP_EXTRACT REGEXP_REPLACE
           EXTRACT YEAR QUARTER MONTH WEEK DAYOFYEAR DAYOFMONTH DAYOFWEEK HOUR MINUTE SECOND
           TIMESTAMPADD TIMESTAMPDIFF DATE_FORMAT TO_TIMESTAMP TO_TIMESTAMP_LTZ FROM_UNIXTIME"""
@@ -93,6 +94,8 @@ final class AllowedFunctions {
               SqlLibraryOperators.LEFT,
               SqlLibraryOperators.RIGHT,
               SqlLibraryOperators.CONCAT_FUNCTION,
+              SqlLibraryOperators.REVERSE,
+              SqlLibraryOperators.INSTR,
               SqlLibraryOperators.MD5,
               SqlLibraryOperators.SHA256,
               SqlLibraryOperators.ILIKE,

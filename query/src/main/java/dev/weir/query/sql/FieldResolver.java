@@ -14,6 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.Function;
 import net.sf.jsqlparser.schema.Column;
 
 /**
@@ -116,9 +117,7 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
           "Declare a timestamp field, or use a result's window_start.");
     }
     if (find(name) < 0 && WindowCall.isEdge(new Column(name.replaceFirst(".*\\.", "")))) {
-      throw new SqlException(
-          name + " is not a value of an event or a group: every result carries it, in milliseconds",
-          "Select it as it is, and compute from it in the results.");
+      throw WindowCall.edgeIsNoValue(name);
     }
     for (LookupJoin join : joins) {
       if (find(name) < 0 && SqlParsing.unquote(name).startsWith(join.alias() + ".")) {
@@ -169,6 +168,11 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
   /** Quotes a field's name, since Calcite reserves many everyday words, such as value and user. */
   private String respell(MatchResult token) {
     String name = token.group(1);
+    if (name != null
+        && token.group(2) != null
+        && WindowCall.isEdge(new Function().withName(name))) {
+      throw WindowCall.edgeIsNoValue(name);
+    }
     if (name == null || token.group(2) != null) {
       return token.group();
     }

@@ -55,6 +55,8 @@ final class SqlParsing {
     } catch (TokenMgrException e) {
       throw new SqlException(
           "the SQL has an unclosed quote or a stray character", "Close or remove it.");
+    } catch (IndexOutOfBoundsException e) { // The parser's own fault, as on SUM(()) OVER ().
+      throw new SqlException("the SQL has a syntax error", "Look for empty brackets.");
     }
     if (statements.size() != 1 || !(statements.get(0) instanceof PlainSelect select)) {
       throw notOneSelect();

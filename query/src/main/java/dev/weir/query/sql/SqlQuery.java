@@ -14,6 +14,7 @@ import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
 import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
 import net.sf.jsqlparser.statement.select.AllColumns;
+import net.sf.jsqlparser.statement.select.SelectItem;
 
 /**
  * What one query asks for. Anything that Weir would not honour is refused, never ignored.
@@ -47,35 +48,23 @@ public record SqlQuery(
             .ofWhere(select.where.stream().reduce(AndExpression::new).orElse(null));
 
     GroupByFields grouping = new GroupByFields(scope, where, select.items);
+    select.items.forEach(item -> window.checkIfEdge(item.getExpression(), scope, where));
     for (Expression term : select.groupBy) {
-      if (WindowCall.isEdge(term)) {
-        window.checkEdge(term, scope, where);
-      } else if (!WindowCall.isWindow(term)) {
+      window.checkIfEdge(term, scope, where);
+      if (!WindowCall.isEdge(term) && !WindowCall.isWindow(term)) {
         grouping.groupBy(term);
       }
     }
     RowTranslator rows = new RowTranslator(scope, where, grouping);
-    List<Column> columns = new ArrayList<>();
-    for (int position = 0; position < select.items.size(); position++) {
-      Expression item = SqlParsing.unwrap(select.items.get(position).getExpression());
-      String name = GroupByFields.nameOf(select.items.get(position), position);
-      if (WindowCall.isEdge(item)) {
-        window.checkEdge(item, scope, where);
-      } else if (item instanceof AllColumns) {
-        throw new SqlException("results are groups, and not events", "Replace * with measures.");
-      } else if (!FieldResolver.hasAggregate(item) && !SqlParsing.isOverCall(item)) {
-        grouping.select(position);
-      } else if (name.isEmpty() || columns.stream().anyMatch(c -> c.name().equals(name))) {
-        throw new SqlException("`" + item + "` needs a name of its own", "Give it one with AS.");
-      } else {
-        columns.add(new Column(name, rows.column(name, item)));
-      }
-    }
-    if (columns.isEmpty()) {
-      throw new SqlException("the query measures nothing", "Select a SUM, COUNT or AVG.");
-    }
+    List<Column> columns = columns(select.items, grouping, rows);
     RowCondition having = rows.all(select.having);
     Optional<TopN> top = new TopNTranslator(window, rows).of(select);
+    if (columns.isEmpty() && rows.measures().isEmpty()) {
+      throw new SqlException("the query measures nothing", "Select a SUM, COUNT or AVG.");
+    }
+    if (columns.isEmpty()) { // It only chooses groups, but every row of a result has a bound.
+      columns.add(new Column("events", rows.column("events", SqlParsing.expression("COUNT(*)"))));
+    }
     return new SqlQuery(
         window.windows(),
         window.timeField(scope, where),
@@ -86,6 +75,29 @@ public record SqlQuery(
         List.copyOf(columns),
         having,
         top);
+  }
+
+  /** The selected items that are measures. Those that are fields go to the grouping. */
+  private static List<Column> columns(
+      List<SelectItem<?>> items, GroupByFields grouping, RowTranslator rows) {
+    List<Column> columns = new ArrayList<>();
+    for (int position = 0; position < items.size(); position++) {
+      Expression item = SqlParsing.unwrap(items.get(position).getExpression());
+      String name = GroupByFields.nameOf(items.get(position), position);
+      if (WindowCall.isEdge(item)) {
+        continue;
+      }
+      if (item instanceof AllColumns) {
+        throw new SqlException("results are groups, and not events", "Replace * with measures.");
+      } else if (!FieldResolver.hasAggregate(item) && !SqlParsing.isOverCall(item)) {
+        grouping.select(position);
+      } else if (name.isEmpty() || columns.stream().anyMatch(c -> c.name().equals(name))) {
+        throw new SqlException("`" + item + "` needs a name of its own", "Give it one with AS.");
+      } else {
+        columns.add(new Column(name, rows.column(name, item)));
+      }
+    }
+    return columns;
   }
 
   private static WindowCall windowOf(FlatSelect select) {

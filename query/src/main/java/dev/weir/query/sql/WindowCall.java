@@ -37,9 +37,19 @@ record WindowCall(Windows windows, Expression time) {
   private static final Pattern EDGE =
       Pattern.compile("(WINDOW|TUMBLE|HOP|CUMULATE|SESSION)_(START|END|TIME|ROWTIME|PROCTIME)");
   private static final Pattern INTERVAL =
-      Pattern.compile("INTERVAL '?(-?\\d{1,9})'? (SECOND|MINUTE|HOUR|DAY)S?'?( ?\\(\\d\\))?");
+      Pattern.compile("INTERVAL '?(-?\\d{1,9})'? (SECOND|MINUTE|HOUR|DAY|WEEK)S?'?( ?\\(\\d\\))?");
   private static final Map<String, Long> UNIT_MS =
-      Map.of("SECOND", 1000L, "MINUTE", 60_000L, "HOUR", 3_600_000L, "DAY", 86_400_000L);
+      Map.of(
+          "SECOND",
+          1000L,
+          "MINUTE",
+          60_000L,
+          "HOUR",
+          3_600_000L,
+          "DAY",
+          86_400_000L,
+          "WEEK",
+          604_800_000L);
   private static final long LONGEST_MS = 1000 * UNIT_MS.get("DAY");
 
   // What the two clocks that need no field are called, here and in other engines.
@@ -108,6 +118,12 @@ record WindowCall(Windows windows, Expression time) {
     return INTERVALS.get(function);
   }
 
+  static SqlException edgeIsNoValue(String name) {
+    return new SqlException(
+        name + " is not a value of an event or a group: every result carries it, in milliseconds",
+        "Select it as it is, and compute from it in the results.");
+  }
+
   static SqlException sessionsAreRefused() {
     return new SqlException(
         "a session ends at a gap between events, and a sample has gaps that the stream has not",
@@ -162,7 +178,7 @@ record WindowCall(Windows windows, Expression time) {
     }
     throw new SqlException(
         "`" + length + "` is not a window length",
-        "Give a whole number of seconds, minutes, hours or days, up to 1000 days, as in %s."
+        "Give a whole number of seconds, minutes, hours, days or weeks, up to 1000 days, as in %s."
             .formatted(EXAMPLE));
   }
 
@@ -200,8 +216,10 @@ record WindowCall(Windows windows, Expression time) {
   }
 
   /** Refuses an edge, such as {@code HOP_END(ts, ...)}, whose arguments give another window. */
-  void checkEdge(Expression edge, FieldResolver scope, Condition where) {
-    if (SqlParsing.unwrap(edge) instanceof Function call && !SqlParsing.arguments(call).isEmpty()) {
+  void checkIfEdge(Expression edge, FieldResolver scope, Condition where) {
+    if (isEdge(edge)
+        && SqlParsing.unwrap(edge) instanceof Function call
+        && !SqlParsing.arguments(call).isEmpty()) {
       String function = SqlParsing.nameOf(call).replaceFirst("_.*", "");
       WindowCall meant =
           of(

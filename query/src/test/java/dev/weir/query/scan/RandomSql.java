@@ -47,6 +47,8 @@ final class RandomSql {
       CAST(FLOOR(10 * LN(ABS(#i) + 2) + LOG10(qty + 20) + EXP(qty)) AS BIGINT)
       CHAR_LENGTH(#s) ==> LENGTH(#1)
       POSITION('/' IN #s)
+      INSTR(#s, '/')
+      CHARACTER_LENGTH(#s) ==> LENGTH(#1)
       EXTRACT(HOUR FROM #t)
       YEAR(#t)
       QUARTER(#t)
@@ -81,6 +83,7 @@ final class RandomSql {
       """
       UPPER(#s)
       LOWER(#s)
+      REVERSE(#s)
       (#s || #s)
       CONCAT(#s, '-', #s) ==> (#1 || '-' || #2)
       TRIM(#s)

@@ -97,6 +97,13 @@ class ComposedQueryTest {
   }
 
   @Test
+  void aQueryThatOnlyChoosesGroupsGivesTheirCounts() {
+    assertThat(parse("SELECT k FROM t GROUP BY @, k HAVING SUM(x) > 3").columns())
+        .map(Composition.Column::name)
+        .containsExactly("events");
+  }
+
+  @Test
   void aRatioWithinArithmeticStaysOneMeasureAndIsNotRepeated() {
     SqlQuery query = parse("SELECT 1 - AVG(x) / 2 m FROM t GROUP BY @ HAVING AVG(x) / 2 > 1");
 
@@ -128,6 +135,8 @@ class ComposedQueryTest {
           SELECT CASE WHEN s > 1 THEN 'a' END FROM #                                   | A measure is a number
           SELECT LN(s) FROM #                                                          | apply it to the results
           SELECT s, DATE_FORMAT(e, 'HH') FROM #                                        | every result carries it
+          SELECT HOUR(TUMBLE_END()), COUNT(*) FROM t GROUP BY @                        | every result carries it
+          SELECT SUM(()) OVER () FROM t GROUP BY @                                     | syntax error
           SELECT COUNT(*) + x FROM t GROUP BY @                                        | not grouped
           SELECT COUNT(*) FROM t WINDOW TUMBLING (SIZE 1 HOUR) GROUP BY k              | Weir's is Flink's
           SELECT COUNT(*) FROM t GROUP BY window(ts, '1 hour'), k                      | Weir's is Flink's
