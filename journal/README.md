@@ -45,6 +45,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Starting cold](cold-start.md)
 - [Coming back from an outage](outages.md)
 - [How much of a broker's fault is Kafka's own](broker-faults.md)
+- [What each fault cost](fault-costs.md)
 - [What may be trusted of Kafka?](trusting-kafka.md)
 
 ## Recounts
@@ -94,6 +95,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [A launcher that does not build, and a class list that is not committed](launcher.md)
 - [The demo's size and its JIT](demo.md)
 - [Removing the tap](tap-removed.md)
+- [Names that a newcomer can guess](names.md)
 
 ## Superseded
 

@@ -49,3 +49,24 @@ target of 90%.** It is met with spread keys in real overload (95%). It is missed
 
 A killed or cut-off reader also widens the next window by about 1.4 times, because three readers do the
 work of four until it is back.
+
+## Fewer and fewer readers
+
+This is the `ladder` experiment of [`weir faults slowness`](../docs/slowness.md).
+One run with each kind of keys, of commit `8ba6f6a`, at 5.5M events/s on a machine of 32 cores. With
+`--exact`, fourteen readers used 7.2 cores with hashed keys and 7.4 with spread keys. All 56 windows
+were on time with no missing input, and no rung's median bound was wider than that of the rung below.
+
+| Readers | Share of exact's need | Hashed: median spend bound (worst window) | Spread | Slowest close, ms |
+|--:|--:|---|---|--:|
+| 14 | 1.9 to 2.0 | Exact | Exact | 227 |
+| 10 | 1.4 | Exact | Exact | 240 |
+| 7 | 1.0 | ±0.74% (0.74%) | ±0.76% (0.76%) | 295 |
+| 5 | 0.7 | ±0.74% (0.74%) | ±1.30% (1.55%) | 315 |
+| 4 | 0.55 | ±0.74% (0.74%) | ±2.14% (3.19%) | 758 |
+| 3 | 0.4 | ±2.78% (4.43%) | ±4.17% (4.57%) | 729 |
+| 1 | 0.14 | ±11.1% (11.3%) | ±13.3% (13.9%) | 629 |
+
+Both runs still failed the profile. The top rung was 1.96 and 1.90 of exact's need, short of 2. And
+with spread keys, when seven readers were restarted together beforehand, at least one had no
+partitions of its own 90 s later. The cause is not known.

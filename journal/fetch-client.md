@@ -26,5 +26,5 @@ They cost about 260 ns an event, which is about half of [a whole sampled event](
 
 **Choice.** Keep the client. It halves the cost of fetching, and it gives what the consumer hides: each
 batch's header, commit markers, and the leader epoch at the end of a log. The risk is confined instead.
-`ArchitectureTest` lets no other package of the product use a non-public class of Kafka's. The lab's
-load generators also use some, and no node runs them.
+`ArchitectureTest` lets no module but `kafka-io` use a non-public class of Kafka's. The load generators'
+batch producers are there for that reason, though no node runs them.

@@ -1,5 +1,5 @@
 # Readers and mergers. Their state is in Kafka, and each takes its CPU limit as its budget.
-# They serve no results, so they open only the monitoring port and hold no key for tokens.
+# They serve no results, so only their monitoring port is reachable, and they hold no key for tokens.
 apiVersion: apps/v1
 kind: Deployment
 metadata:

@@ -32,11 +32,17 @@ public final class InstallDirectory {
    * A folder for large, short-lived files. It is in the user's cache if Weir is installed where the
    * user cannot write, and never in the system's temporary folder, which is often memory.
    */
-  public static Path scratch() throws IOException {
-    return Files.createDirectories(
+  public static Path scratch() {
+    Path folder =
         Files.isWritable(path())
             ? path().resolve(".weir")
-            : Path.of(System.getProperty("user.home"), ".cache", "weir"));
+            : Path.of(System.getProperty("user.home"), ".cache", "weir");
+    try {
+      return Files.createDirectories(folder);
+    } catch (IOException e) {
+      throw new SetupException(
+          "Cannot create %s. Unpack Weir in a folder that you can write to.".formatted(folder), e);
+    }
   }
 
   /** The command {@code bin/weir ARGUMENTS}, which builds nothing. */

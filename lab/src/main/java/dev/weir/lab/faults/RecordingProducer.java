@@ -1,5 +1,7 @@
 package dev.weir.lab.faults;
 
+import static java.util.Map.entry;
+
 import dev.weir.core.job.Job;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.lab.faults.rig.Wait;
@@ -46,16 +48,18 @@ final class RecordingProducer implements LoadSource {
   /** Keys are hashed to so many slots, which are dealt out to the partitions of the moment. */
   private static final int SLOTS = 720;
 
+  /**
+   * Only one request is in flight. A broker takes any sequence number from a producer that is new
+   * to it, so a broker that has just restarted could refuse the first batch, accept the second, and
+   * then refuse the first as out of order at every retry (KAFKA-14359).
+   */
   private static final Map<String, Object> SETTINGS =
-      Map.of(
-          "compression.type",
-          "lz4",
-          "linger.ms",
-          20,
-          "batch.size",
-          256 << 10,
-          "metadata.max.age.ms",
-          1000);
+      Map.ofEntries(
+          entry("compression.type", "lz4"),
+          entry("linger.ms", 20),
+          entry("batch.size", 256 << 10),
+          entry("metadata.max.age.ms", 1000),
+          entry("max.in.flight.requests.per.connection", 1));
 
   private final KafkaSettings kafka;
   private final Job job;
