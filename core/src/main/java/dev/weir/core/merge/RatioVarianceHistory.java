@@ -44,9 +44,9 @@ final class RatioVarianceHistory {
   private static final double SHARE_OF_SKIPPING = 1 / 3.0;
 
   /**
-   * A source that some measure reads, with the arm that it must keep to.
+   * A source that some measure reads, and the relative arm that its sample should aim for.
    *
-   * @param share of the usual aim
+   * @param share what that aim is multiplied by, which is less than 1 in a ratio
    */
   private record Demand(
       int source, ConfidenceConstants confidence, SourceTarget target, double share) {}

@@ -3,8 +3,10 @@ package dev.weir.lab.bench;
 import dev.weir.lab.firehose.WindowReport;
 import dev.weir.lab.firehose.WindowReportSummary;
 import dev.weir.tools.verify.audit.AuditReport;
+import dev.weir.tools.verify.audit.ContractBreach;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * One contender's results as compared with the truth, by the verifier or by the firehose's judge.
@@ -31,10 +33,11 @@ record AuditedResults(List<Window> windows, List<String> violations) {
       double medianArm,
       ContenderMeasurement.Bounds bounds) {}
 
-  static AuditedResults of(AuditReport report) {
+  static AuditedResults of(AuditReport report, Set<ContractBreach> excused) {
     return new AuditedResults(
         report.windows().stream().map(AuditedResults::window).toList(),
         report.violations().stream()
+            .filter(v -> !excused.contains(v.breach()))
             .map(v -> "%s x%d, such as %s".formatted(v.breach(), v.count(), v.examples().get(0)))
             .toList());
   }
@@ -57,8 +60,8 @@ record AuditedResults(List<Window> windows, List<String> violations) {
         window.eventsDecoded(),
         orOpen(window.medianArm()),
         new ContenderMeasurement.Bounds(
-            orOpen(window.medianArms().get("spend")),
-            orOpen(window.medianArms().get("ctr")),
+            orOpen(window.medianArms().getOrDefault("spend", window.medianArm())),
+            orOpen(window.medianArms().getOrDefault("ctr", Double.NaN)),
             window.spendWithinTarget(),
             window.reasons().contains("missing_input")));
   }

@@ -3,6 +3,7 @@ package dev.weir.lab.bench;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.SetupException;
 import dev.weir.tools.generate.LoadOverrideOptions;
+import dev.weir.tools.traffic.Example;
 import dev.weir.tools.traffic.Scenario;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,13 @@ final class BenchOptions {
       names = "--scale",
       description = "The share of the reference load. Default: 0.05, or 0.02 in a sweep.")
   private Double scale;
+
+  @Option(
+      names = "--example",
+      paramLabel = "NAME",
+      description =
+          "The job: ${COMPLETION-CANDIDATES}. Of the Flinks, all but pacing have only flink-sql.")
+  Example example = Example.PACING;
 
   @Mixin private LoadOverrideOptions load = new LoadOverrideOptions();
 
@@ -132,7 +140,10 @@ final class BenchOptions {
       throw new SetupException(
           "The firehose sends ready-made batches, so it has no --stock-producer.");
     }
-    return new Workload(load.at(scale), scenarios, burstFactor, seed + 2L * run);
+    if (firehose && example != Example.PACING) {
+      throw new SetupException("The firehose sends only the pacing job's events.");
+    }
+    return new Workload(load.at(scale), scenarios, burstFactor, seed + 2L * run, example);
   }
 
   /** The share of a contender's CPU that one of its processes gets. */

@@ -36,7 +36,7 @@ final class BenchRunner {
     List<Contender> yardsticks = new ArrayList<>();
     if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.EXACT_IN_BURST)) {
       yardsticks.add(
-          Contender.parse("exact").inCpus(EngineKind.EXACT.ampleCores(workload.peakRate())));
+          Contender.parse("exact").inCpus(EngineKind.EXACT.ampleCores(workload.peakWork())));
     }
     if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.FLINK_AT_NORMAL)) {
       // With few tasks, since idle ones cost CPU too and would inflate what Flink is said to need.
@@ -67,7 +67,7 @@ final class BenchRunner {
           contender.inCpus(
               switch (contender.unit()) {
                 case CPUS -> 1;
-                case AMPLE -> contender.engine().ampleCores(workload.peakRate());
+                case AMPLE -> contender.engine().ampleCores(workload.peakWork());
                 case EXACT_IN_BURST -> exactCpus;
                 case FLINK_AT_NORMAL -> flinkCpus;
               }));

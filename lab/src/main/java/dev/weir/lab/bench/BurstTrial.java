@@ -32,8 +32,6 @@ final class BurstTrial {
     }
   }
 
-  static final String INPUT = "impressions";
-
   private static final long LONGEST_START_MS = 120_000;
   private static final long READ_CPU_EVERY_MS = 25;
 
@@ -59,7 +57,7 @@ final class BurstTrial {
     CoreSet forLoad = spare.count() < options.loadCores(workload) ? cores : spare;
     try (TrialBroker broker = new TrialBroker(folder, forLoad)) {
       LocalKafka kafka = broker.kafka();
-      workload.topic(INPUT).ensure(kafka.settings());
+      workload.topic().ensure(kafka.settings());
       try {
         enter(contenders, cores, forLoad, kafka.settings());
         awaitStart(kafka.settings());
@@ -109,7 +107,7 @@ final class BurstTrial {
       free = free.skip(own.count());
       Path home = folder.resolve(topics.namespace());
       EngineLauncher launcher = new EngineLauncher(options);
-      var processes = launcher.start(contender, kafka.bootstrap(), topics, home);
+      var processes = launcher.start(contender, workload, kafka.bootstrap(), topics, home);
       entrants.add(new ContenderProcesses(contender, own, processes, kafka, topics));
       if (options.mergerApart) {
         mergers.add(launcher.startMerger(contender, kafka.bootstrap(), home, forLoad));
@@ -140,7 +138,8 @@ final class BurstTrial {
         TrialSchedule.startingAfter(
             System.currentTimeMillis() + TrialSchedule.BOOT_MS,
             options.warmUpSeconds * 1000L,
-            options.burstSeconds * 1000L);
+            options.burstSeconds * 1000L,
+            workload.latenessMs());
     ChildProcess generator = startLoad(kafka.bootstrap(), schedule, cores);
 
     // Sharing one core with its work, a JIT needs minutes. So as a rule nobody is confined until
@@ -154,7 +153,7 @@ final class BurstTrial {
     ProducerAndBrokerCpu before = ProducerAndBrokerCpu.read(generator.pid(), broker);
     watch(schedule.burstEndMs(), () -> false);
     upstream = ProducerAndBrokerCpu.read(generator.pid(), broker).minus(before);
-    watch(schedule.burstEndMs() + DEADLINE_MS, () -> false);
+    watch(schedule.burstEndMs() + schedule.latenessMs() + DEADLINE_MS, () -> false);
     watch(schedule.giveUpMs(), () -> allArrived(schedule));
     return schedule;
   }

@@ -45,7 +45,7 @@ record ContenderMeasurement(
   /**
    * How wide one window's bounds are, as shares of their estimates. An open one counts as infinite.
    *
-   * @param spend the median over groups
+   * @param spend the median over groups; in a job with no spend, of each row's widest bound
    * @param clickRate the same
    * @param spendWithinTarget the share of all spend whose own bound is within the target
    */

@@ -5,7 +5,7 @@ import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.TopicNames;
-import dev.weir.query.JobFile;
+import dev.weir.tools.traffic.Example;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +18,8 @@ import java.util.Map;
 final class EngineLauncher {
 
   private static final Duration BUILD_TIMEOUT = Duration.ofMinutes(20);
+  private static final List<EngineKind> RUN_ANY_JOB =
+      List.of(EngineKind.WEIR, EngineKind.EXACT, EngineKind.FLINK_SQL);
 
   private final BenchOptions options;
 
@@ -28,6 +30,10 @@ final class EngineLauncher {
   /** Has a launcher build whatever it needs now, and not while a trial is under way. */
   void build(Contender contender) {
     EngineKind engine = contender.engine();
+    if (options.example != Example.PACING && !RUN_ANY_JOB.contains(engine)) {
+      throw new SetupException(
+          engine + " runs only the pacing job. Use one of " + RUN_ANY_JOB + ".");
+    }
     if (engine.isFlink() || engine == EngineKind.CHECKOUT) {
       Path log = options.workDir().resolve("build.log");
       ChildProcess help =
@@ -40,12 +46,14 @@ final class EngineLauncher {
   }
 
   /** Starts the processes of a contender that publishes to the namespace's results topic. */
-  List<ChildProcess> start(Contender contender, String bootstrap, TopicNames topics, Path folder)
+  List<ChildProcess> start(
+      Contender contender, Workload workload, String bootstrap, TopicNames topics, Path folder)
       throws IOException {
     EngineKind engine = contender.engine();
     int processes = engine.isFlink() || engine == EngineKind.UNIFORM ? 1 : options.nodes;
     Path job = Files.createDirectories(folder).resolve("job.yaml");
-    Files.writeString(job, jobText(contender) + "\nnamespace: " + topics.namespace() + "\n");
+    Files.writeString(
+        job, jobText(contender, workload) + "\nnamespace: " + topics.namespace() + "\n");
     // It warms up on the whole machine, but must size itself for the cores that it will be held to.
     int cores = contender.cores() / (options.givesWholeCores(contender, processes) ? processes : 1);
     String jvm = CpuTime.KEEP_COMPILERS + " -XX:ActiveProcessorCount=" + cores;
@@ -77,10 +85,10 @@ final class EngineLauncher {
   }
 
   /** Another version may not know all that this one's example says. */
-  private String jobText(Contender contender) throws IOException {
+  private String jobText(Contender contender, Workload workload) throws IOException {
     return contender.engine() == EngineKind.CHECKOUT
         ? Files.readString(checkout(contender).resolve("examples/pacing.yaml"))
-        : JobFile.defaultText();
+        : workload.jobText();
   }
 
   /** Starts a merger for the readers that {@link #start} started in the same folder. */
@@ -134,9 +142,9 @@ final class EngineLauncher {
     return arguments;
   }
 
-  private static List<String> flink(
-      String variant, Contender contender, TopicNames topics, Path data) {
+  private List<String> flink(String variant, Contender contender, TopicNames topics, Path data) {
     return List.of(
+        "--example=" + options.example.name(),
         "--variant=" + variant,
         "--parallelism=" + contender.cores(),
         "--results=" + topics.results(),

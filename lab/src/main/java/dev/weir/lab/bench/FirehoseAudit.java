@@ -5,6 +5,7 @@ import static dev.weir.lab.bench.TrialSchedule.WINDOW_MS;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.lab.firehose.ResultJudge;
 import dev.weir.lab.firehose.WindowReport;
+import dev.weir.tools.traffic.Example;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,7 +20,7 @@ final class FirehoseAudit implements AutoCloseable {
   /** Make it before the load starts. */
   FirehoseAudit(KafkaSettings kafka, List<ContenderProcesses> entrants) {
     List<String> jobs = entrants.stream().map(entrant -> entrant.topics().namespace()).toList();
-    judge = new ResultJudge(kafka, BurstTrial.INPUT, jobs, /* pumps= */ 1);
+    judge = new ResultJudge(kafka, Example.PACING.topic(), jobs, /* pumps= */ 1);
   }
 
   /** Waits for the burst's last window to be judged, and checks that the pump did its part. */

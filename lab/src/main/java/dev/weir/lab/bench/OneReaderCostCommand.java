@@ -1,6 +1,7 @@
 package dev.weir.lab.bench;
 
 import dev.weir.lab.common.Quantiles;
+import dev.weir.tools.traffic.Example;
 import dev.weir.tools.traffic.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -91,7 +92,11 @@ final class OneReaderCostCommand implements Callable<Integer> {
     List<Scenario> scenarios = new ArrayList<>(asked.scenarios());
     scenarios.add(Scenario.SPREAD_KEYS);
     return new Workload(
-        asked.load().withCampaigns(campaigns), scenarios, asked.burstFactor(), asked.seed());
+        asked.load().withCampaigns(campaigns),
+        scenarios,
+        asked.burstFactor(),
+        asked.seed(),
+        Example.PACING);
   }
 
   /** The first of a trial's measurements is that of {@code --exact}. */

@@ -1,6 +1,7 @@
 package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.tools.traffic.Example;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -88,7 +89,11 @@ final class OverloadCommand implements Callable<Integer> {
   private void record(ContenderMeasurement measurement, Workload workload) throws IOException {
     Contender asked = Contender.parse(measurement.name());
     if (points != null && asked.unit() == Contender.Unit.EXACT_IN_BURST) {
-      String series = asked.engine() + " " + workload.scenarioNames().replace(',', ' ');
+      String load =
+          workload.example() == Example.PACING
+              ? workload.scenarioNames().replace(',', ' ')
+              : workload.example().toString();
+      String series = asked.engine() + " " + load;
       new OverloadCurvePlot(points)
           .add(OverloadCurvePlot.Run.of(series, asked.amount(), measurement));
     }

@@ -6,28 +6,31 @@ import static dev.weir.lab.bench.TrialSchedule.WINDOW_MS;
 import dev.weir.core.job.Job;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.lab.common.Quantiles;
-import dev.weir.query.JobFile;
 import dev.weir.tools.common.WorkShare;
+import dev.weir.tools.traffic.Example;
 import dev.weir.tools.verify.Verifier;
 import dev.weir.tools.verify.audit.Audit;
+import dev.weir.tools.verify.audit.ContractBreach;
 import dev.weir.tools.verify.truth.InputCensus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /** Turns a finished trial into a measurement of each contender. */
 final class TrialScorer {
 
-  private final Job job = JobFile.parse(JobFile.defaultText());
+  private final Job job;
   private final KafkaSettings kafka;
   private final Workload workload;
   private final TrialSchedule schedule;
 
   TrialScorer(KafkaSettings kafka, Workload workload, TrialSchedule schedule) {
+    job = workload.job();
     this.kafka = kafka;
     this.workload = workload;
     this.schedule = schedule;
@@ -42,7 +45,14 @@ final class TrialScorer {
   Auditor readLog(List<ContenderProcesses> entrants) throws InterruptedException {
     int threads = Runtime.getRuntime().availableProcessors();
     InputCensus census = verifier(entrants.get(0)).census(WorkShare.WHOLE, List.of(), threads);
-    return entrant -> AuditedResults.of(verifier(entrant).audit(List.of(census)));
+    return entrant -> AuditedResults.of(verifier(entrant).audit(List.of(census)), excused(entrant));
+  }
+
+  /** Flink's SQL for the other examples counts no events, so only its answers are checked. */
+  private Set<ContractBreach> excused(ContenderProcesses entrant) {
+    boolean countsNone =
+        entrant.contender().engine().isFlink() && workload.example() != Example.PACING;
+    return countsNone ? Set.of(ContractBreach.EVENT_COUNT) : Set.of();
   }
 
   /** Each is audited before its {@code rerun}, which may delete its results. */
@@ -52,9 +62,7 @@ final class TrialScorer {
       Function<ContenderProcesses, ReplayOutcome> rerun)
       throws InterruptedException {
     long burstEvents =
-        workload
-            .topic(BurstTrial.INPUT)
-            .eventsBetween(kafka, schedule.burstStartMs(), schedule.burstEndMs());
+        workload.topic().eventsBetween(kafka, schedule.burstStartMs(), schedule.burstEndMs());
     List<ContenderMeasurement> measurements = new ArrayList<>();
     for (ContenderProcesses entrant : entrants) {
       AuditedResults audited = auditor.audit(entrant);
@@ -119,7 +127,7 @@ final class TrialScorer {
 
   private long delayMs(ContenderProcesses entrant, AuditedResults.Window window) {
     long arrivedMs = entrant.arrivals().of(window.startMs()).orElse(schedule.giveUpMs());
-    return arrivedMs - window.startMs() - WINDOW_MS;
+    return arrivedMs - window.startMs() - WINDOW_MS - schedule.latenessMs();
   }
 
   private static double sum(

@@ -3,15 +3,19 @@ package dev.weir.lab.bench;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.cli.local.InstallDirectory;
+import dev.weir.core.job.Job;
 import dev.weir.lab.firehose.KeyPartitioning;
+import dev.weir.query.JobFile;
 import dev.weir.tools.generate.InputTopicSpec;
 import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.Example;
 import dev.weir.tools.traffic.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The traffic of one trial, as commands for the generator. */
-record Workload(BaseLoad load, List<Scenario> scenarios, double burstFactor, long seed) {
+record Workload(
+    BaseLoad load, List<Scenario> scenarios, double burstFactor, long seed, Example example) {
 
   /** What the generator and the broker together get through on one core. */
   private static final int EVENTS_PER_LOAD_CORE = 200_000;
@@ -24,18 +28,41 @@ record Workload(BaseLoad load, List<Scenario> scenarios, double burstFactor, lon
   /** A cold generator and a cold broker may fall behind, as long as they catch up. */
   private static final long WARM_UP_LAG_MS = 15_000;
 
+  /** About how many pacing events cost as much as one line of the access log. */
+  private static final int ACCESS_LOG_COST = 5;
+
   static final long LAG_MS = 3000;
 
   /** Any more, and a slow engine would still be behind when the real burst began. */
   private static final double REHEARSAL_FACTOR = 5;
 
   Workload withoutBurst() {
-    return new Workload(load, scenarios, 1, seed);
+    return new Workload(load, scenarios, 1, seed, example);
   }
 
   /** A topic for it that deletes nothing. */
-  InputTopicSpec topic(String name) {
-    return new InputTopicSpec(name, load.partitions(), 0, 0);
+  InputTopicSpec topic() {
+    return new InputTopicSpec(example.topic(), load.partitions(), 0, 0);
+  }
+
+  /** The text of its job, with no namespace. */
+  String jobText() {
+    return JobFile.read(InstallDirectory.path().resolve("examples/" + example + ".yaml"))
+        .replaceFirst("(?m)^namespace:.*$", "");
+  }
+
+  Job job() {
+    return JobFile.parse(jobText());
+  }
+
+  /** How long after its end a window closes. */
+  long latenessMs() {
+    return job().queries().get(0).composition().map(query -> query.closeMs(0)).orElse(0L);
+  }
+
+  /** The peak rate of pacing events that would take an engine as much CPU, roughly. */
+  double peakWork() {
+    return peakRate() * (example == Example.ACCESS_LOG ? ACCESS_LOG_COST : 1);
   }
 
   double peakRate() {
@@ -54,7 +81,8 @@ record Workload(BaseLoad load, List<Scenario> scenarios, double burstFactor, lon
 
   List<String> warmUp(String bootstrap, TrialSchedule schedule, long rehearsalMs) {
     long lengthMs = schedule.warmMs() - schedule.startMs();
-    Workload gentle = new Workload(load, scenarios, Math.min(burstFactor, REHEARSAL_FACTOR), seed);
+    Workload gentle =
+        new Workload(load, scenarios, Math.min(burstFactor, REHEARSAL_FACTOR), seed, example);
     return gentle.generate(
         bootstrap,
         seed + 1,
@@ -123,6 +151,7 @@ record Workload(BaseLoad load, List<Scenario> scenarios, double burstFactor, lon
         "generate",
         "--bootstrap=" + bootstrap,
         "--seed=" + seed,
+        "--example=" + example,
         "--scenario=" + scenarioNames(),
         "--rate=" + load.eventsPerSecond(),
         "--campaigns=" + load.campaigns(),
@@ -142,12 +171,12 @@ record Workload(BaseLoad load, List<Scenario> scenarios, double burstFactor, lon
 
   @Override
   public String toString() {
-    return "%s, %,.0f to %,.0f events/s, %d campaigns, %d partitions, seed %d"
+    return "%s, %,.0f to %,.0f events/s, %s, %d partitions, seed %d"
         .formatted(
             scenarioNames(),
             load.eventsPerSecond(),
             peakRate(),
-            load.campaigns(),
+            example == Example.PACING ? load.campaigns() + " campaigns" : example,
             load.partitions(),
             seed);
   }

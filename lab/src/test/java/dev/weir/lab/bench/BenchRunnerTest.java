@@ -46,8 +46,8 @@ class BenchRunnerTest {
 
   @Test
   void theBurstStartsInsideAWindowAndEndsOnAClose() {
-    TrialSchedule schedule = TrialSchedule.startingAfter(3_000, 40_000, 25_000);
-    assertThat(schedule).isEqualTo(new TrialSchedule(3_000, 50_000, 65_000, 90_000));
+    TrialSchedule schedule = TrialSchedule.startingAfter(3_000, 40_000, 25_000, 0);
+    assertThat(schedule).isEqualTo(new TrialSchedule(3_000, 50_000, 65_000, 90_000, 0));
     assertThat(schedule.firstBurstWindowMs()).isEqualTo(60_000);
   }
 

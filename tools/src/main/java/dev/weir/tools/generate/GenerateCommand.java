@@ -10,8 +10,10 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.traffic.BaseLoad;
+import dev.weir.tools.traffic.Example;
 import dev.weir.tools.traffic.Traffic;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -38,8 +40,17 @@ public final class GenerateCommand implements Callable<Integer> {
   @Mixin private KafkaOptions kafkaOptions;
   @Mixin private TrafficOptions trafficOptions;
 
-  @Option(names = "--topic", description = "Created if absent. Default: ${DEFAULT-VALUE}.")
-  private String topic = "impressions";
+  @Option(
+      names = "--topic",
+      description = "Created if absent. Default: the example's, such as impressions.")
+  private String chosenTopic;
+
+  @Option(
+      names = "--example",
+      paramLabel = "NAME",
+      description =
+          "The job in examples/ to send events for: ${COMPLETION-CANDIDATES}. Default: pacing.")
+  private Example example = Example.PACING;
 
   @Option(
       names = "--retention",
@@ -96,13 +107,15 @@ public final class GenerateCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     KafkaSettings kafka = kafkaOptions.connect();
     BaseLoad load = trafficOptions.load();
+    String topic = Objects.requireNonNullElse(chosenTopic, example.topic());
     int partitions =
         new InputTopicSpec(topic, load.partitions(), millis(retention), retentionMb << 20)
             .ensure(kafka);
-    Traffic traffic = trafficOptions.traffic(load.withPartitions(partitions));
+    Traffic traffic = trafficOptions.traffic(load.withPartitions(partitions), example);
     Generator.Options options =
         new Generator.Options(
             topic,
+            example,
             traffic,
             trafficOptions.durationMs(),
             part,

@@ -4,7 +4,7 @@ import static dev.weir.tools.traffic.Traffic.TRANSACTION_MS;
 
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.traffic.AdEvent;
-import dev.weir.tools.traffic.EventWriter;
+import dev.weir.tools.traffic.RecordWriter;
 import dev.weir.tools.traffic.Traffic;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +23,7 @@ final class SenderThread {
   private final WorkShare share;
   private final EventSink sink;
   private final Optional<AckFile> ackFile;
-  private final EventWriter writer;
+  private final RecordWriter writer;
   private final AdEvent event = new AdEvent();
 
   // Read or written by the supervising thread.
@@ -39,7 +39,7 @@ final class SenderThread {
     this.share = share;
     this.sink = sink;
     this.ackFile = ackFile;
-    this.writer = new EventWriter(traffic);
+    this.writer = options.example().writer(traffic);
   }
 
   /** Returns once every event is acknowledged, or sending has failed. */

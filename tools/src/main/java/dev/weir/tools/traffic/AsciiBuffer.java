@@ -75,6 +75,11 @@ final class AsciiBuffer {
     return this;
   }
 
+  AsciiBuffer uuid(long high, long low) {
+    hex(high, 8).add('-').hex(high >>> 32, 4).add('-').hex(high >>> 48, 4);
+    return add('-').hex(low, 4).add('-').hex(low >>> 16, 12);
+  }
+
   /** Spreads the lowest eight nibbles over eight bytes, and turns them all into digits at once. */
   private static long eightHexDigits(long bits) {
     long nibbles = bits & 0xFFFFFFFFL;

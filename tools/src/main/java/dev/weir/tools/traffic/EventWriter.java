@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * <p>Decompression is a large part of a reader's cost, so the filler matters: values are about 450
  * bytes, with enough random identifiers that lz4 leaves about 180, as it does of real ad events.
  */
-public final class EventWriter {
+public final class EventWriter implements RecordWriter {
 
   /** The producers' own clock. It is not the real time, so a seed always gives the same bytes. */
   private static final long EPOCH_MS = 1_700_000_000_000L;
@@ -73,7 +73,7 @@ public final class EventWriter {
     keys = traffic.keys();
   }
 
-  /** The record's key, or null. The array may be shared, and must not be changed. */
+  @Override
   public byte[] key(AdEvent event) {
     return switch (event.key) {
       case WELL_FORMED -> keys.of(event);
@@ -83,7 +83,7 @@ public final class EventWriter {
     };
   }
 
-  /** The record's value in a new array, or null. */
+  @Override
   public byte[] value(AdEvent event) {
     if (event.defect == EventDefect.NULL_VALUE) {
       return null;
@@ -134,10 +134,7 @@ public final class EventWriter {
   }
 
   private void id() {
-    long high = random.nextLong();
-    long low = random.nextLong();
-    out.add(ID_NAME).hex(high, 8).add('-').hex(high >>> 32, 4).add('-').hex(high >>> 48, 4);
-    out.add('-').hex(low, 4).add('-').hex(low >>> 16, 12).add('"');
+    out.add(ID_NAME).uuid(random.nextLong(), random.nextLong()).add('"');
   }
 
   private void cost(AdEvent event) {

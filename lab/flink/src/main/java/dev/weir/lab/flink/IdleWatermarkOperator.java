@@ -63,7 +63,7 @@ final class IdleWatermarkOperator extends AbstractStreamOperator<AdEvent>
 
   private void advance(long timeMs) {
     if (timeMs > watermarkMs && timeMs != Watermark.MAX_WATERMARK.getTimestamp()) {
-      for (; nextTickMs <= timeMs; nextTickMs += PacingJob.WINDOW_MS) {
+      for (; nextTickMs <= timeMs; nextTickMs += FlinkBaseline.WINDOW_MS) {
         output.collect(new StreamRecord<>(new AdEvent(), nextTickMs));
       }
       watermarkMs = timeMs;

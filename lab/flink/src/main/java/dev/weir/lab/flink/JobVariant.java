@@ -81,7 +81,7 @@ enum JobVariant {
   abstract DataStream<GroupTotals> sum(DataStream<AdEvent> events);
 
   static TumblingEventTimeWindows windows() {
-    return TumblingEventTimeWindows.of(Duration.ofMillis(PacingJob.WINDOW_MS));
+    return TumblingEventTimeWindows.of(Duration.ofMillis(FlinkBaseline.WINDOW_MS));
   }
 
   private static GroupTotals totals(Row row) {

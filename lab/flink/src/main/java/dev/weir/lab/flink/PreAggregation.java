@@ -31,7 +31,7 @@ final class PreAggregation extends AbstractStreamOperator<GroupTotals>
 
   @Override
   public void processElement(StreamRecord<AdEvent> record) {
-    long lastMs = PacingJob.windowOf(record.getTimestamp()) + PacingJob.WINDOW_MS - 1;
+    long lastMs = FlinkBaseline.windowOf(record.getTimestamp()) + FlinkBaseline.WINDOW_MS - 1;
     if (current == null || lastMs != currentLastMs) {
       current = windows.computeIfAbsent(lastMs, unused -> new HashMap<>());
       currentLastMs = lastMs;

@@ -16,8 +16,7 @@ import org.apache.kafka.common.serialization.StringSerializer;
  * Writes a window's rows and its {@code window} record in one transaction. Flink's own exactly-once
  * sink commits only at checkpoints, which would hold every result for up to ten seconds.
  */
-final class TransactionalResultSink
-    extends ProcessAllWindowFunction<GroupTotals, Void, TimeWindow> {
+abstract class TransactionalResultSink<T> extends ProcessAllWindowFunction<T, Void, TimeWindow> {
   private static final long serialVersionUID = 1;
 
   private static final long DEADLINE_MS = 2000;
@@ -25,9 +24,11 @@ final class TransactionalResultSink
 
   private final String bootstrap;
   private final String topic;
+  private final long latenessMs;
   private transient KafkaProducer<String, String> producer;
 
-  TransactionalResultSink(String bootstrap, String topic) {
+  TransactionalResultSink(String bootstrap, String topic, long latenessMs) {
+    this.latenessMs = latenessMs;
     this.bootstrap = bootstrap;
     this.topic = topic;
   }
@@ -49,54 +50,36 @@ final class TransactionalResultSink
   }
 
   @Override
-  public void process(Context context, Iterable<GroupTotals> groups, Collector<Void> unused) {
-    TimeWindow window = context.window();
-    GroupTotals all = new GroupTotals();
-    groups.forEach(all::add);
-    boolean late = System.currentTimeMillis() > window.getEnd() + DEADLINE_MS - COMMIT_MARGIN_MS;
-
+  public void process(Context context, Iterable<T> groups, Collector<Void> unused) {
+    long dueMs = context.window().getEnd() + latenessMs + DEADLINE_MS;
+    boolean late = System.currentTimeMillis() > dueMs - COMMIT_MARGIN_MS;
     producer.beginTransaction();
-    int rows = 0;
-    for (GroupTotals totals : groups) {
-      if (!totals.groupKey.equals(GroupKey.NONE)) {
-        send(row(start("row", window, all, late), totals));
-        rows++;
-      }
-    }
-    ObjectNode summary = start("window", window, all, late);
-    summary.put("shards", 1).put("rows", rows).put("events", all.events);
-    summary.put("events_decoded", all.events).put("events_missing", 0);
-    summary.put("events_invalid", all.invalid);
-    for (String measure : List.of("spend", "impressions", "clicks")) {
-      summary.withObjectProperty("unlisted").putObject(measure).put("low", 0).put("high", 0);
-    }
-    send(summary);
+    records(context.window(), groups, late).forEach(this::send);
     producer.commitTransaction();
   }
 
-  private static ObjectNode start(String kind, TimeWindow window, GroupTotals all, boolean late) {
-    ObjectNode json = JsonNodeFactory.instance.objectNode();
-    json.put("kind", kind).put("query", "pacing").put("shard", 0);
-    json.put("window_start", window.getStart()).put("window_end", window.getEnd());
-    json.put("confidence", 0.95).put("late", late).put("degraded", all.invalid > 0);
-    var reasons = json.putArray("reasons");
-    if (all.invalid > 0) {
-      reasons.add("invalid_input");
+  /** A window's rows, and then its {@code window} record. */
+  abstract List<ObjectNode> records(TimeWindow window, Iterable<T> groups, boolean late);
+
+  static ObjectNode summarize(
+      ObjectNode json, int rows, long events, long invalid, List<String> sums) {
+    json.put("shards", 1).put("rows", rows).put("events", events);
+    json.put("events_decoded", events).put("events_missing", 0).put("events_invalid", invalid);
+    for (String measure : sums) {
+      json.withObjectProperty("unlisted").putObject(measure).put("low", 0).put("high", 0);
     }
     return json;
   }
 
-  private static ObjectNode row(ObjectNode json, GroupTotals totals) {
-    GroupKey group = GroupKey.of(totals.groupKey);
-    json.put("basis", "exact");
-    json.putObject("group").put("campaign_id", group.campaign()).put("region", group.region());
-    Double ctr = totals.impressions == 0 ? null : (double) totals.clicks / totals.impressions;
-    ObjectNode measures = json.putObject("measures");
-    for (String part : List.of("estimate", "low", "high")) {
-      measures.withObjectProperty("spend").put(part, totals.spend);
-      measures.withObjectProperty("impressions").put(part, totals.impressions);
-      measures.withObjectProperty("clicks").put(part, totals.clicks);
-      measures.withObjectProperty("ctr").put(part, ctr);
+  static ObjectNode start(
+      String kind, String query, TimeWindow window, boolean late, long invalid) {
+    ObjectNode json = JsonNodeFactory.instance.objectNode();
+    json.put("kind", kind).put("query", query).put("shard", 0);
+    json.put("window_start", window.getStart()).put("window_end", window.getEnd());
+    json.put("confidence", 0.95).put("late", late).put("degraded", invalid > 0);
+    var reasons = json.putArray("reasons");
+    if (invalid > 0) {
+      reasons.add("invalid_input");
     }
     return json;
   }

@@ -1,9 +1,11 @@
 package dev.weir.lab.flink;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -25,13 +27,13 @@ import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** The pacing query, computed exactly by Flink in this JVM and published in Weir's format. */
+/** An example's query, computed exactly by Flink in this JVM and published in Weir's format. */
 @Command(
     name = "flink-baseline",
-    description = "Runs the pacing job exactly on Flink, in the foreground.",
+    description = "Runs the pacing job, or another example, exactly on Flink, in the foreground.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true)
-public final class PacingJob implements Callable<Integer> {
+public final class FlinkBaseline implements Callable<Integer> {
 
   static final long WINDOW_MS = 10_000;
 
@@ -44,8 +46,14 @@ public final class PacingJob implements Callable<Integer> {
   @Option(names = "--variant", defaultValue = "standard", description = "standard, fastest or sql.")
   private JobVariant variant;
 
-  @Option(names = "--topic", defaultValue = "impressions", description = "The input topic.")
-  private String topic;
+  @Option(names = "--topic", description = "The pacing job's input topic.")
+  private String topic = "impressions";
+
+  @Option(
+      names = "--example",
+      defaultValue = "pacing",
+      description = "pacing, yahoo or access-log. The last two have only the sql variant.")
+  private String example;
 
   @Option(names = "--results", defaultValue = "weir.results", description = "The results topic.")
   private String results;
@@ -72,7 +80,7 @@ public final class PacingJob implements Callable<Integer> {
   private int pollRecords;
 
   public static void main(String[] args) {
-    var command = new CommandLine(new PacingJob()).setCaseInsensitiveEnumValuesAllowed(true);
+    var command = new CommandLine(new FlinkBaseline()).setCaseInsensitiveEnumValuesAllowed(true);
     System.exit(command.execute(args));
   }
 
@@ -82,11 +90,27 @@ public final class PacingJob implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    Optional<ExampleSqlJob> sqlJob =
+        Optional.of(example.toUpperCase(Locale.ROOT).replace('-', '_'))
+            .filter(name -> !name.equals("PACING"))
+            .map(ExampleSqlJob::valueOf);
+    topic = sqlJob.map(ExampleSqlJob::topic).orElse(topic);
     long firstWindowMs = windowOf(prepareTopics());
     Path checkpoints = dataDir == null ? Files.createTempDirectory("flink-baseline") : dataDir;
     var environment =
         StreamExecutionEnvironment.createLocalEnvironment(parallelism, settings(checkpoints));
 
+    if (sqlJob.isPresent()) {
+      addSqlJob(sqlJob.get(), environment, firstWindowMs);
+    } else {
+      addPacingJob(environment, firstWindowMs);
+    }
+    System.out.println("Flink publishes to " + results + " from window " + firstWindowMs);
+    environment.execute(example);
+    return 0;
+  }
+
+  private void addPacingJob(StreamExecutionEnvironment environment, long firstWindowMs) {
     KafkaSource<AdEvent> source =
         KafkaSource.<AdEvent>builder()
             .setBootstrapServers(bootstrap)
@@ -111,11 +135,24 @@ public final class PacingJob implements Callable<Integer> {
     variant
         .sum(events)
         .windowAll(JobVariant.windows())
-        .process(new TransactionalResultSink(bootstrap, results))
+        .process(new PacingResults(bootstrap, results), Types.VOID)
         .name("publish");
-    System.out.println("Flink publishes to " + results + " from window " + firstWindowMs);
-    environment.execute("pacing");
-    return 0;
+  }
+
+  private void addSqlJob(
+      ExampleSqlJob job, StreamExecutionEnvironment environment, long firstWindowMs)
+      throws IOException {
+    String options =
+        """
+        'properties.bootstrap.servers' = '%s', 'properties.group.id' = '%s.flink',
+        'scan.startup.mode' = 'timestamp', 'scan.startup.timestamp-millis' = '%d',
+        'properties.isolation.level' = 'read_committed', 'properties.max.poll.records' = '%d',
+        'properties.receive.buffer.bytes' = '-1'"""
+            .formatted(bootstrap, results, firstWindowMs, pollRecords);
+    job.rows(environment, options, Path.of(System.getProperty("weir.examples")))
+        .windowAll(JobVariant.windows())
+        .process(new SqlResults(bootstrap, results, job.shape()), Types.VOID)
+        .name("publish");
   }
 
   private Configuration settings(Path checkpoints) {

@@ -1,0 +1,36 @@
+package dev.weir.tools.traffic;
+
+import java.util.Locale;
+
+/** The jobs in {@code examples/} that the generator has events for. */
+public enum Example {
+  PACING("impressions"),
+  YAHOO("ad_events"),
+  ACCESS_LOG("access_log");
+
+  private final String topic;
+
+  Example(String topic) {
+    this.topic = topic;
+  }
+
+  /** The topic that its job reads. */
+  public String topic() {
+    return topic;
+  }
+
+  /** Only the pacing job's records have keys, and heed the scenarios that shape an event. */
+  public RecordWriter writer(Traffic traffic) {
+    return switch (this) {
+      case PACING -> new EventWriter(traffic);
+      case YAHOO -> new YahooEventWriter();
+      case ACCESS_LOG -> new AccessLogWriter();
+    };
+  }
+
+  /** The name on the command line, and of its job file. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}
