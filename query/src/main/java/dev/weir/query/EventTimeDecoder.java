@@ -40,6 +40,11 @@ final class EventTimeDecoder implements Decoder {
   }
 
   @Override
+  public boolean gainsByShedding() {
+    return fields.gainsByShedding();
+  }
+
+  @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     return fields.readKey(buffer, start, length, into);
   }

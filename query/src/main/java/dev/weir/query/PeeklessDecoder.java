@@ -30,6 +30,12 @@ final class PeeklessDecoder implements Decoder {
     keys = job.keySeparator().map(separator -> new KeyReader(parts, separator)).orElse(null);
   }
 
+  /** A key gives the stratum, so an event with no size to find needs no look at all. */
+  @Override
+  public boolean gainsByShedding() {
+    return keys != null && (summed.length == 0 || !job.peek());
+  }
+
   @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     return keys != null && length > 0 && keys.read(buffer, start, start + length, into);

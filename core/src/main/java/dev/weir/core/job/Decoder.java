@@ -33,6 +33,11 @@ public interface Decoder {
   /** Says which pane the next events are in. Only a job in event time needs to know. */
   default void beginBatch(long paneStartMs, KafkaRecord inHand) {}
 
+  /** False if every peek is a decode, so that a reader which is behind can only skip. */
+  default boolean gainsByShedding() {
+    return true;
+  }
+
   /**
    * Sets the stratum fields from a key and leaves the others alone.
    *

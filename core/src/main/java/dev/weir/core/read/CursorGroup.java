@@ -298,7 +298,7 @@ public final class CursorGroup {
   }
 
   void tick(long nowMs) {
-    if (maySkip && !ready.isEmpty()) {
+    if (maySkip && !ready.isEmpty() && scanners.gainsByShedding()) {
       pace.chooseDecoding(ready, eventsPerSecond() / 1e3, nowMs);
     }
     if (tickedMs == 0) {

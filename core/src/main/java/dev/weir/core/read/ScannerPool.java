@@ -60,6 +60,10 @@ final class ScannerPool implements SampleAllocation {
     allocation = new LatestSamplePlans(setup.layout(), setup.shards());
   }
 
+  boolean gainsByShedding() {
+    return setup.decoder().gainsByShedding();
+  }
+
   BatchScanner borrow(long windowMs) {
     BatchScanner scanner = spare.isEmpty() ? new BatchScanner(setup) : spare.pop();
     begin(scanner, windowMs);

@@ -1,7 +1,5 @@
 package dev.weir.query.expression;
 
-import com.google.re2j.Matcher;
-import com.google.re2j.Pattern;
 import dev.weir.core.job.Field;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -20,7 +18,7 @@ import org.apache.calcite.linq4j.function.Strict;
 /**
  * The few functions of Flink's that Calcite lacks or defines otherwise. Generated code calls them.
  *
- * <p>Regular expressions run on RE2/J, whose time is linear in the text and which uses no stack. So
+ * <p>Regular expressions are {@link BoundedRegex}es, whose time and stack are bounded. So
  * no event can stall a reader, or fail on one thread and succeed in replay.
  */
 public final class FlinkFunctions {
@@ -30,20 +28,20 @@ public final class FlinkFunctions {
   private static final int LONGEST_EXPONENT = "e+999".length();
 
   // Patterns and formats are constants of the job, so these cannot grow with the input.
-  private static final Map<String, Pattern> PATTERNS = new ConcurrentHashMap<>();
+  private static final Map<String, BoundedRegex> PATTERNS = new ConcurrentHashMap<>();
   private static final Map<String, DateTimeFormatter> FORMATS = new ConcurrentHashMap<>();
 
   private FlinkFunctions() {}
 
-  static Pattern pattern(String regex) {
-    Pattern known = PATTERNS.get(regex);
-    return known != null ? known : PATTERNS.computeIfAbsent(regex, Pattern::compile);
+  static BoundedRegex pattern(String regex) {
+    BoundedRegex known = PATTERNS.get(regex);
+    return known != null ? known : PATTERNS.computeIfAbsent(regex, BoundedRegex::new);
   }
 
   /** Whether some part of the text matches. */
   @Strict
   public static boolean regexp(String text, String regex) {
-    return pattern(regex).matcher(text).find();
+    return pattern(regex).isFoundIn(text);
   }
 
   /** The first match, or null. */
@@ -55,14 +53,13 @@ public final class FlinkFunctions {
   /** A group of the first match, or null. */
   @SemiStrict
   public static String regexpExtract(String text, String regex, long group) {
-    Matcher matcher = pattern(regex).matcher(text);
-    return matcher.find() ? matcher.group(Math.toIntExact(group)) : null;
+    return pattern(regex).extract(text, Math.toIntExact(group));
   }
 
   /** Replaces every match. As in Flink, the replacement is taken literally. */
   @Strict
   public static String regexpReplace(String text, String regex, String replacement) {
-    return pattern(regex).matcher(text).replaceAll(Matcher.quoteReplacement(replacement));
+    return pattern(regex).replaceAll(text, replacement);
   }
 
   /** One of the parts between separators, counting from 0, or null. */
