@@ -35,8 +35,7 @@ final class BenchRunner {
       throws IOException, InterruptedException {
     List<Contender> yardsticks = new ArrayList<>();
     if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.EXACT_IN_BURST)) {
-      yardsticks.add(
-          Contender.parse("exact").inCpus(EngineKind.EXACT.ampleCores(workload.peakWork())));
+      yardsticks.add(Contender.parse("exact").inCpus(workload.ampleCores(EngineKind.EXACT)));
     }
     if (contenders.stream().anyMatch(contender -> contender.unit() == Unit.FLINK_AT_NORMAL)) {
       // With few tasks, since idle ones cost CPU too and would inflate what Flink is said to need.
@@ -67,7 +66,7 @@ final class BenchRunner {
           contender.inCpus(
               switch (contender.unit()) {
                 case CPUS -> 1;
-                case AMPLE -> contender.engine().ampleCores(workload.peakWork());
+                case AMPLE -> workload.ampleCores(contender.engine());
                 case EXACT_IN_BURST -> exactCpus;
                 case FLINK_AT_NORMAL -> flinkCpus;
               }));

@@ -28,8 +28,8 @@ record Workload(
   /** A cold generator and a cold broker may fall behind, as long as they catch up. */
   private static final long WARM_UP_LAG_MS = 15_000;
 
-  /** About how many pacing events cost as much as one line of the access log. */
-  private static final int ACCESS_LOG_COST = 5;
+  /** About how many pacing events cost Weir as much as one line of the access log. */
+  private static final int ACCESS_LOG_COST = 4;
 
   static final long LAG_MS = 3000;
 
@@ -60,9 +60,10 @@ record Workload(
     return job().queries().get(0).composition().map(query -> query.closeMs(0)).orElse(0L);
   }
 
-  /** The peak rate of pacing events that would take an engine as much CPU, roughly. */
-  double peakWork() {
-    return peakRate() * (example == Example.ACCESS_LOG ? ACCESS_LOG_COST : 1);
+  /** Enough cores for an engine to be exact through the burst. */
+  int ampleCores(EngineKind engine) {
+    boolean isDearer = example == Example.ACCESS_LOG && !engine.isFlink();
+    return engine.ampleCores(peakRate() * (isDearer ? ACCESS_LOG_COST : 1));
   }
 
   double peakRate() {

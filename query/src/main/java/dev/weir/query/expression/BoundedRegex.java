@@ -26,7 +26,11 @@ final class BoundedRegex {
   /** The part of the syntax that both engines share, in which a group is at most optional. */
   private static final Pattern PORTABLE =
       Pattern.compile(
-          "(?:\\(\\?i\\))?+(?:" + ATOM + "(?:" + REPEAT + ")?+|\\((?:\\?:)?+|\\)\\??+|[|^$]|\\\\b)*+");
+          "(?:\\(\\?i\\))?+(?:"
+              + ATOM
+              + "(?:"
+              + REPEAT
+              + ")?+|\\((?:\\?:)?+|\\)\\??+|[|^$]|\\\\b)*+");
 
   private final com.google.re2j.Pattern linear;
 

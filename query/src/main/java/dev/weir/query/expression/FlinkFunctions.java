@@ -18,8 +18,8 @@ import org.apache.calcite.linq4j.function.Strict;
 /**
  * The few functions of Flink's that Calcite lacks or defines otherwise. Generated code calls them.
  *
- * <p>Regular expressions are {@link BoundedRegex}es, whose time and stack are bounded. So
- * no event can stall a reader, or fail on one thread and succeed in replay.
+ * <p>Regular expressions are {@link BoundedRegex}es, whose time and stack are bounded. So no event
+ * can stall a reader, or fail on one thread and succeed in replay.
  */
 public final class FlinkFunctions {
 

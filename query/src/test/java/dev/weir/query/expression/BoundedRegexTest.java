@@ -49,7 +49,8 @@ class BoundedRegexTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"^[A-Z]+ /([a-z]+)", "(?i)bot|crawler", "[?&]id=([^& ]+)", "(www\\.)?\\w+$"})
+  @ValueSource(
+      strings = {"^[A-Z]+ /([a-z]+)", "(?i)bot|crawler", "[?&]id=([^& ]+)", "(www\\.)?\\w+$"})
   void everydayPatternsTakeTheQuickWay(String regex) {
     assertThat(new BoundedRegex(regex).isPortable()).isTrue();
   }

@@ -2,7 +2,6 @@ package dev.weir.tools.traffic;
 
 import com.dynatrace.hash4j.random.PseudoRandomGenerator;
 import com.dynatrace.hash4j.random.PseudoRandomGeneratorProvider;
-import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -16,14 +15,14 @@ import java.util.stream.Stream;
  */
 final class YahooEventWriter implements RecordWriter {
 
-  private static final int CAMPAIGNS = 100;
-  private static final int ADS_PER_CAMPAIGN = 10;
+  private static final int ADS_IN_TABLE = 1000;
   private static final int DISORDER_MS = 200;
 
   private static final byte[] USER = AsciiBuffer.bytes("{\"user_id\":\"");
   private static final byte[] PAGE = AsciiBuffer.bytes("\",\"page_id\":\"");
   private static final byte[][] ADS =
-      AsciiBuffer.table(ads().mapToObj(ad -> "\",\"ad_id\":\"" + id("ad", ad)));
+      AsciiBuffer.table(
+          IntStream.range(0, ADS_IN_TABLE).mapToObj(ad -> "\",\"ad_id\":\"" + idOf(ad)));
   private static final byte[][] AD_TYPES =
       AsciiBuffer.table(
           Stream.of("banner", "modal", "sponsored-search", "mail", "mobile")
@@ -38,19 +37,9 @@ final class YahooEventWriter implements RecordWriter {
   private final PseudoRandomGenerator random =
       PseudoRandomGeneratorProvider.splitMix64_V1().create();
 
-  /** The lines of {@code examples/yahoo-ads.csv}. */
-  static List<String> adsTable() {
-    Stream<String> rows =
-        ads().mapToObj(ad -> id("ad", ad) + "," + id("campaign", ad / ADS_PER_CAMPAIGN));
-    return Stream.concat(Stream.of("ad_id,campaign_id"), rows).toList();
-  }
-
-  private static IntStream ads() {
-    return IntStream.range(0, CAMPAIGNS * ADS_PER_CAMPAIGN);
-  }
-
-  private static UUID id(String kind, int number) {
-    return UUID.nameUUIDFromBytes(AsciiBuffer.bytes(kind + " " + number));
+  /** As {@code examples/yahoo-ads.csv} has it. */
+  private static UUID idOf(int ad) {
+    return UUID.nameUUIDFromBytes(AsciiBuffer.bytes("ad " + ad));
   }
 
   @Override
