@@ -2,12 +2,16 @@ package dev.weir.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.compose.ExactWindows.Period;
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.recount.BilledRange;
+import dev.weir.engine.recount.ComposedBill;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.kafka.KafkaSettings;
 import java.io.BufferedWriter;
@@ -16,6 +20,7 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -53,37 +58,57 @@ final class RecountCommand implements Callable<Integer> {
     long askedToMs = TimeArguments.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();
     JobHistory history = RunningJobOptions.history(settings, jobOptions.topics());
+    Job job = history.jobAt(askedToMs - 1);
+    Optional<Query> composed =
+        job.queries().stream()
+            .filter(query -> queryName == null || query.name().equals(queryName))
+            .findFirst()
+            .filter(query -> query.composition().isPresent());
+    if (composed.isPresent()) {
+      Composition composition = composed.get().composition().orElseThrow();
+      var bill = new ComposedBill(history, job, composed.get(), askedFromMs, askedToMs);
+      ExactTotals totals = bill.recount(settings);
+      List<String> columns = composition.columns().stream().map(Composition.Column::name).toList();
+      return print(job.groupFields(composition.stated()), columns, bill.periods(totals), totals);
+    }
     BilledRange bill = new BilledRange(history, queryName, askedFromMs, askedToMs);
     ExactTotals totals = bill.recount(settings);
-    String range = Instant.ofEpochMilli(bill.fromMs()) + "," + Instant.ofEpochMilli(bill.toMs());
-    boolean printed = print(bill.job(), bill.query(), range, totals);
     if (!bill.leftOut().isEmpty()) {
       System.err.printf(
           "weir: %s are left out, since the job did not have them as they are now throughout this time.%n",
           bill.leftOut());
     }
+    return print(
+        bill.job().groupFields(bill.query()),
+        bill.query().measures().stream().map(Measure::name).toList(),
+        List.of(new Period(bill.fromMs(), bill.toMs(), totals.rows())),
+        totals);
+  }
+
+  /** Gives the exit code, which is 1 unless all of it could be written. */
+  private static int print(
+      List<Field> fields, List<String> columns, List<Period> periods, ExactTotals totals) {
+    StringJoiner header = new StringJoiner(",", "", "\n").add("from,to");
+    fields.forEach(field -> header.add(field.name()));
+    columns.forEach(header::add);
+    PrintWriter out =
+        new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
+    out.print(header);
+    for (Period period : periods) {
+      String range =
+          Instant.ofEpochMilli(period.fromMs()) + "," + Instant.ofEpochMilli(period.toMs());
+      period.rows().entrySet().stream()
+          .map(row -> line(range, fields, row.getKey(), row.getValue()))
+          .sorted()
+          .forEach(out::print);
+    }
+    boolean failed = out.checkError() || System.out.checkError();
     if (totals.invalid() > 0) {
       System.err.printf(
           "weir: %d of the %d events are invalid, and add nothing to sums.%n",
           totals.invalid(), totals.events());
     }
-    return printed ? 0 : 1;
-  }
-
-  /** Says whether all of it could be written. */
-  private static boolean print(Job job, Query query, String range, ExactTotals totals) {
-    List<Field> fields = job.groupFields(query);
-    StringJoiner header = new StringJoiner(",", "", "\n").add("from,to");
-    fields.forEach(field -> header.add(field.name()));
-    query.measures().forEach(measure -> header.add(measure.name()));
-    PrintWriter out =
-        new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
-    out.print(header);
-    totals.rows().entrySet().stream()
-        .map(row -> line(range, fields, row.getKey(), row.getValue()))
-        .sorted()
-        .forEach(out::print);
-    return !out.checkError() && !System.out.checkError();
+    return failed ? 1 : 0;
   }
 
   private static String line(

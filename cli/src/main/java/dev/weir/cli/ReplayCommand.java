@@ -64,11 +64,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
       create(settings, manifest.shards());
       producer = writer;
       partitions = writer.partitionsFor(into).size();
-      for (JobManifest version : history.between(fromMs, toMs)) {
-        try (Replay replay = new Replay(settings, history, version)) {
-          replay.run(fromMs, toMs, this);
-        }
-      }
+      Replay.run(settings, history, fromMs, toMs, this);
     }
     System.out.printf("Replayed %d results into %s.%n", results, into);
     if (incomplete) {

@@ -139,22 +139,22 @@ public record TopicNames(String namespace, int jobVersion) {
 
   /** The results that a composer adds into windows, one partition for each shard. */
   public String panes() {
-    return ownedByVersion("panes");
+    return namespace + ".panes";
   }
 
   /** The same panes computed again exactly, one partition for each shard. */
   public String paneRecounts() {
-    return ownedByVersion("pane-recounts");
+    return namespace + ".pane-recounts";
   }
 
   /** Which composed windows are published: a partition for results, and one for recounts. */
   public String composerLedger() {
-    return ownedByVersion("composer-ledger");
+    return namespace + ".composer-ledger";
   }
 
   /** The latest snapshot of the open composed windows, partitioned in the same way. */
   public String composerSnapshots() {
-    return ownedByVersion("composer-snapshots");
+    return namespace + ".composer-snapshots";
   }
 
   /** The topics that nodes make only for a job with a composed query. */
@@ -205,7 +205,7 @@ public record TopicNames(String namespace, int jobVersion) {
   }
 
   public String composerTransactionalId(boolean ofRecounts) {
-    return ownedByVersion(ofRecounts ? "recount-composer" : "composer");
+    return namespace + (ofRecounts ? ".recount-composer" : ".composer");
   }
 
   public String transactionalId(int shard) {

@@ -7,6 +7,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -53,6 +54,16 @@ final class ArrivalHistory {
         || (windows.isEnd(timeMs - latenessMs) && timeMs - latenessMs >= fromEndMs);
   }
 
+  /** Adds up the panes that can hold an event of a window. */
+  Arrivals drawnOnBy(long endMs) {
+    return between(firstRunMs(endMs), composition.closeMs(endMs));
+  }
+
+  /** A run begins before a window's first pane only if the job's panes have changed in length. */
+  private long firstRunMs(long endMs) {
+    return Objects.requireNonNullElse(runs.floorKey(firstPaneMs(endMs)), firstPaneMs(endMs));
+  }
+
   /** Adds up the panes between two boundaries. */
   Arrivals between(long fromMs, long toMs) {
     Arrivals sum = new Arrivals(shape);
@@ -62,7 +73,7 @@ final class ArrivalHistory {
 
   /** Forgets all that only the windows up to this one needed. */
   void closed(long endMs) {
-    runs.headMap(firstPaneMs(endMs + windows.slideMs())).clear();
+    runs.headMap(firstRunMs(endMs + windows.slideMs())).clear();
     Arrivals run = null;
     for (Iterator<Map.Entry<Long, Arrivals>> all = runs.entrySet().iterator(); all.hasNext(); ) {
       Map.Entry<Long, Arrivals> next = all.next();

@@ -1,16 +1,21 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.compose.JobVersions.Version;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Composition;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Adds panes into the windows of all a job's composed queries. It takes them in order, so that the
- * same panes give the same digits on any node, after any restart, and in a replay. One thread owns
- * an instance.
+ * same panes give the same digits on any node, after any restart, and in a replay.
+ *
+ * <p>One composer serves every version of a job. A query whose panes and windows mean the same
+ * after a change keeps its open windows. One thread owns an instance.
  */
 public final class Composer {
 
@@ -19,74 +24,122 @@ public final class Composer {
 
   /** Says which windows are worth building. */
   public interface Demand {
-    Demand ALL = (closeMs, wasInexact) -> true;
+    Demand ALL = (paneEndMs, wasInexact) -> true;
 
     /**
-     * Whether a window is wanted.
+     * Whether a window that closes with a pane is wanted.
      *
      * @param wasInexact whether some of its panes are recounts, or are missing input
      */
-    boolean wants(long closeMs, boolean wasInexact);
+    boolean wants(long paneEndMs, boolean wasInexact);
   }
 
-  private final long paneLengthMs;
-  private final List<QueryComposer> queries = new ArrayList<>();
+  private final JobVersions versions;
+  private final int shards;
+  private final long mostBytes;
 
+  private Version version;
+  private Map<String, QueryComposer> queries;
   private long nextPaneMs;
 
-  /** For a job whose first pane starts at this time. */
+  /** For a job that is never changed, and whose first pane starts at this time. */
   public Composer(CompiledJob layout, int shards, long firstPaneMs) {
-    this(layout, shards, firstPaneMs, MOST_BYTES);
+    this(JobVersions.of(layout, firstPaneMs), shards);
   }
 
-  Composer(CompiledJob layout, int shards, long firstPaneMs, long mostBytes) {
-    paneLengthMs = layout.job().windowLengthMs();
-    long startedMs = firstPaneMs + Composition.leadInMs(layout.job());
-    nextPaneMs = firstPaneMs;
+  public Composer(JobVersions versions, int shards) {
+    this(versions, shards, MOST_BYTES);
+  }
+
+  Composer(JobVersions versions, int shards, long mostBytes) {
+    this.versions = versions;
+    this.shards = shards;
+    this.mostBytes = mostBytes;
+    Version first = versions.at(0);
+    begin(first, first.firstMs() + Composition.leadInMs(first.layout().job()));
+  }
+
+  /** The windows that end by {@code startedMs} are not owed. */
+  private void begin(Version next, long startedMs) {
+    version = next;
+    nextPaneMs = next.firstMs();
+    queries = new LinkedHashMap<>();
     List<CompiledJob.Output> composed =
-        layout.outputs().stream().filter(o -> o.query().composition().isPresent()).toList();
+        next.layout().outputs().stream().filter(o -> o.query().composition().isPresent()).toList();
     for (CompiledJob.Output output : composed) {
-      PaneShape shape = new PaneShape(layout, output);
-      queries.add(
-          new QueryComposer(shape, shards, mostBytes / composed.size(), firstPaneMs, startedMs));
+      PaneShape shape = new PaneShape(next.layout(), output);
+      queries.put(
+          output.query().name(),
+          new QueryComposer(shape, shards, mostBytes / composed.size(), nextPaneMs, startedMs));
+    }
+  }
+
+  /** Moves on through the versions that have ended by a time, or that have nothing to compose. */
+  private void advanceTo(long timeMs) {
+    for (long endMs = versions.at(version.firstMs()).endMs();
+        endMs <= timeMs || (queries.isEmpty() && endMs != Long.MAX_VALUE);
+        endMs = version.endMs()) {
+      Map<String, QueryComposer> before = queries;
+      begin(versions.at(endMs), endMs);
+      before.keySet().retainAll(queries.keySet());
+      before.forEach((name, predecessor) -> queries.get(name).succeed(predecessor));
     }
   }
 
   /** The start of the pane that {@link #add} must be given next. */
   public long nextPaneMs() {
+    advanceTo(nextPaneMs);
     return nextPaneMs;
+  }
+
+  /** The version to which that pane belongs. */
+  public Version version() {
+    advanceTo(nextPaneMs);
+    return version;
   }
 
   /** Begins at a later pane. Only the windows that open from then on will be right. */
   public void skipTo(long paneMs) {
-    nextPaneMs = Math.max(nextPaneMs, paneMs);
+    advanceTo(paneMs);
+    nextPaneMs = Math.max(nextPaneMs, version.layout().job().windowOf(paneMs));
+    queries.values().forEach(query -> query.skipTo(nextPaneMs));
   }
 
   /** Takes every shard's result for the next pane, and gives the windows that close with it. */
-  public List<ComposedWindow> add(List<Pane> shards) {
-    return add(shards, Demand.ALL);
+  public List<ComposedWindow> add(List<Pane> panes) {
+    return add(panes, Demand.ALL);
   }
 
   /** The same, for only some windows. */
-  public List<ComposedWindow> add(List<Pane> shards, Demand demand) {
+  public List<ComposedWindow> add(List<Pane> panes, Demand demand) {
+    long paneMs = nextPaneMs();
+    nextPaneMs = paneMs + version.layout().job().windowLengthMs();
     List<ComposedWindow> closed = new ArrayList<>();
-    for (QueryComposer query : queries) {
-      query.add(nextPaneMs, shards);
-      query.close(nextPaneMs + paneLengthMs, demand).ifPresent(closed::add);
+    for (QueryComposer query : queries.values()) {
+      query.add(paneMs, panes);
+      closed.addAll(query.close(nextPaneMs, demand));
     }
-    nextPaneMs += paneLengthMs;
     return closed;
   }
 
   void write(WireWriter out) {
-    out.number(nextPaneMs);
-    queries.forEach(query -> query.write(out));
+    out.number(version.firstMs()).number(nextPaneMs);
+    queries.values().forEach(query -> query.write(out));
   }
 
-  /** Takes over what {@link #write} wrote, in place of having been given those panes. */
+  /**
+   * Takes over what {@link #write} wrote, in place of having been given those panes.
+   *
+   * @throws IllegalArgumentException if that is of a version which the job has not had
+   */
   Composer read(WireReader in) {
+    long firstMs = in.number();
+    if (versions.at(firstMs).firstMs() != firstMs) {
+      throw new IllegalArgumentException("The snapshot is of another job");
+    }
+    begin(versions.at(firstMs), firstMs);
     nextPaneMs = in.number();
-    queries.forEach(query -> query.read(in));
+    queries.values().forEach(query -> query.read(in));
     return this;
   }
 }

@@ -1,6 +1,6 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Collections;
@@ -47,8 +47,7 @@ public final class ComposerReplica {
    *     whose result was not
    * @param bufferBytes for the panes that come before their turn
    */
-  public record Setup(
-      CompiledJob layout, int shards, long firstPaneMs, boolean ofRecounts, long bufferBytes) {
+  public record Setup(JobVersions versions, int shards, boolean ofRecounts, long bufferBytes) {
 
     public int feeds() {
       return ofRecounts ? 2 * shards : shards;
@@ -73,6 +72,7 @@ public final class ComposerReplica {
   /** The windows that closed with the last pane. It takes no other until they are published. */
   private List<ComposedWindow> inHand = List.of();
 
+  private long inHandClosedMs;
   private boolean leads;
   private long publishedToMs;
   private long waitingSinceMs;
@@ -108,11 +108,9 @@ public final class ComposerReplica {
     waitingSinceMs = log.nowMs();
   }
 
-  /** Every window that closes by this time is published. */
-  public long settledToMs() {
-    return composer == null || !inHand.isEmpty()
-        ? publishedToMs
-        : Math.max(publishedToMs, composer.nextPaneMs());
+  /** False while all is published and the job's latest version has no composed query. */
+  public boolean hasWork() {
+    return composer == null || !inHand.isEmpty() || composer.version().layout().job().composes();
   }
 
   private void restore(Optional<byte[]> snapshot) {
@@ -126,9 +124,9 @@ public final class ComposerReplica {
     bytesUntilSnapshot = snapshot.map(bytes -> bytes.length).orElse(0);
   }
 
-  /** Null if it is of another version, or of another job in the same namespace. */
+  /** Null if it is of another version of Weir. */
   private Composer readSnapshot(WireReader in) {
-    if (in.number() != SNAPSHOT_VERSION || in.number() != setup.firstPaneMs()) {
+    if (in.number() != SNAPSHOT_VERSION) {
       return null;
     }
     List<Long> offsets = in.list(WireReader::number);
@@ -137,14 +135,12 @@ public final class ComposerReplica {
   }
 
   private Composer newComposer() {
-    return new Composer(setup.layout(), setup.shards(), setup.firstPaneMs());
+    return new Composer(setup.versions(), setup.shards());
   }
 
   private void begin(Composer restored, List<Long> offsets) {
     composer = restored;
-    inbox =
-        new PaneInbox(
-            setup.layout(), setup.shards(), offsets, composer.nextPaneMs(), setup.bufferBytes());
+    inbox = new PaneInbox(setup.shards(), offsets, setup.bufferBytes());
   }
 
   private boolean isSnapshotDue() {
@@ -153,7 +149,7 @@ public final class ComposerReplica {
   }
 
   private void saveSnapshot() {
-    WireWriter out = new WireWriter().number(SNAPSHOT_VERSION).number(setup.firstPaneMs());
+    WireWriter out = new WireWriter().number(SNAPSHOT_VERSION);
     composer.write(out.list(inbox.resumeOffsets(), (offset, to) -> to.number(offset)));
     panesSinceSnapshot = 0; // Even if it fails, so that it cannot keep windows waiting for ever.
     bytesUntilSnapshot = out.size();
@@ -161,20 +157,23 @@ public final class ComposerReplica {
   }
 
   private boolean addNextPane() {
+    inbox.follow(composer, log);
     Optional<List<Pane>> next = inbox.next(log.nowMs());
     if (next.isEmpty()) {
       return false;
     }
     panesSinceSnapshot++;
     bytesUntilSnapshot -= inbox.bytesOfNext();
+    inHandClosedMs = composer.nextPaneMs() + composer.version().layout().job().windowLengthMs();
     inHand = composer.add(next.get(), this::isWanted);
-    inbox.want(composer.nextPaneMs(), log);
     waitingSinceMs = log.nowMs();
     return true;
   }
 
-  private boolean isWanted(long closeMs, boolean wasInexact) {
-    return closeMs > publishedToMs && (wasInexact || !setup.ofRecounts());
+  private boolean isWanted(long paneEndMs, boolean wasInexact) {
+    Job.Recounts setting = setup.versions().at(paneEndMs - 1).layout().job().recounts();
+    boolean needsRecount = wasInexact && setting != Job.Recounts.OFF;
+    return paneEndMs > publishedToMs && (needsRecount || !setup.ofRecounts());
   }
 
   private boolean isBackingOff() {
@@ -232,7 +231,7 @@ public final class ComposerReplica {
             .filter(window -> !setup.ofRecounts() && window.isLate(commitMs))
             .map(ComposedWindow::query)
             .toList();
-    return new ComposerLedger(composer.nextPaneMs(), late);
+    return new ComposerLedger(inHandClosedMs, late);
   }
 
   private void resign() {
@@ -260,7 +259,7 @@ public final class ComposerReplica {
     @Override
     public void published(ComposerLedger ledger) {
       publishedToMs = Math.max(publishedToMs, ledger.closedMs());
-      if (!inHand.isEmpty() && inHand.get(0).closeMs() <= publishedToMs) {
+      if (inHandClosedMs <= publishedToMs) {
         inHand = List.of();
       }
     }

@@ -45,8 +45,8 @@ final class GroupTotal {
 
   private final Bound[] extremes;
 
-  /** The shard whose panes would have the group's rows. */
-  final int shard;
+  /** The shard whose panes would have the group's rows, or the number of shards if any might. */
+  int shard;
 
   GroupTotal(PaneShape shape, int shard) {
     this.shape = shape;
@@ -74,6 +74,7 @@ final class GroupTotal {
 
   /** Adds one of an answer's rows. */
   void addRow(PaneAnswer answer, Result.Row ofPane) {
+    shard = answer.shard();
     List<Bound> row = ofPane.measures();
 
     Arrays.setAll(extremes, i -> extremeWith(i, row.get(shape.extremes[i])));

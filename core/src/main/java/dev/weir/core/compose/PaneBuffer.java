@@ -1,6 +1,7 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.wire.Fragments;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -30,17 +31,18 @@ final class PaneBuffer {
   private long bytes;
   private long nextOffset;
   private long wantedMs;
+  private long wantedVersionMs;
 
-  /** Every pane before this that the partition has at all has been met. */
-  private long settledBeforeMs;
+  /** By version of the job: every pane before this that the partition has at all has been met. */
+  private final Map<Long, Long> settledBeforeMs = new HashMap<>();
 
   // The least of those that it has let go of.
   private long releasedPaneMs = NONE;
   private long releasedOffset = NONE;
 
-  PaneBuffer(long mostBytes, long fromOffset, long wantedMs) {
+  PaneBuffer(long mostBytes, long fromOffset) {
     this.mostBytes = mostBytes;
-    this.wantedMs = wantedMs;
+
     nextOffset = fromOffset;
   }
 
@@ -51,7 +53,7 @@ final class PaneBuffer {
   }
 
   private void hold(PaneMessage message) {
-    settledBeforeMs = Math.max(settledBeforeMs, message.settledBeforeMs());
+    settledBeforeMs.merge(message.versionMs(), message.settledBeforeMs(), Math::max);
     Held next = new Held(fragments.firstOffset(), message);
     if (message.paneMs() >= wantedMs && held.putIfAbsent(message.paneMs(), next) == null) {
       bytes += next.bytes();
@@ -64,13 +66,17 @@ final class PaneBuffer {
     }
   }
 
+  /** Empty while it is of a version of the job that the composer has not heard of. */
   Optional<PaneMessage> wanted() {
-    return Optional.ofNullable(held.get(wantedMs)).map(Held::message);
+    return Optional.ofNullable(held.get(wantedMs))
+        .map(Held::message)
+        .filter(message -> message.versionMs() == wantedVersionMs);
   }
 
   /** Whether later records prove that the wanted pane will never be read. */
   boolean hasLostWanted() {
-    return !held.containsKey(wantedMs) && wantedMs < Math.min(settledBeforeMs, releasedPaneMs);
+    long settledMs = settledBeforeMs.getOrDefault(wantedVersionMs, 0L);
+    return !held.containsKey(wantedMs) && wantedMs < Math.min(settledMs, releasedPaneMs);
   }
 
   /** Whether reading on would be of no use for now. */
@@ -79,7 +85,9 @@ final class PaneBuffer {
   }
 
   /** Forgets the panes before one, and says from where to read again if it has let go of that. */
-  OptionalLong want(long paneMs) {
+  OptionalLong want(long versionMs, long paneMs) {
+    wantedVersionMs = versionMs;
+    settledBeforeMs.keySet().removeIf(earlier -> earlier < versionMs);
     wantedMs = paneMs;
     held.headMap(paneMs).values().forEach(done -> bytes -= done.bytes());
     held.headMap(paneMs).clear();
@@ -89,7 +97,7 @@ final class PaneBuffer {
     nextOffset = Math.min(unreadOffset(), releasedOffset); // It may be reading again already.
     releasedPaneMs = NONE;
     releasedOffset = NONE;
-    settledBeforeMs = 0;
+    settledBeforeMs.clear();
     fragments = new Fragments();
     return OptionalLong.of(nextOffset);
   }

@@ -1,6 +1,7 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.UnrecountableReason;
 import java.util.ArrayList;
@@ -17,17 +18,16 @@ final class PaneInbox {
   /** By then the panes topic has deleted the pane that asked for the recount. */
   private static final long RECOUNT_PATIENCE_MS = 7 * 24 * 3_600_000L;
 
-  private final CompiledJob layout;
   private final int shards;
   private final List<PaneBuffer> feeds = new ArrayList<>();
+  private CompiledJob layout;
   private long paneMs;
 
   /** The feeds are read from these offsets on. */
-  PaneInbox(CompiledJob layout, int shards, List<Long> offsets, long paneMs, long mostBytes) {
-    this.layout = layout;
+  PaneInbox(int shards, List<Long> offsets, long mostBytes) {
     this.shards = shards;
-    this.paneMs = paneMs;
-    offsets.forEach(from -> feeds.add(new PaneBuffer(mostBytes / offsets.size(), from, paneMs)));
+
+    offsets.forEach(from -> feeds.add(new PaneBuffer(mostBytes / offsets.size(), from)));
   }
 
   void accept(int feed, long offset, byte[] record) {
@@ -40,7 +40,7 @@ final class PaneInbox {
     if (!originals.stream().allMatch(feed -> feed.wanted().isPresent() || feed.hasLostWanted())) {
       return Optional.empty();
     }
-    if (feeds.size() == shards) {
+    if (feeds.size() == shards || layout.job().recounts() == Job.Recounts.OFF) {
       return Optional.of(IntStream.range(0, shards).mapToObj(this::paneIn).toList());
     }
     if (originals.stream().anyMatch(PaneBuffer::hasLostWanted)) {
@@ -70,12 +70,16 @@ final class PaneInbox {
     return Optional.of(List.of(Pane.unrecountable(paneMs, 0, why)));
   }
 
-  /** Moves on to another pane. */
-  void want(long nextPaneMs, ComposerLog log) {
-    paneMs = nextPaneMs;
+  /** Moves on to a composer's next pane. */
+  void follow(Composer composer, ComposerLog log) {
+    paneMs = composer.nextPaneMs();
+    layout = composer.version().layout();
     for (int feed = 0; feed < feeds.size(); feed++) {
       int each = feed;
-      feeds.get(feed).want(paneMs).ifPresent(offset -> log.readFrom(each, offset));
+      feeds
+          .get(feed)
+          .want(composer.version().firstMs(), paneMs)
+          .ifPresent(offset -> log.readFrom(each, offset));
     }
   }
 

@@ -15,25 +15,32 @@ public final class PaneMessage {
 
   private static final int VERSION = 1;
 
+  private final long versionMs;
   private final long paneMs;
   private final Need need;
   private final long settledBeforeMs;
   private final byte[] pane;
 
-  private PaneMessage(long paneMs, Need need, long settledBeforeMs, byte[] pane) {
+  private PaneMessage(long versionMs, long paneMs, Need need, long settledBeforeMs, byte[] pane) {
+    this.versionMs = versionMs;
     this.paneMs = paneMs;
     this.need = need;
     this.settledBeforeMs = settledBeforeMs;
     this.pane = pane;
   }
 
-  /** From a merger's result, with the answers to all the job's queries. */
-  public static PaneMessage of(Result result) {
-    return new PaneMessage(result.windowMs(), needOf(result), 0, Pane.of(result).toBytes());
+  /**
+   * From a merger's result, with the answers to all the job's queries.
+   *
+   * @param versionMs when the version of the job that made it began
+   */
+  public static PaneMessage of(long versionMs, Result result) {
+    return new PaneMessage(
+        versionMs, result.windowMs(), needOf(result), 0, Pane.of(result).toBytes());
   }
 
-  public static PaneMessage ofRecount(Pane pane) {
-    return new PaneMessage(pane.result().windowMs(), Need.NONE, 0, pane.toBytes());
+  public static PaneMessage ofRecount(long versionMs, Pane pane) {
+    return new PaneMessage(versionMs, pane.result().windowMs(), Need.NONE, 0, pane.toBytes());
   }
 
   /** A pane that is merely sampled counts as degraded, since it may be part of a window that is. */
@@ -44,9 +51,12 @@ public final class PaneMessage {
     return result.answers().stream().allMatch(UnsampledJob::isExact) ? Need.NONE : Need.DEGRADED;
   }
 
-  /** Adds that the shard's panes before a time are all in this message or in earlier ones. */
+  /**
+   * Adds that its version's panes before a time are all in earlier messages of the shard. It never
+   * speaks for later panes, which may be another version's.
+   */
   public PaneMessage settledBefore(long timeMs) {
-    return new PaneMessage(paneMs, need, timeMs, pane);
+    return new PaneMessage(versionMs, paneMs, need, Math.min(timeMs, paneMs), pane);
   }
 
   public long paneMs() {
@@ -56,6 +66,10 @@ public final class PaneMessage {
   /** How badly the pane needs a recount. */
   public Need need() {
     return need;
+  }
+
+  long versionMs() {
+    return versionMs;
   }
 
   long settledBeforeMs() {
@@ -72,7 +86,8 @@ public final class PaneMessage {
 
   /** The values of its records, which {@link Fragments} joins again. */
   public List<byte[]> toRecords() {
-    WireWriter out = new WireWriter(pane.length + 64).number(VERSION).number(paneMs);
+    WireWriter out =
+        new WireWriter(pane.length + 64).number(VERSION).number(versionMs).number(paneMs);
     return Fragments.split(out.text(need.name()).number(settledBeforeMs).bytes(pane).seal());
   }
 
@@ -82,7 +97,8 @@ public final class PaneMessage {
         in ->
             in.number() == VERSION
                 ? in.last(
-                    new PaneMessage(in.number(), Need.valueOf(in.text()), in.number(), in.bytes()))
+                    new PaneMessage(
+                        in.number(), in.number(), Need.valueOf(in.text()), in.number(), in.bytes()))
                 : null);
   }
 }

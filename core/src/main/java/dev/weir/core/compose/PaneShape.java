@@ -7,6 +7,7 @@ import dev.weir.core.job.Composition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.QueryMeaning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -69,6 +70,11 @@ final class PaneShape {
         .filter(m -> query.measures().get(m).numerator().equals(aggregate))
         .findFirst()
         .orElseThrow();
+  }
+
+  /** Whether the totals of another version's panes can be added to those of this one's. */
+  boolean meansTheSameAs(PaneShape other) {
+    return QueryMeaning.ofPanes(job, query).equals(QueryMeaning.ofPanes(other.job, other.query));
   }
 
   int measures() {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * Adds panes into the {@linkplain Slice slices} of one query, and slices into its windows. A
@@ -35,6 +36,8 @@ final class QueryComposer {
   /** The windows that end by this time are not owed. */
   private long startedMs;
 
+  private long nextEndMs;
+
   QueryComposer(PaneShape shape, int shards, long mostBytes, long sinceMs, long startedMs) {
     this.startedMs = startedMs;
     this.shape = shape;
@@ -49,9 +52,35 @@ final class QueryComposer {
     bytesPerSlice = mostBytes / ((heldMs + beyondMs - 1) / windows.sliceMs() + 1);
     builder = new WindowBuilder(shape);
     history = new ArrivalHistory(shape);
+    nextEndMs = windows.endAfter(sinceMs - composition.closeMs(0));
   }
 
-  String name() {
+  /**
+   * Follows the query of the same name in the version before. Whatever has changed, it owes just
+   * the windows that end later than all which that one closed.
+   */
+  void succeed(QueryComposer before) {
+    if (shape.meansTheSameAs(before.shape)) {
+      WireWriter state = new WireWriter();
+      before.write(state);
+      long firstPaneMs = sinceMs;
+      read(new WireReader(state.toBytes()));
+      slices.values().forEach(Slice::forgetShards);
+      skipTo(firstPaneMs);
+    } else {
+      startedMs = Math.max(before.startedMs, sinceMs - before.composition.closeMs(0));
+      nextEndMs = Math.min(nextEndMs, windows.endAfter(startedMs));
+    }
+  }
+
+  /** Passes over the windows that close by a time. */
+  void skipTo(long paneMs) {
+    if (paneMs > sinceMs) {
+      nextEndMs = Math.max(nextEndMs, windows.endAfter(paneMs - composition.closeMs(0)));
+    }
+  }
+
+  private String name() {
     return shape.query.name();
   }
 
@@ -137,12 +166,17 @@ final class QueryComposer {
     return slices.computeIfAbsent(startMs, ms -> new Slice(shape, shards, bytesPerSlice));
   }
 
-  /** Closes the window, if there is one, that takes no more events once a pane has ended. */
-  Optional<ComposedWindow> close(long paneEndMs, Composer.Demand demand) {
-    long endMs = paneEndMs - composition.closeMs(0);
-    if (!windows.isEnd(endMs)) {
-      return Optional.empty();
+  /** Closes the windows that take no more events once a pane has ended. */
+  List<ComposedWindow> close(long paneEndMs, Composer.Demand demand) {
+    List<ComposedWindow> closed = new ArrayList<>();
+    for (; isClosed(nextEndMs, paneEndMs); nextEndMs += windows.slideMs()) {
+      closeWindow(nextEndMs, wasInexact -> demand.wants(paneEndMs, wasInexact))
+          .ifPresent(closed::add);
     }
+    return closed;
+  }
+
+  private Optional<ComposedWindow> closeWindow(long endMs, Predicate<Boolean> isWanted) {
     long startMs = windows.startOf(endMs);
     if (isCumulative()) {
       Slice first = slice(startMs);
@@ -151,19 +185,19 @@ final class QueryComposer {
       others.clear();
     }
     Optional<ComposedWindow> window =
-        endMs > startedMs ? window(startMs, endMs, demand) : Optional.empty();
+        endMs > startedMs ? window(startMs, endMs, isWanted) : Optional.empty();
     slices.headMap(windows.startOf(endMs + windows.slideMs())).clear();
     history.closed(endMs);
     return window;
   }
 
-  private Optional<ComposedWindow> window(long startMs, long endMs, Composer.Demand demand) {
+  private Optional<ComposedWindow> window(long startMs, long endMs, Predicate<Boolean> isWanted) {
     long closeMs = composition.closeMs(endMs);
-    Arrivals drawnOn = history.between(history.firstPaneMs(endMs), closeMs);
+    Arrivals drawnOn = history.drawnOnBy(endMs);
     if (history.firstPaneMs(endMs) < sinceMs) {
       drawnOn.missUncounted();
     }
-    if (!demand.wants(closeMs, drawnOn.recounted || drawnOn.missing > 0)) {
+    if (!isWanted.test(drawnOn.recounted || drawnOn.missing > 0)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -176,7 +210,7 @@ final class QueryComposer {
   }
 
   void write(WireWriter out) {
-    out.number(sinceMs).number(startedMs).number(slices.size());
+    out.number(sinceMs).number(startedMs).number(nextEndMs).number(slices.size());
     slices.forEach((startMs, slice) -> slice.write(out.number(startMs)));
     history.write(out);
   }
@@ -185,6 +219,7 @@ final class QueryComposer {
   void read(WireReader in) {
     sinceMs = in.number();
     startedMs = in.number();
+    nextEndMs = in.number();
     for (int left = in.count(); left > 0; left--) {
       slice(in.number()).read(in);
     }

@@ -15,9 +15,9 @@ import java.util.Set;
 /**
  * The groups' totals for a stretch of a query's time.
  *
- * <p>It also keeps totals for the groups that it has not met: one for each shard and, in a
- * breakdown, one for the other parts of each whole. Those are absent from every pane, so a group
- * that turns up later starts from a copy.
+ * <p>It also keeps totals for the groups that it has not met: one for each shard, one for a group
+ * that may be in any and, in a breakdown, one for the other parts of each whole. Those are absent
+ * from every pane, so a group that turns up later starts from a copy.
  *
  * <p>Its size is limited by a count of bytes that is the same on every node, so that replay drops
  * the same groups. What it drops becomes a worst case for every group that it does not hold.
@@ -32,6 +32,7 @@ final class Slice {
   private final Map<List<String>, GroupTotal> groups = new LinkedHashMap<>();
   private final Map<List<String>, GroupTotal> otherParts = new LinkedHashMap<>();
   private final GroupTotal[] otherGroups;
+  private final int anyShard;
 
   /** By measure, the most that the dropped groups add up to. */
   private final double[] dropped;
@@ -42,7 +43,8 @@ final class Slice {
     this.shape = shape;
     this.mostBytes = mostBytes;
     bytesPerTotal = GroupTotal.bytes(shape);
-    otherGroups = new GroupTotal[shards];
+    anyShard = shards;
+    otherGroups = new GroupTotal[shards + 1];
     Arrays.setAll(otherGroups, shard -> new GroupTotal(shape, shard));
     dropped = new double[shape.measures()];
   }
@@ -118,13 +120,14 @@ final class Slice {
         otherParts.put(whole, otherGroups[shard].copy());
       } else {
         answer.allowForAbsent(whole, otherGroups[shard]);
+        answer.allowForAbsent(whole, otherGroups[anyShard]);
       }
     }
     Set<List<String>> present = new HashSet<>();
     settled.forEach(row -> present.add(shape.groupOf(row.group())));
     groups.forEach(
         (group, total) -> {
-          if (total.shard == shard && !present.contains(group)) {
+          if ((total.shard == shard || total.shard == anyShard) && !present.contains(group)) {
             answer.allowForAbsent(wholeOf(group), total);
           }
         });
@@ -135,6 +138,18 @@ final class Slice {
           }
         });
     answer.allowForAbsent(null, otherGroups[shard]);
+    answer.allowForAbsent(null, otherGroups[anyShard]);
+  }
+
+  /** For a new version of the job, which may divide groups into other strata and shards. */
+  void forgetShards() {
+    otherParts.values().forEach(otherGroups[anyShard]::add);
+    otherParts.clear();
+    groups.values().forEach(total -> total.shard = anyShard);
+    for (int shard = 0; shard < anyShard; shard++) {
+      otherGroups[shard] = new GroupTotal(shape, shard);
+      otherGroups[shard].add(otherGroups[anyShard]);
+    }
   }
 
   /** Adds the totals of another stretch of time, which it leaves as they are. */
@@ -161,6 +176,7 @@ final class Slice {
             otherParts.computeIfAbsent(whole, w -> otherGroups[theirs.shard].copy());
           } else {
             otherGroups[theirs.shard].add(theirs);
+            otherGroups[anyShard].add(theirs);
           }
         });
     otherParts.forEach((whole, total) -> total.add(other.unmet(whole, total.shard)));
@@ -195,7 +211,7 @@ final class Slice {
 
   /** Every group that it does not hold is bounded by one of these. */
   List<GroupTotal> others() {
-    List<GroupTotal> others = new ArrayList<>(List.of(otherGroups));
+    List<GroupTotal> others = new ArrayList<>(List.of(otherGroups).subList(0, anyShard));
     others.addAll(otherParts.values());
     others.replaceAll(total -> withDropped(total.copy()));
     return others;

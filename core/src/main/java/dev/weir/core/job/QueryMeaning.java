@@ -27,6 +27,26 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
         query.measures().stream().map(m -> Map.entry(m.name(), describe(job, m))).toList());
   }
 
+  /** For a composed query: what its panes hold, and in which windows it counts an event. */
+  public static QueryMeaning ofPanes(Job job, Query paneQuery) {
+    Composition composition = paneQuery.composition().orElseThrow();
+    String time =
+        composition
+            .eventTime()
+            .map(each -> EventTimeSlot.of(job.fields().get(each.slotField())).orElseThrow())
+            .map(
+                slot ->
+                    slot.inputs().stream().map(i -> describe(job, i)).toList()
+                        + " "
+                        + slot.latenessMs()
+                        + " "
+                        + slot.earlinessMs())
+            .orElse("the log's clock");
+    QueryMeaning meaning = of(job, paneQuery);
+    return new QueryMeaning(
+        meaning.groups + " in " + composition.windows() + " by " + time, meaning.measures);
+  }
+
   /** The names of the measures that mean the same in both, which none does if the groups differ. */
   public Set<String> measuresSharedWith(QueryMeaning other) {
     return measures.stream()

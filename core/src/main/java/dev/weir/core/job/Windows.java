@@ -77,6 +77,13 @@ public record Windows(Kind kind, long sizeMs, long slideMs, long offsetMs) {
     return kind == Kind.CUMULATE ? floor(endMs - 1, sizeMs) : endMs - sizeMs;
   }
 
+  /** The end of the first window that starts at or after a time. */
+  public long firstEndStartingFrom(long timeMs) {
+    return kind == Kind.CUMULATE
+        ? floor(timeMs - 1, sizeMs) + sizeMs + slideMs
+        : endAfter(timeMs + sizeMs - 1);
+  }
+
   public boolean isStart(long timeMs) {
     return floor(timeMs, kind == Kind.CUMULATE ? sizeMs : slideMs) == timeMs;
   }

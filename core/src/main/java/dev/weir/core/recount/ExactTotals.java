@@ -15,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -24,6 +25,15 @@ import java.util.stream.Stream;
  */
 public final class ExactTotals {
 
+  /** Divides events into classes, whose totals are kept apart. */
+  public interface Classifier {
+    long LEFT_OUT = -1;
+
+    Classifier ALL_ALIKE = (paneStartMs, event) -> 0;
+
+    long classOf(long paneStartMs, Event event);
+  }
+
   // What comes before each value in a group's key.
   private static final int NULL = -1;
   private static final int NUMBER = -2;
@@ -31,6 +41,7 @@ public final class ExactTotals {
   private final CompiledJob layout;
   private final Query query;
   private final Decoder decoder;
+  private final Classifier classifier;
   private final int[] stratumFields;
   private final int[] groupFields;
   private final List<Aggregate> aggregates;
@@ -45,6 +56,11 @@ public final class ExactTotals {
   private long invalid;
 
   public ExactTotals(CompiledJob layout, Query query, Decoder decoder) {
+    this(layout, query, decoder, Classifier.ALL_ALIKE);
+  }
+
+  public ExactTotals(CompiledJob layout, Query query, Decoder decoder, Classifier classifier) {
+    this.classifier = classifier;
     this.layout = layout;
     this.query = query;
     this.decoder = decoder;
@@ -66,12 +82,12 @@ public final class ExactTotals {
       EventBatch.Events at = batch.open();
       decoder.beginBatch(paneStartMs, at);
       while (at.next()) {
-        addEvent(at);
+        addEvent(paneStartMs, at);
       }
     }
   }
 
-  private void addEvent(EventBatch.Events at) {
+  private void addEvent(long paneStartMs, EventBatch.Events at) {
     events++;
     boolean valid = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event) == null;
     if (!valid) {
@@ -82,8 +98,10 @@ public final class ExactTotals {
     if (keyed) {
       event.copy(stratumFields, keyFields); // A well-formed key is the authority for its fields.
     }
-    if ((keyed || valid) && query.where().test(event)) {
-      Group group = groupOfEvent();
+    boolean isAdmitted = (keyed || valid) && query.where().test(event);
+    long eventClass = isAdmitted ? classifier.classOf(paneStartMs, event) : Classifier.LEFT_OUT;
+    if (eventClass != Classifier.LEFT_OUT) {
+      Group group = groupOfEvent(eventClass);
       for (int i = 0; i < aggregates.size(); i++) {
         Aggregate aggregate = aggregates.get(i);
         if (aggregate.filter().test(event)) {
@@ -102,18 +120,20 @@ public final class ExactTotals {
     }
   }
 
-  private Group groupOfEvent() {
-    spellGroupKey();
+  private Group groupOfEvent(long eventClass) {
+    spellGroupKey(eventClass);
     Group group = groups.get(groupKey);
     if (group == null) {
-      group = new Group(query.groupBy().stream().map(event::text).toList(), aggregates.size());
+      group =
+          new Group(
+              eventClass, query.groupBy().stream().map(event::text).toList(), aggregates.size());
       groups.put(ByteBuffer.wrap(Arrays.copyOf(groupKey.array(), groupKey.limit())), group);
     }
     return group;
   }
 
-  private void spellGroupKey() {
-    int mostBytes = 0;
+  private void spellGroupKey(long eventClass) {
+    int mostBytes = Long.BYTES;
     for (int field : groupFields) {
       mostBytes += Integer.BYTES + Math.max(Long.BYTES, event.textLength(field));
     }
@@ -129,7 +149,7 @@ public final class ExactTotals {
         groupKey.putInt(length).put(event.textBuffer(field), event.textStart(field), length);
       }
     }
-    groupKey.flip();
+    groupKey.putLong(eventClass).flip();
   }
 
   /** Adds the totals of other input, and takes over their state. */
@@ -142,8 +162,19 @@ public final class ExactTotals {
 
   /** For each group, the query's measures: to 34 digits if they do not end sooner, or null. */
   public Map<List<String>, List<BigDecimal>> rows() {
-    Map<List<String>, List<BigDecimal>> rows = new HashMap<>();
+    return rows(eventClass -> true);
+  }
+
+  /** The same over only some classes of events. */
+  public Map<List<String>, List<BigDecimal>> rows(LongPredicate classes) {
+    Map<List<String>, Group> added = new HashMap<>();
     for (Group group : groups.values()) {
+      if (classes.test(group.eventClass)) {
+        added.computeIfAbsent(group.values, v -> new Group(0, v, aggregates.size())).absorb(group);
+      }
+    }
+    Map<List<String>, List<BigDecimal>> rows = new HashMap<>();
+    for (Group group : added.values()) {
       rows.put(group.values, query.measures().stream().map(each -> value(each, group)).toList());
     }
     return rows;
@@ -185,6 +216,7 @@ public final class ExactTotals {
    * overflow.
    */
   private static final class Group {
+    private final long eventClass;
     private final List<String> values;
     private final long[] recent;
     private final BigInteger[] carried;
@@ -192,7 +224,8 @@ public final class ExactTotals {
     /** Where {@code recent} holds the greatest oriented value of a MIN or MAX, and not a sum. */
     private final BitSet extremes = new BitSet(0);
 
-    Group(List<String> values, int sums) {
+    Group(long eventClass, List<String> values, int sums) {
+      this.eventClass = eventClass;
       this.values = values;
       recent = new long[sums];
       carried = new BigInteger[sums];

@@ -4,6 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.List;
@@ -49,6 +50,7 @@ public final class RecountBacklog {
   private final LongFunction<Job> jobAt;
   private final String recountsId;
   private final long[] resultOffsets;
+  private final long[] paneOffsets;
   private final NavigableMap<Long, Incomplete> incomplete = new TreeMap<>();
   private final Map<Need, NavigableSet<Long>> waiting = new EnumMap<>(Need.class);
 
@@ -65,6 +67,7 @@ public final class RecountBacklog {
     this.jobAt = jobAt;
     this.recountsId = recountsId;
     resultOffsets = new long[shards];
+    paneOffsets = new long[shards];
     settled = PublicationLedger.startingAt(firstWindowMs);
     Stream.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED).forEach(n -> waiting.put(n, new TreeSet<>()));
   }
@@ -72,6 +75,21 @@ public final class RecountBacklog {
   /** Takes one shard's result, which ends just before an offset of the results topic. */
   public void saw(long windowMs, int shard, Need need, long nextOffset) {
     resultOffsets[shard] = nextOffset;
+    saw(windowMs, shard, need);
+  }
+
+  /** The same for a job with a composed query, whose panes topic speaks for all its queries. */
+  public void sawPane(long paneMs, int shard, Need need, long nextOffset) {
+    paneOffsets[shard] = nextOffset;
+    saw(paneMs, shard, need);
+  }
+
+  /** Notes that a shard's results before an offset say nothing that it needs. */
+  public void passResults(int shard, long nextOffset) {
+    resultOffsets[shard] = nextOffset;
+  }
+
+  private void saw(long windowMs, int shard, Need need) {
     if (settled.has(windowMs) || isWaiting(windowMs)) {
       return;
     }
@@ -143,6 +161,10 @@ public final class RecountBacklog {
     return resultOffsets[shard];
   }
 
+  public long paneOffset(int shard) {
+    return paneOffsets[shard];
+  }
+
   public long recountsOffset() {
     return settled.resumeOffset();
   }
@@ -164,7 +186,11 @@ public final class RecountBacklog {
     incomplete.forEach(
         (windowMs, seen) ->
             out.number(windowMs).bytes(seen.shards().toByteArray()).text(seen.need().name()));
-    return out.text(recountsId).seal();
+    out.text(recountsId);
+    if (Arrays.stream(paneOffsets).anyMatch(offset -> offset > 0)) {
+      Arrays.stream(paneOffsets).forEach(out::number);
+    }
+    return out.seal();
   }
 
   /**
@@ -198,6 +224,12 @@ public final class RecountBacklog {
           in.number(), new Incomplete(BitSet.valueOf(in.bytes()), Need.valueOf(in.text())));
     }
     boolean hasId = in.remaining() > Integer.BYTES; // More than the checksum is left.
-    return !hasId || recountsId.equals(in.text()) ? this : null;
+    if (hasId && !recountsId.equals(in.text())) {
+      return null;
+    }
+    if (in.remaining() > Integer.BYTES) {
+      Arrays.setAll(paneOffsets, shard -> in.number());
+    }
+    return this;
   }
 }

@@ -40,7 +40,8 @@ class ComposerReplicaTest {
       this.shouldLead = shouldLead;
       boolean ofRecounts = topics.feeds.size() > SHARDS;
       var setup =
-          new ComposerReplica.Setup(job.layout, SHARDS, FIRST_PANE_MS, ofRecounts, BUFFER_BYTES);
+          new ComposerReplica.Setup(
+              JobVersions.of(job.layout, FIRST_PANE_MS), SHARDS, ofRecounts, BUFFER_BYTES);
       replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this);
     }
 
@@ -80,7 +81,8 @@ class ComposerReplicaTest {
   private void merge(Result result, boolean isKept) {
     int shard = result.shard();
     ledgers[shard] = ledgers[shard].plus(result.windowMs(), result.windowMs() + PANE_MS, 0);
-    PaneMessage message = PaneMessage.of(result).settledBefore(ledgers[shard].settledBeforeMs());
+    PaneMessage message =
+        PaneMessage.of(FIRST_PANE_MS, result).settledBefore(ledgers[shard].settledBeforeMs());
     topics.feeds.get(shard).addAll(isKept ? message.toRecords() : List.of());
   }
 
@@ -208,11 +210,12 @@ class ComposerReplicaTest {
 
     Pane gone =
         Pane.unrecountable(FIRST_PANE_MS + 20 * PANE_MS, 1, UnrecountableReason.INPUT_DELETED);
-    topics.feeds.get(SHARDS + 1).addAll(PaneMessage.ofRecount(gone).toRecords());
+    topics.feeds.get(SHARDS + 1).addAll(PaneMessage.ofRecount(FIRST_PANE_MS, gone).toRecords());
     topics
         .feeds
         .get(SHARDS)
-        .addAll(PaneMessage.ofRecount(Pane.ofRecount(result(9, 0, true))).toRecords());
+        .addAll(
+            PaneMessage.ofRecount(FIRST_PANE_MS, Pane.ofRecount(result(9, 0, true))).toRecords());
     run(5000, node);
 
     assertThat(

@@ -38,7 +38,7 @@ class ComposerTest {
   @Test
   void groupsThatDoNotFitAreFlaggedAndAllowedForInEveryBound() {
     CountingJob job = new CountingJob(Windows.hop(1000, 4000));
-    Composer composer = new Composer(job.layout, 1, FIRST_PANE_MS, 4 * 3000);
+    Composer composer = new Composer(JobVersions.of(job.layout, FIRST_PANE_MS), 1, 4 * 3000);
     List<ComposedWindow> closed = new ArrayList<>();
 
     for (int pane = 0; pane < 8; pane++) {

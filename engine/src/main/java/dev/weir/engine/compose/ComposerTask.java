@@ -5,22 +5,18 @@ import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerReplica;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.merge.MergerReplicas;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Runs a {@link ComposerReplica} beside each merger of shard 0, and has it lead where that merger
- * does. So it needs no placement or heartbeats of its own, and fails over as quickly. Recounts have
- * no deadline, and so their composer has no standby.
- */
-public final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer {
+/** Runs a {@link ComposerReplica} on Kafka, and tells operators what it does. */
+final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer {
 
   private static final Logger LOG = LoggerFactory.getLogger(ComposerTask.class);
 
@@ -30,7 +26,8 @@ public final class ComposerTask implements WorkerThread.Task, ComposerReplica.Ob
   private static final long QUIET_AFTER_WARNING_MS = 10_000;
 
   private final NodeContext context;
-  private final MergerReplicas mergers;
+  private final BooleanSupplier shouldRun;
+  private final BooleanSupplier shouldLead;
   private final ComposerTopics topics;
 
   // Null while it has no replica.
@@ -38,18 +35,21 @@ public final class ComposerTask implements WorkerThread.Task, ComposerReplica.Ob
   private ComposerReplica replica;
 
   private long warnedMs;
-  private volatile long settledToMs;
 
-  public ComposerTask(NodeContext context, MergerReplicas mergers, boolean ofRecounts) {
+  ComposerTask(
+      NodeContext context,
+      boolean ofRecounts,
+      BooleanSupplier shouldRun,
+      BooleanSupplier shouldLead) {
     this.context = context;
-    this.mergers = mergers;
+    this.shouldRun = shouldRun;
+    this.shouldLead = shouldLead;
     topics = new ComposerTopics(context.topics(), context.manifest().shards(), ofRecounts);
   }
 
   @Override
   public void step() {
-    boolean shouldLead = mergers.publishing().contains(0);
-    if (!shouldLead && (topics.ofRecounts() || !mergers.shards().contains(0))) {
+    if (!shouldRun.getAsBoolean()) {
       finish();
       WorkerThread.rest(IDLE_MS);
       return;
@@ -57,9 +57,13 @@ public final class ComposerTask implements WorkerThread.Task, ComposerReplica.Ob
     if (replica == null) {
       start();
     }
+    if (!replica.hasWork()) {
+      WorkerThread.rest(IDLE_MS);
+      return;
+    }
     try {
-      replica.step(shouldLead);
-      settledToMs = replica.settledToMs();
+      replica.step(shouldLead.getAsBoolean());
+
     } catch (AuthorizationException e) {
       throw e;
     } catch (KafkaException e) {
@@ -73,17 +77,11 @@ public final class ComposerTask implements WorkerThread.Task, ComposerReplica.Ob
     }
   }
 
-  /** Every window that closes by this time is known to be published. For any thread. */
-  public long settledToMs() {
-    return settledToMs;
-  }
-
   private void start() {
     var setup =
         new ComposerReplica.Setup(
-            context.layout(),
+            new CompiledVersions(context.history()),
             topics.shards(),
-            context.manifest().firstWindowMs(),
             topics.ofRecounts(),
             BUFFER_BYTES);
     log = new KafkaComposerLog(context, topics);

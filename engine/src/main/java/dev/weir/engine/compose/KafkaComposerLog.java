@@ -8,6 +8,7 @@ import dev.weir.core.compose.ComposerLog;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.Fragments;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
@@ -34,7 +35,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private static final long FIRST_LOOK_BACK_MS = 600_000;
 
   private final NodeContext context;
-  private final Job job;
+
   private final ComposerTopics topics;
   private final ComposerConsumer consumer;
 
@@ -46,7 +47,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   KafkaComposerLog(NodeContext context, ComposerTopics topics) {
     this.context = context;
     this.topics = topics;
-    job = context.layout().job();
+
     consumer = new ComposerConsumer(context.kafka(), topics);
     heardMs = nowMs();
   }
@@ -59,6 +60,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   @Override
   public Optional<byte[]> open(Listener listener) {
     Optional<byte[]> snapshot = consumer.latestSnapshot();
+    context
+        .history()
+        .refresh(); // The snapshot may be of a version that this node has not heard of.
     consumer.readLedgerToEnd(listener);
     return snapshot;
   }
@@ -76,6 +80,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   @Override
   public void poll(long timeoutMs, Listener listener) {
     prepareProducer();
+    Job job = context.history().get().jobAt(heardMs);
     long paneMs = job.windowLengthMs();
     long dueMs = new DeadlineSchedule(job).abandonMs(job.windowOf(heardMs));
     if (consumer.poll(Duration.ofMillis(timeoutMs), listener)) {
@@ -119,7 +124,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   /** The ledger's topic is new, or its last record is unreadable, so it looks for the last copy. */
   private ComposerLedger recoverLedger() {
-    long knownMs = Math.max(consumer.latestClosedMs(), context.manifest().firstWindowMs());
+    long knownMs =
+        Math.max(consumer.latestClosedMs(), context.history().get().first().firstWindowMs());
     try (var decisions = DecisionsTopicReader.ofShard(context.kafka(), context.topics(), 0)) {
       for (long backMs = FIRST_LOOK_BACK_MS; ; backMs *= 8) {
         long fromMs = Math.max(knownMs, nowMs() - backMs);
@@ -140,13 +146,16 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     send(topics.decisions(), topics.decisionKey(), ledger.toBytes());
     Future<RecordMetadata> last =
         send(topics.ledger(), ComposerConsumer.LEDGER_KEY, ledger.toBytes());
+    JobManifest version = context.history().get().at(ledger.closedMs() - 1);
+    Job job = context.history().get().job(version);
     for (ComposedWindow window : windows) {
       List<byte[]> records =
           topics.ofRecounts()
               ? ResultJson.composedRecount(job, window)
               : ResultJson.composed(job, window, ledger.marksLate(window));
       for (byte[] record : records) {
-        last = send(topics.output(), null, record);
+        var output = new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, record);
+        last = producer.send(JobVersionHeader.mark(output, version.jobVersion()));
       }
     }
     producer.flush();
@@ -175,8 +184,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   private Future<RecordMetadata> send(TopicPartition to, byte[] key, byte[] value) {
-    var record = new ProducerRecord<>(to.topic(), to.partition(), key, value);
-    return producer.send(JobVersionHeader.mark(record, context.manifest().jobVersion()));
+    return producer.send(new ProducerRecord<>(to.topic(), to.partition(), key, value));
   }
 
   @Override

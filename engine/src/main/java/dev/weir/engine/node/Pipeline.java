@@ -3,7 +3,6 @@ package dev.weir.engine.node;
 import dev.weir.engine.CpuLimit;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
-import dev.weir.engine.compose.ComposerTask;
 import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.DecodeCapacityProbe;
@@ -31,7 +30,7 @@ final class Pipeline implements LiveWork, AutoCloseable {
   private final MergerReplicas replicas;
   private final JitWarmUp warmUp;
   private final GroupMembership membership;
-  private final ComposerTask composer;
+
   private final DecodeCapacityProbe capacity;
 
   /** Starts it. */
@@ -58,10 +57,7 @@ final class Pipeline implements LiveWork, AutoCloseable {
     closers.push(replicas::close);
     closers.push(context.start("group", membership)::close);
     closers.push(readerThreads::close);
-    composer = new ComposerTask(context, replicas, false);
-    if (context.layout().job().composes() && offer.merges()) {
-      closers.push(context.start("composer", composer)::close);
-    }
+
     if (!context.exact()) {
       startRescue(offer.reads(), cpu);
     }
@@ -111,11 +107,6 @@ final class Pipeline implements LiveWork, AutoCloseable {
 
   DecodeCapacityProbe capacity() {
     return capacity;
-  }
-
-  /** As far as this node's composer knows, every window that closes by this time is published. */
-  long composedToMs() {
-    return composer.settledToMs();
   }
 
   /** As far as mergers' plans say, every window that starts before this is published. */

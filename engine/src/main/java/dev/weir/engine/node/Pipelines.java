@@ -9,6 +9,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.LedgerReader;
 import dev.weir.engine.recount.RecountThreads;
@@ -52,6 +53,7 @@ final class Pipelines implements WorkerThread.Task, AutoCloseable {
   private final CompletableFuture<Void> available = new CompletableFuture<>();
   private final Set<Integer> seenFinished = new HashSet<>();
   private final RecountThreads recounts;
+  private final ComposerThreads composers;
 
   /** Oldest first, and never empty. */
   private volatile List<Pipeline> running = List.of();
@@ -86,6 +88,11 @@ final class Pipelines implements WorkerThread.Task, AutoCloseable {
     this.cpu = cpu;
     this.offer = offer;
     recounts = new RecountThreads(node, offer.merges(), offer.reads(), cpu, this::current);
+    composers =
+        new ComposerThreads(
+            node,
+            () -> running.stream().anyMatch(each -> each.replicas().shards().contains(0)),
+            () -> current().replicas().publishing().contains(0));
     reconcile();
   }
 
@@ -150,6 +157,9 @@ final class Pipelines implements WorkerThread.Task, AutoCloseable {
     if (history.job(history.latest()).recounts() != Job.Recounts.OFF) {
       recounts.start();
     }
+    if (offer.merges()) {
+      composers.startAsNeeded(history);
+    }
     if (current().isAvailable()) {
       available.complete(null);
     }
@@ -171,9 +181,7 @@ final class Pipelines implements WorkerThread.Task, AutoCloseable {
     NodeContext context = pipeline.context();
     long endMs = context.endMs();
     long nowMs = node.clock().nowMs();
-    if (context.layout().job().composes()) {
-      return pipeline.composedToMs() >= endMs; // It has had every pane, then.
-    }
+
     if (pipeline.settledBeforeMs() >= endMs) {
       return true;
     }
@@ -230,6 +238,7 @@ final class Pipelines implements WorkerThread.Task, AutoCloseable {
   @Override
   public void close() {
     recounts.close();
+    composers.close();
     running.forEach(Pipeline::close);
   }
 }

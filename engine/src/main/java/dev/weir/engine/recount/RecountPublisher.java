@@ -2,12 +2,15 @@ package dev.weir.engine.recount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.failover.Claim;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
+import dev.weir.core.wire.Fragments;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
@@ -23,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.Producer;
@@ -37,6 +41,9 @@ import org.apache.kafka.common.TopicPartition;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A commit fails if any send did.
 final class RecountPublisher implements AutoCloseable {
+
+  /** One shard's records for the recounts topic, and those for the composer of recounts. */
+  record ShardRecount(List<byte[]> recounts, List<byte[]> pane) {}
 
   // The keys of the recount ledger.
   static final String REQUESTS = "requests";
@@ -61,6 +68,7 @@ final class RecountPublisher implements AutoCloseable {
   private final int shards;
   private final TopicPartition ledger;
   private final List<TopicPartition> results;
+  private final List<Fragments> paneFragments;
   private final Producer<byte[], byte[]> producer;
   private final KafkaConsumer<byte[], byte[]> follower;
 
@@ -70,6 +78,10 @@ final class RecountPublisher implements AutoCloseable {
 
   private RecountBacklog backlog;
   private String recountsId;
+  private long recountsEndAtClaim;
+
+  /** The results and, once the job has had a composed query, the panes. */
+  private List<TopicPartition> followed;
 
   RecountPublisher(NodeContext context) {
     this.context = context;
@@ -79,6 +91,7 @@ final class RecountPublisher implements AutoCloseable {
     ledger = new TopicPartition(topics.recountLedger(), 0);
     results =
         IntStream.range(0, shards).mapToObj(s -> new TopicPartition(topics.results(), s)).toList();
+    paneFragments = Stream.generate(Fragments::new).limit(shards).toList();
     hasEstimatedRows = new boolean[shards];
     needs = new Need[shards];
     Arrays.fill(needs, Need.NONE);
@@ -128,12 +141,27 @@ final class RecountPublisher implements AutoCloseable {
           return true;
         });
     settleWhatIsPublished(reader);
-    List<TopicPartition> all = new ArrayList<>(results);
-    all.add(ledger);
-    follower.assign(all);
+    followed = results;
+    follower.assign(followedAndLedger());
     follower.seek(ledger, claim);
     results.forEach(each -> follower.seek(each, backlog.resultOffset(each.partition())));
     return backlog;
+  }
+
+  private List<TopicPartition> followedAndLedger() {
+    return Stream.concat(followed.stream(), Stream.of(ledger)).toList();
+  }
+
+  private void followPanesIfAny() {
+    JobHistory history = context.history().get();
+    if (followed.size() == shards
+        && history.versions().stream().map(history::job).anyMatch(Job::composes)) {
+      List<TopicPartition> panes =
+          IntStream.range(0, shards).mapToObj(s -> new TopicPartition(topics.panes(), s)).toList();
+      followed = Stream.concat(results.stream(), panes.stream()).toList();
+      follower.assign(followedAndLedger());
+      panes.forEach(each -> follower.seek(each, backlog.paneOffset(each.partition())));
+    }
   }
 
   private Job jobAt(long windowMs) {
@@ -152,10 +180,11 @@ final class RecountPublisher implements AutoCloseable {
   /** Finds nothing new unless the ledger has been deleted or has lost its tail. */
   private void settleWhatIsPublished(JobTopicRangeReader reader) {
     TopicPartition recounts = new TopicPartition(topics.recounts(), 0);
+    recountsEndAtClaim = reader.end(recounts);
     reader.read(
         recounts,
         backlog.recountsOffset(),
-        reader.end(recounts),
+        recountsEndAtClaim,
         record -> {
           WindowRecord.of(record, context.history().covering(record))
               .ifPresent(window -> backlog.settle(window.windowMs(), record.offset()));
@@ -165,15 +194,18 @@ final class RecountPublisher implements AutoCloseable {
 
   /** Waits a moment for news. It gives results to the backlog, and returns readers' reports. */
   List<PartitionRecountReport> poll(Duration wait) {
+    followPanesIfAny();
     if (backlog.isFull()) {
-      follower.pause(results);
+      follower.pause(followed);
     } else {
-      follower.resume(results);
+      follower.resume(followed);
     }
     List<PartitionRecountReport> reports = new ArrayList<>();
     for (var record : follower.poll(wait)) {
       if (record.topic().equals(topics.results())) {
         takeResult(record);
+      } else if (record.topic().equals(topics.panes())) {
+        takePane(record);
       } else if (Arrays.equals(record.key(), key(REPORT))) {
         PartitionRecountReport.parse(record.value()).ifPresent(reports::add);
       }
@@ -190,10 +222,23 @@ final class RecountPublisher implements AutoCloseable {
     }
     needs[shard] = needs[shard].orWorse(window.get().need(hasEstimatedRows[shard]));
     hasEstimatedRows[shard] = false;
-    if (window.get().isLast()) {
+    if (jobAt(window.get().windowMs()).composes()) {
+      backlog.passResults(shard, record.offset() + 1);
+      needs[shard] = Need.NONE;
+    } else if (window.get().isLast()) {
       backlog.saw(window.get().windowMs(), shard, needs[shard], record.offset() + 1);
       needs[shard] = Need.NONE;
     }
+  }
+
+  private void takePane(ConsumerRecord<byte[], byte[]> record) {
+    int shard = record.partition();
+    context.history().covering(record); // The backlog will ask for the pane's version of the job.
+    paneFragments
+        .get(shard)
+        .join(record.value(), record.offset())
+        .flatMap(PaneMessage::parse)
+        .ifPresent(pane -> backlog.sawPane(pane.paneMs(), shard, pane.need(), record.offset() + 1));
   }
 
   void request(List<RecountRequest> requests) {
@@ -215,17 +260,20 @@ final class RecountPublisher implements AutoCloseable {
    * @param recordsOfShard empty if they cannot be had now
    * @return false if so, and nothing was published
    */
-  boolean publish(long windowMs, IntFunction<Optional<List<byte[]>>> recordsOfShard) {
+  boolean publish(long windowMs, IntFunction<Optional<ShardRecount>> recordsOfShard) {
     producer.beginTransaction();
     Future<RecordMetadata> first = null;
     int version = context.history().get().at(windowMs).jobVersion();
     for (int shard = 0; shard < shards; shard++) {
-      Optional<List<byte[]>> records = recordsOfShard.apply(shard);
+      Optional<ShardRecount> records = recordsOfShard.apply(shard);
       if (records.isEmpty()) {
         producer.abortTransaction();
         return false;
       }
-      for (byte[] record : records.get()) {
+      for (byte[] record : records.get().pane()) {
+        producer.send(new ProducerRecord<>(topics.paneRecounts(), shard, null, record));
+      }
+      for (byte[] record : records.get().recounts()) {
         var sent =
             producer.send(
                 JobVersionHeader.mark(
@@ -233,7 +281,11 @@ final class RecountPublisher implements AutoCloseable {
         first = first == null ? sent : first;
       }
     }
-    backlog.settle(windowMs, KafkaFutures.await(first).offset());
+    backlog.settle(
+        windowMs,
+        first == null
+            ? Math.max(recountsEndAtClaim, backlog.recountsOffset())
+            : KafkaFutures.await(first).offset());
     send(BACKLOG, backlog.toBytes());
     producer.commitTransaction();
     return true;

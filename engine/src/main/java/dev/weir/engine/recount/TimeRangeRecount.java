@@ -77,6 +77,8 @@ public final class TimeRangeRecount {
   private final long fromMs;
   private final long toMs;
   private final AtomicInteger nextPartition = new AtomicInteger();
+  private ExactTotals.Classifier classifier = ExactTotals.Classifier.ALL_ALIKE;
+  private long patienceMs;
 
   /** For each window that has a result and no decision, the events that are yet to be found. */
   private final Map<Long, Long> unfound = new ConcurrentHashMap<>();
@@ -94,6 +96,14 @@ public final class TimeRangeRecount {
     this.query = query;
     this.fromMs = fromMs;
     this.toMs = toMs;
+    patienceMs = job.windowLengthMs();
+  }
+
+  /** Makes it recount panes for a composed query, whose windows may stay open for longer. */
+  TimeRangeRecount ofWindows(ExactTotals.Classifier byWindows, long longestWaitMs) {
+    classifier = byWindows;
+    patienceMs = longestWaitMs;
+    return this;
   }
 
   /**
@@ -126,10 +136,10 @@ public final class TimeRangeRecount {
 
   private void awaitEnd(LogClock clock) {
     clock.awaitFirstReading();
-    if (toMs - job.windowLengthMs() > clock.nowMs() + MOST_CLOCK_ERROR_MS) {
+    if (toMs - patienceMs > clock.nowMs() + MOST_CLOCK_ERROR_MS) {
       throw new SetupException(
-          "--to is in the future: the brokers' time is %s. Give a time that has passed."
-              .formatted(Instant.ofEpochMilli(clock.nowMs())));
+          "--to is in the future: the brokers' time is %s, and the last window closes at %s. Give a time that has passed."
+              .formatted(Instant.ofEpochMilli(clock.nowMs()), Instant.ofEpochMilli(toMs)));
     }
     while (clock.nowMs() < toMs + PUBLISHING_MS) {
       WorkerThread.rest(toMs + PUBLISHING_MS - clock.nowMs());
@@ -175,7 +185,7 @@ public final class TimeRangeRecount {
 
   /** Reads partitions until none is left. */
   private ExactTotals readPartitions(PublishedOffsetRanges known, InputSource source) {
-    ExactTotals totals = new ExactTotals(new CompiledJob(job), query, Decoders.of(job));
+    ExactTotals totals = new ExactTotals(new CompiledJob(job), query, Decoders.of(job), classifier);
     int partitions = known.input().partitions();
     try (var input = new RecountInputReader(source, job.topic(), PATIENCE_MS)) {
       for (int p = nextPartition.getAndIncrement();

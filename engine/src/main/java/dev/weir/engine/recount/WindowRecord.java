@@ -41,10 +41,18 @@ record WindowRecord(
               Job job = history.jobAt(windowMs);
               boolean isPlausible =
                   windowMs > 0
+                      && (!job.composes() || isOfPlainQuery(json, job))
                       && job.windowOf(windowMs) == windowMs
                       && windowMs < record.timestamp() + SKEW_MS - job.windowLengthMs();
               return isPlausible ? Optional.of(of(json, job)) : Optional.empty();
             });
+  }
+
+  private static boolean isOfPlainQuery(JsonNode json, Job job) {
+    String name = json.path("query").asText();
+    long lengthMs = json.path("window_end").asLong() - json.path("window_start").asLong();
+    return lengthMs == job.windowLengthMs()
+        && job.queries().stream().anyMatch(q -> q.name().equals(name) && q.composition().isEmpty());
   }
 
   private static WindowRecord of(JsonNode json, Job job) {

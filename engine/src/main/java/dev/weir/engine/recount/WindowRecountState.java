@@ -1,5 +1,7 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.compose.Pane;
+import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -18,6 +20,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.recount.RecountPublisher.ShardRecount;
 import dev.weir.kafka.TopicNames;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -113,7 +116,7 @@ final class WindowRecountState {
   /**
    * A shard's records; empty if its partials or the input have gone, so that it must begin again.
    */
-  Optional<List<byte[]>> records(int shard) {
+  Optional<ShardRecount> records(int shard) {
     if (obstacle.isPresent()) {
       return Optional.of(unrecountable(shard, obstacle.get()));
     }
@@ -143,10 +146,10 @@ final class WindowRecountState {
         records.addAll(ResultJson.recount(layout.job(), shards, result, answer));
       } else {
         anyTooLarge = true;
-        records.add(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
+        records.addAll(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
       }
     }
-    return Optional.of(records);
+return Optional.of(new ShardRecount(records, recordsOf(Pane.ofRecount(result))));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
@@ -184,12 +187,26 @@ final class WindowRecountState {
     return partial.spans().stream().anyMatch(span -> source.equals(spanIds.get(span.partition())));
   }
 
-  private List<byte[]> unrecountable(int shard, UnrecountableReason why) {
-    return layout.job().queries().stream().map(query -> unrecountable(shard, query, why)).toList();
+  private ShardRecount unrecountable(int shard, UnrecountableReason why) {
+    return new ShardRecount(
+        layout.job().queries().stream()
+            .flatMap(query -> unrecountable(shard, query, why).stream())
+            .toList(),
+        recordsOf(Pane.unrecountable(windowMs, shard, why)));
   }
 
-  private byte[] unrecountable(int shard, Query query, UnrecountableReason why) {
-    return ResultJson.unrecountable(
-        layout.job(), context.manifest().shards(), windowMs, shard, query, why);
+  private List<byte[]> recordsOf(Pane pane) {
+    return layout.job().composes()
+        ? PaneMessage.ofRecount(version.firstWindowMs(), pane).toRecords()
+        : List.of();
+  }
+
+  /** Nothing for a composed query, whose windows the composer speaks for. */
+  private List<byte[]> unrecountable(int shard, Query query, UnrecountableReason why) {
+    return query.composition().isPresent()
+        ? List.of()
+        : List.of(
+            ResultJson.unrecountable(
+                layout.job(), context.manifest().shards(), windowMs, shard, query, why));
   }
 }

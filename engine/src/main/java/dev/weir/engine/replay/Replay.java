@@ -22,6 +22,7 @@ import dev.weir.query.Decoders;
 import java.nio.BufferUnderflowException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -58,12 +59,30 @@ public final class Replay implements AutoCloseable {
   private final JobManifest manifest;
   private final CompiledJob layout;
   private final long endMs;
+  private final ComposedReplay composed;
   private final Map<Integer, PublicationLedger> ledgers;
   private final DecisionsTopicReader decisions;
   private final Queue<RangeReader> idleFetchers = new ConcurrentLinkedQueue<>();
 
-  /** For the windows of one version of a job. */
-  public Replay(KafkaSettings kafka, JobHistory history, JobManifest manifest) {
+  /** Replays the published windows that start in [fromMs, toMs), each under its own version. */
+  public static void run(
+      KafkaSettings kafka, JobHistory history, long fromMs, long toMs, Listener listener) {
+    ComposedReplay composed = new ComposedReplay(kafka, history, fromMs, toMs, listener);
+    for (JobManifest version : history.between(composed.panesFromMs(), composed.panesToMs())) {
+      try (Replay replay = new Replay(kafka, history, version, composed)) {
+        if (history.job(version).composes()) {
+          replay.run(composed.panesFromMs(), composed.panesToMs(), listener);
+        } else {
+          replay.run(fromMs, toMs, listener);
+        }
+      }
+    }
+    composed.finish();
+  }
+
+  private Replay(
+      KafkaSettings kafka, JobHistory history, JobManifest manifest, ComposedReplay composed) {
+    this.composed = composed;
     endMs = history.endMs(manifest);
     this.kafka = kafka;
     this.manifest = manifest;
@@ -74,8 +93,7 @@ public final class Replay implements AutoCloseable {
     decisions = new DecisionsTopicReader(kafka, topics);
   }
 
-  /** Replays the published windows that start in [fromMs, toMs). */
-  public void run(long askedFromMs, long askedToMs, Listener listener) {
+  private void run(long askedFromMs, long askedToMs, Listener listener) {
     long fromMs = Math.max(askedFromMs, manifest.firstWindowMs());
     long toMs = Math.min(askedToMs, endMs);
     NavigableMap<Long, List<MergeDecision>> left = decisions.results(fromMs, toMs);
@@ -132,6 +150,7 @@ public final class Replay implements AutoCloseable {
           windowMs, "its input has been deleted or has changed, as when a topic is created again");
       return;
     }
+    List<Result> results = new ArrayList<>();
     for (MergeDecision decision : shards) {
       List<Partial> added =
           decision.partials().stream()
@@ -139,13 +158,14 @@ public final class Replay implements AutoCloseable {
               .toList();
       var sums = new WindowSums(layout, added, decision.used(), decision.past(), decision.room());
       Result result =
-          ResultBuilder.result(layout, windowMs, decision.shard(), sums, decision.priorEvidence())
-              .withCutByTimestamps(decision.cutByTimestamps());
-      listener.replayed(
-          windowMs,
-          decision.shard(),
-          ResultJson.records(layout.job(), manifest.shards(), result, decision.late()));
+ResultBuilder.result(layout, windowMs, decision.shard(), sums, decision.priorEvidence()).withCutByTimestamps(decision.cutByTimestamps());
+      results.add(result);
+      List<byte[]> records = ResultJson.records(layout.job(), manifest.shards(), result, decision.late());
+      if (composed.isAskedFor(windowMs) && !records.isEmpty()) {
+        listener.replayed(windowMs, decision.shard(), records);
+      }
     }
+    composed.add(windowMs, results);
   }
 
   /** Empty if the log no longer holds the offsets, or holds other events at them. */

@@ -184,9 +184,7 @@ final class RollingVerifier {
 
   private Comparison compare(long fromMs, long toMs) {
     Comparison comparison = new Comparison();
-    try (Replay replay = new Replay(kafka, JobHistory.of(manifest), manifest)) {
-      replayers.submit(() -> replay.run(fromMs, toMs, comparison)).join();
-    }
+    replayers.submit(() -> Replay.run(kafka, JobHistory.of(manifest), fromMs, toMs, comparison)).join();
     return comparison;
   }
 

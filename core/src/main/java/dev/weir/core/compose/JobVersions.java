@@ -1,0 +1,23 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.CompiledJob;
+
+/** The versions that a job is known to have had. The latest may turn out to have an end. */
+public interface JobVersions {
+
+  /**
+   * One version, which holds for the panes that start in [firstMs, endMs).
+   *
+   * @param endMs {@link Long#MAX_VALUE} for the latest
+   */
+  record Version(long firstMs, long endMs, CompiledJob layout) {}
+
+  /** The version that holds at a time. The first also stands for the time before the job began. */
+  Version at(long timeMs);
+
+  /** For a job that is never changed. */
+  static JobVersions of(CompiledJob layout, long firstPaneMs) {
+    Version only = new Version(firstPaneMs, Long.MAX_VALUE, layout);
+    return timeMs -> only;
+  }
+}

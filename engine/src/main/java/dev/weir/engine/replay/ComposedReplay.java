@@ -1,0 +1,116 @@
+package dev.weir.engine.replay;
+
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.Composer;
+import dev.weir.core.compose.ComposerLedger;
+import dev.weir.core.compose.Pane;
+import dev.weir.core.job.Composition;
+import dev.weir.core.merge.Result;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.compose.CompiledVersions;
+import dev.weir.engine.merge.DecisionsTopicReader;
+import dev.weir.engine.merge.ResultJson;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Composes replayed panes again, into the published windows that start in a range of time. */
+final class ComposedReplay {
+
+  private final JobHistory history;
+  private final long fromMs;
+  private final long toMs;
+  private final Replay.Listener listener;
+  private final List<Composition> compositions;
+  private final Composer composer;
+
+  /** They say which windows were published, and which of those were marked late. */
+  private final NavigableMap<Long, ComposerLedger> ledgers = new TreeMap<>();
+
+  ComposedReplay(
+      KafkaSettings kafka, JobHistory history, long fromMs, long toMs, Replay.Listener listener) {
+    this.history = history;
+    this.fromMs = fromMs;
+    this.toMs = toMs;
+    this.listener = listener;
+    compositions =
+        history.versions().stream()
+            .flatMap(version -> history.job(version).queries().stream())
+            .flatMap(query -> query.composition().stream())
+            .toList();
+    composer = new Composer(new CompiledVersions(() -> history), history.first().shards());
+    if (!compositions.isEmpty()) {
+      composer.skipTo(panesFromMs());
+      TopicNames topics = new TopicNames(history.jobAt(fromMs).namespace());
+      try (var decisions = DecisionsTopicReader.ofShard(kafka, topics, 0)) {
+        ledgers.putAll(decisions.composed(false, fromMs));
+      }
+    }
+  }
+
+  /** The start of the first pane that those windows draw on, or of the range if that is earlier. */
+  long panesFromMs() {
+    long openMs =
+        compositions.stream()
+            .mapToLong(each -> each.openMs(each.windows().firstEndStartingFrom(fromMs)))
+            .reduce(fromMs, Math::min);
+    return openMs == fromMs ? fromMs : history.jobAt(openMs).windowOf(openMs);
+  }
+
+  /** The end of the last such pane, or of the range if that is later. */
+  long panesToMs() {
+    return toMs == Long.MAX_VALUE
+        ? toMs
+        : compositions.stream()
+            .mapToLong(each -> each.closeMs(toMs + each.windows().sizeMs()))
+            .reduce(toMs, Math::max);
+  }
+
+  /**
+   * Takes the shards' results for a pane. Any earlier one that it has not had cannot be replayed.
+   */
+  void add(long paneMs, List<Result> shards) {
+    if (!history.jobAt(paneMs).composes() || shards.size() < history.first().shards()) {
+      return;
+    }
+    passOver(paneMs);
+    if (composer.nextPaneMs() == paneMs) {
+      add(shards.stream().sorted(Comparator.comparing(Result::shard)).map(Pane::of).toList());
+    }
+  }
+
+  /** Tells of the published windows whose last panes never came. */
+  void finish() {
+    passOver(ledgers.isEmpty() ? 0 : Math.min(ledgers.lastKey(), panesToMs()));
+  }
+
+  private void passOver(long untilMs) {
+    while (composer.nextPaneMs() < untilMs && composer.version().layout().job().composes()) {
+      add(List.of(Pane.unrecountable(composer.nextPaneMs(), 0, UnrecountableReason.NO_DECISION)));
+    }
+  }
+
+  private void add(List<Pane> panes) {
+    var job = composer.version().layout().job();
+    ComposerLedger ledger = ledgers.get(composer.nextPaneMs() + job.windowLengthMs());
+    for (ComposedWindow window : composer.add(panes, (paneEndMs, wasInexact) -> ledger != null)) {
+      long startMs = window.result().windowMs();
+      if (!isAskedFor(startMs)) {
+        continue;
+      }
+      if (window.obstacle().isPresent()) {
+        listener.impossible(startMs, "a pane that query '" + window.query() + "' draws on is gone");
+      } else {
+        listener.replayed(startMs, 0, ResultJson.composed(job, window, ledger.marksLate(window)));
+      }
+    }
+  }
+
+  boolean isAskedFor(long startMs) {
+    return fromMs <= startMs && startMs < toMs;
+  }
+}
