@@ -216,8 +216,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
           new Rendered(
               decision,
               cut,
-ResultJson.records(job, shards, marked, decision.late()),
- job.composes() ? Optional.of(PaneMessage.of(context.manifest().firstWindowMs(), marked)) : Optional.empty());
+              ResultJson.records(job, shards, marked, decision.late()),
+              job.composes()
+                  ? Optional.of(PaneMessage.of(context.manifest().firstWindowMs(), marked))
+                  : Optional.empty());
     }
   }
 

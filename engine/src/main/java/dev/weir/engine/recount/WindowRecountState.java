@@ -149,7 +149,7 @@ final class WindowRecountState {
         records.addAll(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
       }
     }
-return Optional.of(new ShardRecount(records, recordsOf(Pane.ofRecount(result))));
+    return Optional.of(new ShardRecount(records, recordsOf(Pane.ofRecount(result))));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.

@@ -158,9 +158,11 @@ public final class Replay implements AutoCloseable {
               .toList();
       var sums = new WindowSums(layout, added, decision.used(), decision.past(), decision.room());
       Result result =
-ResultBuilder.result(layout, windowMs, decision.shard(), sums, decision.priorEvidence()).withCutByTimestamps(decision.cutByTimestamps());
+          ResultBuilder.result(layout, windowMs, decision.shard(), sums, decision.priorEvidence())
+              .withCutByTimestamps(decision.cutByTimestamps());
       results.add(result);
-      List<byte[]> records = ResultJson.records(layout.job(), manifest.shards(), result, decision.late());
+      List<byte[]> records =
+          ResultJson.records(layout.job(), manifest.shards(), result, decision.late());
       if (composed.isAskedFor(windowMs) && !records.isEmpty()) {
         listener.replayed(windowMs, decision.shard(), records);
       }

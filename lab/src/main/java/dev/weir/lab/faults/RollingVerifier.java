@@ -184,7 +184,9 @@ final class RollingVerifier {
 
   private Comparison compare(long fromMs, long toMs) {
     Comparison comparison = new Comparison();
-    replayers.submit(() -> Replay.run(kafka, JobHistory.of(manifest), fromMs, toMs, comparison)).join();
+    replayers
+        .submit(() -> Replay.run(kafka, JobHistory.of(manifest), fromMs, toMs, comparison))
+        .join();
     return comparison;
   }
 

@@ -1,0 +1,253 @@
+package dev.weir.lab.e2e;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.summingLong;
+import static java.util.stream.Collectors.toMap;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.watch.ResultRecord;
+import dev.weir.kafka.KafkaFutures;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.BooleanSupplier;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Hopping and event-time windows on real Kafka, against the sums of what was sent. */
+class ComposedWindowsIT {
+
+  private static final long LATENESS_MS = 2000;
+  private static final String CLAIMED = "Composing results from here";
+
+  private static final String JOB =
+      """
+      topic: impressions
+      shards: 2
+      lateness: 2s
+      earliness: 2s
+      fields:
+        shop: {type: text}
+        price: {type: integer, min: 0, max: 1000}
+        sold: {type: timestamp}
+      queries:
+        hopping:
+          deadline: 2s
+          sql: >
+            SELECT shop, SUM(price) AS revenue FROM impressions
+            GROUP BY HOP(log_time, INTERVAL '2' SECOND, INTERVAL '8' SECOND), shop
+        timed:
+          deadline: 2s
+          sql: >
+            SELECT shop, SUM(price) AS revenue FROM impressions
+            GROUP BY TUMBLE(sold, INTERVAL '4' SECOND), shop
+      """;
+
+  private static final String ANOTHER_QUERY =
+      """
+      queries:
+        plain:
+          deadline: 30s
+          sql: SELECT SUM(price) AS revenue FROM %s GROUP BY TUMBLE(INTERVAL '1' SECOND)
+      """;
+
+  private record Sale(long arrivedMs, long soldMs, String shop, long price) {}
+
+  @TempDir private Path folder;
+
+  private final Random random = new Random(20);
+  private final List<Sale> sales = new ArrayList<>();
+
+  @Test
+  void eachWindowIsPublishedOnceThroughAPauseAChangeAndAKillAndIsReplayed() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB);
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of("linger.ms", 0))) {
+      site.createInput(2, "LogAppendTime");
+      List<ChildProcess> nodes = List.of(site.startNode("--exact"), site.startNode("--exact"));
+      site.awaitWindows(windows -> !windows.isEmpty());
+      sellUntilAnotherWindow(site, producer);
+
+      ChildProcess paused = publisherAmong(nodes);
+      paused.signal("STOP");
+      sellUntilAnotherWindow(site, producer);
+      paused.signal("CONT");
+      String changed = site.jobText().replace("queries:\n", ANOTHER_QUERY.formatted(site.input()));
+      ChildProcess apply = site.start("apply", "--job", site.write("changed.yaml", changed));
+      sellUntil(site, producer, () -> !windows(site, site.topics().results(), "plain").isEmpty());
+      Site.succeed(apply);
+      nodes.forEach(ChildProcess::kill);
+      admin.deleteTopics(List.of(site.topics().composerLedger())).all().get();
+      ChildProcess successor =
+          site.start(
+              "run",
+              "--job",
+              folder.resolve("changed.yaml"),
+              "--exact",
+              "--http-port",
+              0,
+              "--data-dir",
+              folder.resolve("successor"));
+      sellUntilAnotherWindow(site, producer);
+      successor.stop(Duration.ofSeconds(30));
+
+      assertEveryWindowIsThereOnceAndExact(site, "hopping", 2000);
+      assertEveryWindowIsThereOnceAndExact(site, "timed", 4000);
+      site.run("replay", "--into", site.input() + "_again");
+      assertThat(texts(site, site.input() + "_again"))
+          .isEqualTo(texts(site, site.topics().results()));
+    }
+  }
+
+  /** A transaction that is open at the close leaves a pane with missing input. */
+  @Test
+  void windowsThatMissedInputAreRecountedByNodesAndByTheCommand() throws Exception {
+    try (Site site = new Site(folder, "2s", JOB);
+        var producer =
+            Impressions.producer(Map.of("transactional.id", site.input(), "linger.ms", 0))) {
+      site.createInput(2, "LogAppendTime");
+      site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      producer.initTransactions();
+      producer.beginTransaction();
+      String results = site.topics().results();
+      sellUntil(site, producer, () -> !missingInput(windows(site, results, "timed")).isEmpty());
+      producer.commitTransaction();
+
+      for (String query : List.of("hopping", "timed")) {
+        ResultRecord open = missingInput(windows(site, results, query)).get(0);
+        String recounts = site.topics().recounts();
+        await()
+            .atMost(Site.PATIENCE)
+            .until(
+                () ->
+                    windows(site, recounts, query).stream()
+                        .anyMatch(each -> each.windowEnd() == open.windowEnd()));
+        assertThat(revenues(site.results(recounts), open)).isEqualTo(truth(open));
+
+        String range =
+            Instant.ofEpochMilli(open.windowStart()) + "," + Instant.ofEpochMilli(open.windowEnd());
+        String csv =
+            site.run(
+                "recount",
+                "--query",
+                query,
+                "--from",
+                open.windowStart(),
+                "--to",
+                open.windowStart() + 1);
+        assertThat(csv.lines().skip(1))
+            .isNotEmpty()
+            .containsExactlyInAnyOrderElementsOf(
+                truth(open).entrySet().stream()
+                    .map(shop -> "%s,\"%s\",%d".formatted(range, shop.getKey(), shop.getValue()))
+                    .toList());
+      }
+    }
+  }
+
+  private List<ResultRecord> missingInput(List<ResultRecord> windows) {
+    return windows.stream()
+        .filter(window -> window.reasons().contains("missing_input") && !truth(window).isEmpty())
+        .toList();
+  }
+
+  /** Each line of a log begins with its time. */
+  private static ChildProcess publisherAmong(List<ChildProcess> nodes) {
+    return nodes.stream()
+        .max(
+            Comparator.comparing(
+                node ->
+                    node.output()
+                        .lines()
+                        .filter(line -> line.contains(CLAIMED))
+                        .reduce("", (a, b) -> b)))
+        .orElseThrow();
+  }
+
+  private void sellUntilAnotherWindow(Site site, KafkaProducer<String, String> producer) {
+    long nowMs = System.currentTimeMillis();
+    sellUntil(
+        site,
+        producer,
+        () ->
+            windows(site, site.topics().results(), "timed").stream()
+                .anyMatch(window -> window.windowEnd() > nowMs));
+  }
+
+  private void sellUntil(Site site, KafkaProducer<String, String> producer, BooleanSupplier done) {
+    await()
+        .atMost(Site.PATIENCE)
+        .pollInSameThread()
+        .until(
+            () -> {
+              for (int i = 0; i < 10; i++) {
+                sell(site, producer);
+              }
+              return done.getAsBoolean();
+            });
+  }
+
+  /** Some are sent too late for their window. */
+  private void sell(Site site, KafkaProducer<String, String> producer) {
+    String shop = "s" + random.nextInt(6);
+    int price = random.nextInt(1000);
+    long soldMs = System.currentTimeMillis() - random.nextInt(4000);
+    String json = "{\"shop\":\"%s\",\"price\":%d,\"sold\":%d}".formatted(shop, price, soldMs);
+    var saved =
+        KafkaFutures.await(
+            producer.send(new ProducerRecord<>(site.input(), price % 2, null, json)));
+    sales.add(new Sale(saved.timestamp(), soldMs, shop, price));
+  }
+
+  private Map<String, Long> truth(ResultRecord window) {
+    boolean isTimed = window.query().equals("timed");
+    return sales.stream()
+        .filter(sale -> sale.arrivedMs < window.windowEnd() + LATENESS_MS)
+        .filter(
+            sale -> {
+              long timeMs = isTimed ? sale.soldMs : sale.arrivedMs;
+              return window.windowStart() <= timeMs && timeMs < window.windowEnd();
+            })
+        .collect(groupingBy(Sale::shop, summingLong(Sale::price)));
+  }
+
+  private void assertEveryWindowIsThereOnceAndExact(Site site, String query, long slideMs) {
+    List<ResultRecord> all = site.results(site.topics().results());
+    List<ResultRecord> windows = windows(site, site.topics().results(), query);
+    for (int i = 0; i < windows.size(); i++) {
+      ResultRecord window = windows.get(i);
+      assertThat(window.windowEnd()).isEqualTo(windows.get(0).windowEnd() + i * slideMs);
+      assertThat(window.reasons()).as(window.text()).isEmpty();
+      assertThat(revenues(all, window)).as(window.text()).isEqualTo(truth(window));
+    }
+  }
+
+  private static Map<String, Long> revenues(List<ResultRecord> all, ResultRecord window) {
+    return all.stream()
+        .filter(row -> row.isRow() && row.query().equals(window.query()))
+        .filter(row -> row.windowEnd() == window.windowEnd())
+        .collect(
+            toMap(
+                row -> row.json().at("/group/shop").asText(),
+                row -> row.json().at("/measures/revenue/high").asLong()));
+  }
+
+  private static List<ResultRecord> windows(Site site, String topic, String query) {
+    return site.results(topic).stream().filter(r -> !r.isRow() && r.query().equals(query)).toList();
+  }
+
+  private static List<String> texts(Site site, String topic) {
+    return site.results(topic).stream().map(ResultRecord::text).sorted().toList();
+  }
+}
