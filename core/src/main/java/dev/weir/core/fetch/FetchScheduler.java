@@ -271,7 +271,7 @@ final class FetchScheduler {
       }
       if (!fetched.batches().isEmpty()) {
         progressed = true;
-        fetchedTo.put(cursor, fetched.batches().get(fetched.batches().size() - 1));
+        noteFetched(cursor, each.fetch(), fetched.batches().get(fetched.batches().size() - 1));
       }
       line.moreWaits |=
           each.fetch().isInArc()
@@ -284,6 +284,19 @@ final class FetchScheduler {
     } else if (line.askedMs - line.trustedMs > SUSPECT_SILENCE_MS) {
       line.trustedMs = line.askedMs;
       log.doubt(connection.broker());
+    }
+  }
+
+  /**
+   * Lets the next fetch follow on from a response, unless the cursor will not take that response.
+   * Otherwise each useless fetch would lead to another, all the way to the log's end.
+   */
+  private void noteFetched(PartitionCursor cursor, Fetch fetch, EventBatch last) {
+    EventBatch before = fetchedTo.get(cursor);
+    if (before == null
+        ? cursorGroup.awaits(cursor, fetch.offset(), fetch.isInArc())
+        : before.nextOffset() == fetch.offset()) {
+      fetchedTo.put(cursor, last);
     }
   }
 

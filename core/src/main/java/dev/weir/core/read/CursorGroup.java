@@ -183,7 +183,9 @@ public final class CursorGroup {
   public Optional<Fetch> next(PartitionCursor cursor, EventBatch ahead, double fit, long nowMs) {
     if (cursor.arc() == null) {
       LoadShedder.Turn turn = maySkip ? pace.plan(cursor, fit, nowMs) : null;
-      if (turn == null || !turn.skips()) {
+      if (LoadShedder.Turn.WAIT.equals(turn)) {
+        return Optional.empty();
+      } else if (turn == null || !turn.skips()) {
         long offsets = turn == null ? quota(cursor) : turn.length();
         return ahead != null && (offsets == 1 || pace.isSkipping(nowMs))
             ? Optional.empty()

@@ -20,35 +20,21 @@ import java.util.stream.IntStream;
  * have the same effect, and only on the partitions that they touch. A wrong guess is put right at
  * the next turn, and the last turn takes whatever is left.
  *
+ * <p>A bound's variance follows the mean of one over the keep probability, so a level one is worth
+ * far more than one that swings about the same mean. Rates and speeds are averaged over seconds for
+ * that reason. {@code journal/level-keep.md} has the measurements.
+ *
  * <p>Before it skips any offset, a reader that is short of CPU stops decoding every event.
  */
 final class LoadShedder {
 
   /** What a cursor does next: it reads {@code length} of the next {@code range} offsets. */
   record Turn(long range, long length) {
+    /** It fetches nothing yet. */
+    static final Turn WAIT = new Turn(0, 0);
+
     boolean skips() {
       return length < range;
-    }
-  }
-
-  /** One cursor's share of the reader's time, and its measured speed in recent turns. */
-  static final class History {
-    /** Its part of the cursor group's reading. */
-    private double share = 1;
-
-    // In recent turns: the offsets that it read, and those that its share should have given it.
-    private double read;
-    private double expected;
-
-    private long turnMs;
-    private double idleAtTurnMs;
-    private long skippedMs = Long.MIN_VALUE / 2;
-    private long lastIntervalMs;
-    private boolean wasBehind;
-    private long readInTurn;
-
-    void read(long offsets) {
-      readInTurn += offsets;
     }
   }
 
@@ -63,8 +49,8 @@ final class LoadShedder {
    */
   private static final double FLOOR_OF_MEAN_KEEP = 1 / 3.0;
 
-  /** The weight that a cursor's earlier turns keep at each new one. */
-  private static final double MEMORY = 0.75;
+  /** A backlog is worked off before it is this many times as old as the lag allowed at a close. */
+  private static final double OLDEST_BACKLOG = 1.55;
 
   /** A reader decodes everything again once that would take less than this share of its time. */
   private static final double EXACT_FITS_BELOW = 0.85;
@@ -124,7 +110,7 @@ final class LoadShedder {
     double needed = 0;
     double soonestMs = Double.POSITIVE_INFINITY;
     for (int i = 0; i < needs.length; i++) {
-      double leftMs = leftMs(ready.get(i), nowMs);
+      double leftMs = leftMs(ready.get(i), isSkipping(nowMs), nowMs);
       needs[i] = (1 + ready.get(i).leftOfWindow()) / leftMs;
       needed += needs[i];
       soonestMs = Math.min(soonestMs, leftMs);
@@ -168,13 +154,18 @@ final class LoadShedder {
   /** Chooses between decoding every event and a sample. Call it at each tick. */
   void chooseDecoding(List<PartitionCursor> ready, double arrivingPerMs, long nowMs) {
     double needed = 0;
+    double backlog = 0;
     boolean isBehind = false;
     for (PartitionCursor cursor : ready) {
       needed += cursor.leftOfWindow() / leftMs(cursor, nowMs);
+      backlog += (double) cursor.backlog();
       isBehind |= cursor.backlog() > 0 && lagMs(cursor, nowMs) > slackMs() / 2;
     }
     double load = Math.max(needed, arrivingPerMs) / throughput.eventsPerMs(true);
-    decodesAll = decodesAll ? !isBehind || load <= 1 : load < EXACT_FITS_BELOW;
+    // A burst's backlog is still sampled, since decoding it all would only add to the lag.
+    double backlogMs = backlog / throughput.eventsPerMs(true);
+    boolean exactFits = load < EXACT_FITS_BELOW && backlogMs < (double) schedule.readerLagMs();
+    decodesAll = decodesAll ? !isBehind || load <= 1 : exactFits;
   }
 
   /** How many offsets a cursor gets in one round. */
@@ -209,16 +200,28 @@ final class LoadShedder {
             : 1 - 2 * lagMs(cursor, nowMs) / (double) schedule.deadlineMs();
     boolean skips = keep < WORTH_SKIPPING * (1 - Math.max(0, doubt) / 4);
     long passable = cursor.passable();
-    if (!skips || passable == 0) {
+    double range = quota / keep;
+    if (skips && (double) passable < range / 2 && mayAwaitMorePassable(cursor, nowMs)) {
+      return Turn.WAIT;
+    } else if (!skips || passable == 0) {
       // One batch is enough to learn where the log ends, and to let the cursor skip.
       boolean isStale = nowMs - cursor.arrivals.heardMs() > 3 * schedule.roundMs();
       long length = isStale || skips ? 1 : 1 + (long) quota;
       return new Turn(length, length);
     }
-    double range = quota / keep;
     long chosen = 1.5 * range < (double) passable ? (long) range : passable;
     double length = Math.max(keep * (double) chosen, cursor.arrivals.blockOffsets());
     return new Turn(chosen, Math.min(chosen, 1 + (long) length));
+  }
+
+  /**
+   * Whether a cursor may let its next range grow. An arc wastes a batch and a half however short it
+   * is, so very short ones are not worth fetching.
+   */
+  private boolean mayAwaitMorePassable(PartitionCursor cursor, long nowMs) {
+    return cursor.expectsMorePassable()
+        && nowMs < cursor.windowEndMs()
+        && (double) (nowMs - cursor.pace.turnMs()) < 2 * roundMs;
   }
 
   /**
@@ -226,11 +229,9 @@ final class LoadShedder {
    * reservoirs fill. But one that is skipping anyway also keeps its backlog short.
    */
   private double keep(PartitionCursor cursor, double quota, long nowMs) {
-    History history = cursor.pace;
     // It takes a few slow rounds to begin skipping.
-    double prior = quota(cursor) * (isSkipping(cursor, nowMs) ? 1 - MEMORY : 2);
-    double efficiency = (history.read + prior) / (history.expected + prior);
-    double share = history.share * (history.expected > prior ? efficiency : 1);
+    double prior = quota(cursor) * (isSkipping(cursor, nowMs) ? 0.25 : 2);
+    double share = cursor.pace.share * cursor.pace.efficiency(prior);
     double speed = share * throughput.eventsPerMs(decodesAll);
     double lasting = share * lastingSpeed(cursor);
     double leftMs = leftMs(cursor, nowMs);
@@ -242,7 +243,7 @@ final class LoadShedder {
     }
     // The older a backlog, the sooner it must go; but after a pause it is not all thinned at once.
     double ageMs = (double) (nowMs - cursor.readToMs());
-    double withinMs = Math.max(1.38 * soonMs - ageMs, 0.4 * ageMs);
+    double withinMs = Math.max(OLDEST_BACKLOG * soonMs - ageMs, 0.4 * ageMs);
     return Math.min(keep, lasting * withinMs / (1 + (double) cursor.backlog()));
   }
 
@@ -253,29 +254,14 @@ final class LoadShedder {
 
   /** Notes that a cursor is about to fetch, and learns from how its last fetch went. */
   void beginTurn(PartitionCursor cursor, long nowMs) {
-    History history = cursor.pace;
-    long intervalMs = nowMs - history.turnMs;
     if (cursor.arc() != null) {
-      skippedMs = history.skippedMs = nowMs;
+      skippedMs = cursor.pace.skippedMs = nowMs;
     }
-    if (history.wasBehind && history.readInTurn == 0 && intervalMs < roundMs) {
-      return; // What it last fetched has yet to be scanned, so the two turns count as one.
-    }
-    boolean wasPause = intervalMs > 3 * Math.max(history.lastIntervalMs, schedule.roundMs());
-    // Unless the reader had to wait, a cursor was slow only for others' sake, and its share grows.
-    double idleMs = throughput.idleMs() - history.idleAtTurnMs;
-    boolean tells = isSkipping(nowMs) || idleMs > (1 - WORTH_SKIPPING) * (double) intervalMs;
-    double kept = Math.pow(MEMORY, intervalMs / roundMs); // The memory is of rounds, not of turns.
-    if (history.wasBehind && !wasPause) {
-      history.read = kept * history.read + (tells ? (double) history.readInTurn : 0);
-      history.expected =
-          kept * history.expected + (tells ? speedOf(cursor) * (double) intervalMs : 0);
-    }
-    history.idleAtTurnMs = throughput.idleMs();
-    history.lastIntervalMs = history.turnMs == 0 ? 0 : intervalMs;
-    history.turnMs = nowMs;
-    history.readInTurn = 0;
-    history.wasBehind = cursor.arc() != null || (double) cursor.backlog() > quota(cursor);
+    boolean leavesMore = cursor.arc() != null || (double) cursor.backlog() > quota(cursor);
+    var round =
+        new TurnHistory.Round(
+            roundMs, schedule.roundMs(), speedOf(cursor), throughput.idleMs(), isSkipping(nowMs));
+    cursor.pace.beginTurn(round, leavesMore, nowMs);
   }
 
   /**
@@ -283,7 +269,7 @@ final class LoadShedder {
    * speed.
    */
   void holdBack(PartitionCursor cursor) {
-    cursor.pace.wasBehind = false;
+    cursor.pace.holdBack();
   }
 
   /** How long the input that a cursor has yet to pass took to arrive. */
@@ -297,18 +283,22 @@ final class LoadShedder {
     return fixedDueMs != null ? 0 : schedule.readerLagMs() / 2.0;
   }
 
+  private double leftMs(PartitionCursor cursor, long nowMs) {
+    return leftMs(cursor, isSkipping(cursor, nowMs), nowMs);
+  }
+
   /**
    * The time until a cursor's window is due. A reader that skips anyway gains nothing by finishing
    * late, since the time comes out of the next window. One that is far behind, or that may yet read
    * everything, takes all the time there is.
    */
-  private double leftMs(PartitionCursor cursor, long nowMs) {
+  private double leftMs(PartitionCursor cursor, boolean skips, long nowMs) {
     double dueMs;
     if (fixedDueMs != null) {
       dueMs = (double) fixedDueMs.applyAsLong(cursor.windowMs());
     } else {
       double latestMs = (double) schedule.readerLagMs();
-      double wantedMs = isSkipping(cursor, nowMs) ? lagMs(cursor, nowMs) / 2 : latestMs;
+      double wantedMs = skips ? lagMs(cursor, nowMs) / 2 : latestMs;
       dueMs =
           (double) cursor.windowEndMs() + Math.min(latestMs, Math.max(0.33 * latestMs, wantedMs));
     }

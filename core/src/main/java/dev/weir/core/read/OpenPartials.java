@@ -27,8 +27,11 @@ final class OpenPartials {
   /** Sending a stratum, and merging it, costs about as much as reading a few events. */
   private static final int EVENTS_WORTH_A_STRATUM = 300;
 
-  /** About how many {@linkplain BatchScanner#endBlock blocks} a window's sampled ranges make. */
-  private static final int BLOCKS = 20;
+  // How many blocks a window's sampled ranges make. More give narrower bounds, but a partial has an
+  // entry for each stratum in each block, so their number falls as strata grow.
+  private static final int MOST_BLOCKS = 50;
+  private static final int FEWEST_BLOCKS = 20;
+  private static final int BLOCK_ENTRIES = 100_000;
 
   /** Each gap costs a span. After so many, a cursor leaves the rest of its window unread. */
   private static final int MOST_GAPS = 100;
@@ -112,7 +115,9 @@ final class OpenPartials {
       inAllRanges += each.windowMs() == cursor.windowMs() ? each.leftOfWindow() : 0;
     }
     window.offsetsInRanges += arc.read() + arc.skipped();
-    if ((double) (window.offsetsInRanges - window.blockFrom) * BLOCKS >= inAllRanges) {
+    int affordable = BLOCK_ENTRIES / Math.max(1, Math.max(scanner.strata(), scanners.strata));
+    int blocks = Math.max(FEWEST_BLOCKS, Math.min(MOST_BLOCKS, affordable));
+    if ((double) (window.offsetsInRanges - window.blockFrom) * blocks >= inAllRanges) {
       scanner.endBlock();
       window.blockFrom = window.offsetsInRanges;
     }

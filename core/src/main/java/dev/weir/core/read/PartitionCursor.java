@@ -23,7 +23,7 @@ public final class PartitionCursor {
   private static final long MOST_AHEAD_MS = 60_000;
 
   final PartitionGrowthTracker arrivals = new PartitionGrowthTracker();
-  final LoadShedder.History pace = new LoadShedder.History();
+  final TurnHistory pace = new TurnHistory();
 
   /** How many runs of offsets it has left unread in its window. */
   int gaps;
@@ -279,10 +279,17 @@ public final class PartitionCursor {
    * the window's first batch, or while the leader's log may differ from the one that it has read.
    */
   long passable() {
+    return isSearchUsable() ? Math.max(0, searched.until() - position) : 0;
+  }
+
+  /** Whether the leader's next answer is likely to make more offsets {@link #passable}. */
+  boolean expectsMorePassable() {
+    return isSearchUsable() && !searched.isWindowEnd();
+  }
+
+  private boolean isSearchUsable() {
     boolean isSameLog = isConfirmed || (lastEpoch == leaderEpoch && lastEpoch >= 0);
-    return searched.windowMs() == windowMs && isLocated() && !isAtStart() && isSameLog
-        ? Math.max(0, searched.until() - position)
-        : 0;
+    return searched.windowMs() == windowMs && isLocated() && !isAtStart() && isSameLog;
   }
 
   /** About how many offsets of its window it has yet to pass, whether or not they have come. */

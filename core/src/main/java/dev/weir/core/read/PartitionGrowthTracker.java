@@ -3,28 +3,57 @@ package dev.weir.core.read;
 import dev.weir.core.control.ExponentialDecay;
 import dev.weir.core.sample.EventBatch;
 
-/** What a cursor has heard of its partition: where it ends, and how fast it grows. */
+/**
+ * What a cursor has heard of its partition: where it ends, and how fast it grows.
+ *
+ * <p>Events come in batches, so a light partition's rate over a fraction of a second is mostly
+ * chance, and keep probabilities would inherit that noise. The rate is therefore a mean over
+ * several seconds, which starts again whenever the recent rate is further from it than chance
+ * explains.
+ */
 final class PartitionGrowthTracker {
 
-  private static final double RATE_HALF_LIFE_MS = 300;
+  private static final double RECENT_HALF_LIFE_MS = 300;
+  private static final double RECENT_MEMORY_MS = RECENT_HALF_LIFE_MS / StrictMath.log(2);
+  private static final double SHORTEST_MEMORY_MS = 150;
+  private static final double LONGEST_MEMORY_MS = 5000;
+
+  /** The standard deviations between the recent rate and the mean that show a change of load. */
+  private static final double CHANGE_DEVIATIONS = 3;
 
   private long visibleEnd = -1;
   private long heardMs;
   private double eventsPerSecond;
+  private double memoryMs = SHORTEST_MEMORY_MS;
+  private double recentPerSecond;
   private double blockOffsets;
 
   /** Notes how far the log could be read at a time. */
   void sawEnd(long offset, long timeMs) {
     if (visibleEnd >= 0 && timeMs > heardMs) {
       double elapsedMs = (double) (timeMs - heardMs);
-      double seen = (double) Math.max(0, offset - visibleEnd) * 1e3 / elapsedMs;
-      eventsPerSecond =
-          ExponentialDecay.toward(eventsPerSecond, seen, elapsedMs, RATE_HALF_LIFE_MS);
+      learnRate((double) Math.max(0, offset - visibleEnd) * 1e3 / elapsedMs, elapsedMs);
     }
     if (visibleEnd < 0 || timeMs > heardMs) {
       visibleEnd = offset;
       heardMs = timeMs;
     }
+  }
+
+  private void learnRate(double seen, double elapsedMs) {
+    recentPerSecond =
+        ExponentialDecay.toward(recentPerSecond, seen, elapsedMs, RECENT_HALF_LIFE_MS);
+    // The recent rate has this variance if batches arrive as a Poisson process.
+    double variance = eventsPerSecond * blockOffsets * 1e3 / (2 * RECENT_MEMORY_MS);
+    double gap = recentPerSecond - eventsPerSecond;
+    // Just after a change it is the recent rate that trails, and that is no new change.
+    boolean isWidening = gap * (seen - eventsPerSecond) > 0;
+    if (isWidening && Math.abs(gap) > CHANGE_DEVIATIONS * Math.sqrt(variance)) {
+      eventsPerSecond = recentPerSecond;
+      memoryMs = SHORTEST_MEMORY_MS;
+    }
+    memoryMs = Math.min(LONGEST_MEMORY_MS, memoryMs) + elapsedMs;
+    eventsPerSecond += (seen - eventsPerSecond) * elapsedMs / memoryMs;
   }
 
   void sawBlock(EventBatch batch) {
@@ -40,6 +69,8 @@ final class PartitionGrowthTracker {
   /** Starts from what an earlier cursor in the same partition knew of the load. */
   void continueFrom(PartitionGrowthTracker earlier) {
     eventsPerSecond = earlier.eventsPerSecond;
+    recentPerSecond = earlier.recentPerSecond;
+    memoryMs = earlier.memoryMs;
     blockOffsets = earlier.blockOffsets;
   }
 

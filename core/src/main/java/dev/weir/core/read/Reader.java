@@ -61,7 +61,6 @@ public final class Reader {
    *
    * @param events those passed, whether read or skipped
    * @param opened those read
-   * @param busyShare the share of recent time that was not spent waiting for input
    * @param exactNs the working time for each event when it last decoded them all
    * @param scanNs the same when it last decoded a sample
    */
@@ -73,7 +72,6 @@ public final class Reader {
       boolean decodesAll,
       boolean skips,
       boolean hasLateWindows,
-      double busyShare,
       double eventsPerSecond,
       long backlogEvents,
       double exactNs,
@@ -366,6 +364,8 @@ public final class Reader {
     scanners.spareDecodes = spare * (double) schedule.windowLengthMs();
     double affordable = 1e3 * scanners.throughput.eventsPerMs(false) / (1 + live.eventsPerSecond());
     scanners.keptShare = live.isSkipping(nowMs) ? Math.min(1, affordable) : 1;
+    scanners.isOverloaded =
+        !live.decodesAll() && scanners.throughput.isOverloadedBy(live.eventsPerSecond() / 1e3);
     keepUp(nowMs);
     if (setup.keepsOrder()) {
       rereadIfStuck(nowMs);
@@ -443,7 +443,6 @@ public final class Reader {
         live.decodesAll(),
         live.isSkipping(tickedMs),
         !late.cursors().isEmpty(),
-        throughput.busyShare(),
         live.eventsPerSecond(),
         live.cursors().stream().mapToLong(PartitionCursor::backlog).sum(),
         1e6 / throughput.eventsPerMs(true),

@@ -27,6 +27,8 @@ final class ThroughputEstimator {
 
   private static final double TELLING_VARIANCE = 0.01;
 
+  private static final double NEARLY_ALL = 0.95;
+
   /** An exponentially weighted moving average. */
   private static final class Mean {
     private final double halfLifeMs;
@@ -60,7 +62,6 @@ final class ThroughputEstimator {
   private final Mean xy = new Mean(0, LONG_HALF_LIFE_MS);
 
   private double decodeScans = USUAL_DECODE_SCANS;
-  private double busyShare;
   private double idleMs;
 
   // In the present tick.
@@ -84,7 +85,6 @@ final class ThroughputEstimator {
   /** Ends a tick, of which the reader spent a share working and the rest waiting for input. */
   void tick(double elapsedMs, double shareOfTick) {
     double countedMs = Math.min(elapsedMs, LONGEST_TICK_MS);
-    busyShare = ExponentialDecay.toward(busyShare, shareOfTick, countedMs, HALF_LIFE_MS);
     idleMs += (1 - shareOfTick) * countedMs;
     if (events > 0) {
       double share = (double) decoded / (double) events;
@@ -133,6 +133,11 @@ final class ThroughputEstimator {
     return speedAt(decodesAll ? 1 : Math.min(falling, decodedUsually.value));
   }
 
+  /** Whether sampling so many events would take all of its time, or nearly. */
+  boolean isOverloadedBy(double eventsPerMs) {
+    return eventsPerMs > NEARLY_ALL * speedAt(Math.min(decodedNow.value, decodedUsually.value));
+  }
+
   /** How many decodes in a millisecond it has time for, beside scanning so many events. */
   double spareDecodesPerMs(double eventsPerMs) {
     return Math.max(0, speedAt(0) - eventsPerMs) / decodeScans;
@@ -146,10 +151,5 @@ final class ThroughputEstimator {
   /** How long in all the reader has waited for input. */
   double idleMs() {
     return idleMs;
-  }
-
-  /** The share of the last second or so that the reader spent working. */
-  double busyShare() {
-    return busyShare;
   }
 }

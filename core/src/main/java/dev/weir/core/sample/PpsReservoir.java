@@ -14,6 +14,12 @@ import dev.weir.core.wire.WireWriter;
  * was shed under a threshold too coarse for the group's total. The price is that n events take
  * about capacity·(1 + ln(n/capacity)) decodes, not capacity.
  *
+ * <p>Most of those decodes come at the start of a window, which an overloaded reader cannot afford.
+ * It gives the reservoir a <i>head start</i>: the threshold begins as if a share of the last
+ * window's events had already come, and the assumed events are withdrawn as real ones replace them.
+ * Weights still come from the threshold in force, so a group that falls short of its head start
+ * gets a wider bound, and never a wrong one.
+ *
  * <p>A textbook reservoir (Vitter, 1985) holds a fixed number of items, and evicts one to admit
  * another. This one admits events with the same falling probability, about capacity/n. But the
  * scarce resource is the decode, and evicting an event would not refund it. So it stores no events
@@ -26,6 +32,11 @@ public final class PpsReservoir {
   private float meanSize;
   private double sizeSoFar;
   private double eventsSoFar;
+
+  // The head start, and how much of it is counted in the two sums above.
+  private double assumedEvents;
+  private double assumedEventSize;
+  private double paddingEvents;
 
   /**
    * Sets the capacity that a plan has chosen.
@@ -86,9 +97,25 @@ public final class PpsReservoir {
     return Math.floor(sizeSoFar / Math.max(1, eventsSoFar));
   }
 
-  void empty() {
-    sizeSoFar = 0;
-    eventsSoFar = 0;
+  /**
+   * Starts a new window.
+   *
+   * @param headStart the share of the last window's events that this one is assumed to reach
+   */
+  void empty(double headStart) {
+    assumedEventSize = typicalSize();
+    assumedEvents = Math.floor(headStart * (eventsSoFar - paddingEvents));
+    sizeSoFar = eventsSoFar = paddingEvents = 0;
+  }
+
+  /**
+   * Counts as seen the assumed events that have not come yet, and no others. This can lower the
+   * threshold, so it is done only between partials.
+   */
+  void pad() {
+    double wanted = Math.max(0, assumedEvents - (eventsSoFar - paddingEvents));
+    fill((wanted - paddingEvents) * assumedEventSize, wanted - paddingEvents);
+    paddingEvents = wanted;
   }
 
   void write(WireWriter out) {

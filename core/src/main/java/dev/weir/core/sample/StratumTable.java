@@ -242,8 +242,9 @@ final class StratumTable {
       PpsReservoir reservoir = cell.reservoirs[channel];
       if (recorded == null) {
         if (cell.windowMs != windowMs) {
-          reservoir.empty();
+          reservoir.empty(isRecent(cell) ? allocation.headStart() : 0);
         }
+        reservoir.pad();
         allocation.size(reservoir, cell.stratum, cell.shard, channel, cell.keyed);
       } else if (recorded.remaining() > 0) {
         reservoir.read(recorded);
@@ -267,6 +268,11 @@ final class StratumTable {
     cell.entry = entered.size();
     entered.add(cell);
     return cell;
+  }
+
+  /** Two scanners may take turns, so a cell's last window can be two before this one. */
+  private boolean isRecent(StratumCell cell) {
+    return Math.abs(windowMs - cell.windowMs) <= 2 * layout.job().windowLengthMs();
   }
 
   private int rowCapacity() {

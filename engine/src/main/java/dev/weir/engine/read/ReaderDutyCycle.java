@@ -17,11 +17,16 @@ final class ReaderDutyCycle {
   /** CPU time that was not used lately may be spent at once, as at a close. */
   private static final double MOST_CREDIT_NS = 100e6;
 
+  private static final double MOST_OWED_NS = 2 * MOST_CREDIT_NS;
+
   private final CpuLimit cpu;
   private long lapStartNs = System.nanoTime();
   private long lapStartCpuNs;
   private long waitedNs;
   private double creditNs;
+
+  /** The time that recent work takes at a limited share of a core, and that has yet to pass. */
+  private double owedNs;
 
   ReaderDutyCycle(CpuLimit cpu) {
     this.cpu = cpu;
@@ -53,8 +58,11 @@ final class ReaderDutyCycle {
       }
     }
     long elapsedNs = System.nanoTime() - lapStartNs;
-    double busyNs =
-        Math.max((double) (elapsedNs - waitedNs), (double) spentNs / (limits ? cores : 1));
+    // The kernel may stop a thread for its quota while it waits for the network, and that wait is
+    // not spare time. So under a limit, work is also measured by the CPU time that it took.
+    owedNs += (double) spentNs / (limits || cpu.cpus() < readerThreads ? cores : 1);
+    double busyNs = Math.min((double) elapsedNs, Math.max((double) (elapsedNs - waitedNs), owedNs));
+    owedNs = Math.max(0, Math.min(MOST_OWED_NS, owedNs - busyNs));
     cpu.spentReading(spentNs);
     lapStartNs += elapsedNs;
     lapStartCpuNs += spentNs;
