@@ -70,8 +70,9 @@ final class OpenPartials {
   /** Whether a cursor is to read a batch, and not leave it unread. */
   boolean mayRead(PartitionCursor cursor, EventBatch batch) {
     boolean reads = cursor.gaps < MOST_GAPS && scanners.decodableNow.test(batch);
-    if (!reads) {
-      cursor.pace.read(batch.nextOffset() - batch.baseOffset()); // It took time all the same.
+    if (!reads) { // It took time all the same.
+      cursor.pace.read(batch.nextOffset() - batch.baseOffset());
+      scanners.throughput.count(batch.events(), 0, true);
     }
     return reads;
   }

@@ -15,7 +15,7 @@ final class PartitionGrowthTracker {
 
   private static final double RECENT_HALF_LIFE_MS = 300;
   private static final double RECENT_MEMORY_MS = RECENT_HALF_LIFE_MS / StrictMath.log(2);
-  private static final double SHORTEST_MEMORY_MS = 150;
+  private static final double SHORTEST_MEMORY_MS = 200;
   private static final double LONGEST_MEMORY_MS = 5000;
 
   /** The standard deviations between the recent rate and the mean that show a change of load. */
@@ -45,15 +45,15 @@ final class PartitionGrowthTracker {
         ExponentialDecay.toward(recentPerSecond, seen, elapsedMs, RECENT_HALF_LIFE_MS);
     // The recent rate has this variance if batches arrive as a Poisson process.
     double variance = eventsPerSecond * blockOffsets * 1e3 / (2 * RECENT_MEMORY_MS);
-    double gap = recentPerSecond - eventsPerSecond;
-    // Just after a change it is the recent rate that trails, and that is no new change.
-    boolean isWidening = gap * (seen - eventsPerSecond) > 0;
-    if (isWidening && Math.abs(gap) > CHANGE_DEVIATIONS * Math.sqrt(variance)) {
+    if (Math.abs(recentPerSecond - eventsPerSecond) > CHANGE_DEVIATIONS * Math.sqrt(variance)) {
       eventsPerSecond = recentPerSecond;
       memoryMs = SHORTEST_MEMORY_MS;
     }
     memoryMs = Math.min(LONGEST_MEMORY_MS, memoryMs) + elapsedMs;
     eventsPerSecond += (seen - eventsPerSecond) * elapsedMs / memoryMs;
+    if (memoryMs < RECENT_MEMORY_MS) { // Just after a change, the mean is the more recent.
+      recentPerSecond = eventsPerSecond;
+    }
   }
 
   void sawBlock(EventBatch batch) {
