@@ -285,7 +285,8 @@ final class InputTopicReader {
       for (var record : consumer.poll(POLL)) {
         if (cuts.isPresent()) {
           long windowMs = cuts.get().windowOf(record.partition(), record.offset());
-          census.accept(record.offset(), windowMs, record.key(), record.value());
+          census.accept(
+              record.offset(), windowMs, record.timestamp(), record.key(), record.value());
         } else if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
           census.accept(record.offset(), record.timestamp(), record.key(), record.value());
         } else {

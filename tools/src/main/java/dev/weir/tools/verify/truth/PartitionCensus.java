@@ -50,8 +50,13 @@ public final class PartitionCensus {
 
   /** Takes a record that a broker stamped. */
   public void accept(long offset, long timestampMs, byte[] key, byte[] value) {
+    accept(offset, timestampMs, timestampMs, key, value);
+  }
+
+  /** The same for a record whose own timestamp does not say when it arrived. */
+  public void accept(long offset, long arrivedMs, long timestampMs, byte[] key, byte[] value) {
     long start =
-        Math.max(windowStartMs, timestampMs - Math.floorMod(timestampMs, job.windowLengthMs()));
+        Math.max(windowStartMs, arrivedMs - Math.floorMod(arrivedMs, job.windowLengthMs()));
     skipTo(offset, start);
     placeUnstamped(start);
     nextOffset = offset + 1;
