@@ -12,9 +12,19 @@ import java.util.concurrent.CompletableFuture;
  */
 public record InputSetup(
     KafkaSettings kafka,
-    Job job,
-    JobManifest manifest,
+    JobHistoryFollower history,
     LogClock clock,
     InputSettingsWatcher settings,
     String node,
-    CompletableFuture<Void> failure) {}
+    CompletableFuture<Void> failure) {
+
+  /** The job's first version, which fixed how its input is divided into windows. */
+  public JobManifest first() {
+    return history.get().first();
+  }
+
+  /** Its latest version, which has the same input and namespace as every other. */
+  public Job job() {
+    return history.get().job(history.get().latest());
+  }
+}

@@ -15,9 +15,6 @@ public interface InputSource extends AutoCloseable {
     return false;
   }
 
-  /** Says how far apart boundaries are from now on, when a job's panes change their length. */
-  default void cutEvery(long paneLengthMs) {}
-
   /** A time by which the log is known to have lost records that no reader may have met, or -1. */
   default long lostByMs() {
     return -1;

@@ -30,11 +30,13 @@ public final class CutInputLog implements InputLog {
   private record Sighting(long boundaryMs, long end, long seenMs) {}
 
   private final OffsetLog log;
+  private final CutSchedule schedule;
 
   private final Map<Integer, Sighting> sightings = new HashMap<>();
 
-  public CutInputLog(OffsetLog log) {
+  public CutInputLog(OffsetLog log, CutSchedule schedule) {
     this.log = log;
+    this.schedule = schedule;
   }
 
   @Override
@@ -100,12 +102,12 @@ public final class CutInputLog implements InputLog {
   }
 
   private boolean isWellBeforeCut(PartitionCuts cuts) {
-    return log.nowMs() < log.schedule().nextBoundaryMs(cuts) - log.schedule().guardMs();
+    return log.nowMs() < schedule.guardFromMs(schedule.nextBoundaryMs(cuts));
   }
 
   /** How far the partition is known to reach before its next cut. */
   private Sighting sighting(int partition, PartitionCuts cuts) {
-    long boundaryMs = log.schedule().nextBoundaryMs(cuts);
+    long boundaryMs = schedule.nextBoundaryMs(cuts);
     Sighting last = sightings.get(partition);
     return last != null && last.boundaryMs() == boundaryMs && last.end() > cuts.lastOffset()
         ? last
@@ -149,7 +151,7 @@ public final class CutInputLog implements InputLog {
   private long arrivalMs(long offset, Stretch stretch, Sighting open) {
     boolean isOpen = stretch.to() == Long.MAX_VALUE;
     double offsets = (double) ((isOpen ? open.end() : stretch.to()) - stretch.from());
-    long cutMs = log.schedule().boundaryAfter(stretch.windowMs());
+    long cutMs = schedule.boundaryAfter(stretch.windowMs());
     long endMs = isOpen ? Math.max(open.seenMs(), stretch.windowMs()) : cutMs;
     double share = (double) (offset - stretch.from()) / offsets;
     return stretch.windowMs() + (long) (share * (double) (endMs - stretch.windowMs()));

@@ -1,21 +1,28 @@
 package dev.weir.core.cut;
 
+import java.util.function.LongUnaryOperator;
+
 /**
- * When a job's cuts are taken.
+ * When a job's cuts are taken: at the boundaries of its panes.
  *
  * @param firstWindowMs the job's first boundary
+ * @param paneLengthAt the length of the pane that holds a time, which a change to the job may alter
  */
-public record CutSchedule(long firstWindowMs, long windowLengthMs) {
+public record CutSchedule(long firstWindowMs, LongUnaryOperator paneLengthAt) {
   private static final long LONGEST_DELAY_MS = 500;
   private static final long LONGEST_GUARD_MS = 100;
 
   /** The latest boundary that is not after a time. */
   public long boundaryBy(long timeMs) {
-    return timeMs - Math.floorMod(timeMs, windowLengthMs);
+    return timeMs - Math.floorMod(timeMs, paneLengthAt.applyAsLong(timeMs));
   }
 
   public long boundaryAfter(long timeMs) {
-    return boundaryBy(timeMs) + windowLengthMs;
+    return boundaryBy(timeMs) + paneLengthAt.applyAsLong(timeMs);
+  }
+
+  public long boundaryBefore(long timeMs) {
+    return boundaryBy(timeMs - 1);
   }
 
   /** The boundary that a partition needs next. */
@@ -23,16 +30,22 @@ public record CutSchedule(long firstWindowMs, long windowLengthMs) {
     return cuts.isEmpty() ? firstWindowMs : boundaryAfter(cuts.lastMs());
   }
 
-  /** An end that is read any longer after its boundary is not used. */
-  public long mostDelayMs() {
-    return Math.min(LONGEST_DELAY_MS, windowLengthMs / 4);
+  /** An end offset that is read any later than this does not count for a boundary. */
+  public long missedMs(long boundaryMs) {
+    return boundaryMs + Math.min(LONGEST_DELAY_MS, paneLengthAt.applyAsLong(boundaryMs) / 2);
+  }
+
+  /** The latest boundary that it is too late to read. */
+  public long lastMissedMs(long nowMs) {
+    long lastMs = boundaryBy(nowMs);
+    return nowMs > missedMs(lastMs) ? lastMs : boundaryBefore(lastMs);
   }
 
   /**
-   * For this long before a boundary, a reader takes no new offsets to be in the open window. That
-   * allows for the error between its reading of the log's clock and that of the node which cuts.
+   * From this time on, a reader takes no new offsets to lie before a boundary. That allows for the
+   * error between its reading of the log's clock and that of the node which cuts.
    */
-  public long guardMs() {
-    return Math.min(LONGEST_GUARD_MS, windowLengthMs / 10);
+  public long guardFromMs(long boundaryMs) {
+    return boundaryMs - Math.min(LONGEST_GUARD_MS, paneLengthAt.applyAsLong(boundaryMs - 1) / 10);
   }
 }

@@ -22,9 +22,6 @@ public interface OffsetLog {
   /** The cuts that have been recorded so far. */
   CutTable cuts();
 
-  /** When the next cuts will be taken. */
-  CutSchedule schedule();
-
   /** The broker that leads a partition, if any does. */
   OptionalInt leaderOf(int partition);
 

@@ -38,11 +38,11 @@ public final class TimestampSearch {
    *
    * @param hint what the broker's search found, or null if no record is stamped so late
    */
-  public Stamp find(long from, long boundaryMs, long windowLengthMs, Stamp hint) {
+  public Stamp find(long from, long boundaryMs, long nextBoundaryMs, Stamp hint) {
     Stamp none = new Stamp(Math.max(from, end), Long.MAX_VALUE);
     if (hint == null || hint.offset() >= end || from >= end) {
       return none;
-    } else if (hint.offset() >= from && hint.timestampMs() < boundaryMs + windowLengthMs) {
+    } else if (hint.offset() >= from && hint.timestampMs() < nextBoundaryMs) {
       return hint;
     }
     long low = Math.max(from, hint.offset());

@@ -71,15 +71,10 @@ public final class ArrivalInput implements InputSource {
 
   @Override
   public boolean isCutByTimestamps(long windowMs, long windowEndMs) {
-    long dueMs = windowEndMs + cuts.schedule().mostDelayMs() + CUT_PROPAGATION_MS;
+    long dueMs = cuts.schedule().missedMs(windowEndMs) + CUT_PROPAGATION_MS;
     long waitMs = Math.min(CUT_PROPAGATION_MS, dueMs - setup.clock().nowMs());
     CutTable table = cuts.await(now -> now.reaches(windowEndMs), waitMs);
     return !table.wasReadAt(windowMs) || !table.wasReadAt(windowEndMs);
-  }
-
-  @Override
-  public void cutEvery(long paneLengthMs) {
-    cuts.cutEvery(paneLengthMs);
   }
 
   @Override

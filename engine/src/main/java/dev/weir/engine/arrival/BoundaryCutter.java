@@ -34,10 +34,11 @@ final class BoundaryCutter implements WorkerThread.Task {
 
   private final String node;
 
+  private final CutSchedule schedule;
   private final LogClock clock;
   private final InputOffsets offsets;
   private final CutsTopic cuts;
-  private CutSchedule schedule;
+
   private long boundaryMs;
 
   BoundaryCutter(InputSetup setup, InputOffsets offsets, CutsTopic cuts) {
@@ -45,14 +46,13 @@ final class BoundaryCutter implements WorkerThread.Task {
     clock = setup.clock();
     this.offsets = offsets;
     this.cuts = cuts;
+    schedule = cuts.schedule();
+    boundaryMs = schedule.boundaryBy(clock.nowMs());
   }
 
   @Override
   public void step() {
-    if (!cuts.schedule().equals(schedule)) {
-      schedule = cuts.schedule();
-      boundaryMs = schedule.boundaryBy(clock.nowMs());
-    }
+
     long leftMs = boundaryMs - clock.nowMs();
     if (leftMs > DESCRIBE_AHEAD_MS) {
       WorkerThread.rest(Math.min(DESCRIBE_EVERY_MS, leftMs - DESCRIBE_AHEAD_MS));
@@ -60,7 +60,7 @@ final class BoundaryCutter implements WorkerThread.Task {
     } else if (leftMs > 0) {
       WorkerThread.rest(leftMs);
     } else {
-      if (clock.nowMs() < boundaryMs + schedule.mostDelayMs()) {
+      if (clock.nowMs() < schedule.missedMs(boundaryMs)) {
         awaitTurn();
         cut();
       }
@@ -70,7 +70,7 @@ final class BoundaryCutter implements WorkerThread.Task {
 
   private void awaitTurn() {
     if (!cuts.table().lastWriter().equals(node)) {
-      long waitMs = schedule.mostDelayMs() / 5;
+      long waitMs = (schedule.missedMs(boundaryMs) - boundaryMs) / 5;
       long dueMs = boundaryMs + waitMs + ThreadLocalRandom.current().nextLong(waitMs + 1);
       cuts.await(table -> table.reaches(boundaryMs), dueMs - clock.nowMs());
     }
@@ -94,10 +94,10 @@ final class BoundaryCutter implements WorkerThread.Task {
       }
       List<Cut.End> ends = takeAnswers(asked, table);
       long nowMs = clock.nowMs();
-      if (nowMs > boundaryMs + schedule.mostDelayMs()) {
+      if (nowMs > schedule.missedMs(boundaryMs)) {
         return;
       } else if (!ends.isEmpty()) {
-        long afterMs = boundaryMs - schedule.windowLengthMs();
+        long afterMs = schedule.boundaryBefore(boundaryMs);
         int count = topic.partitions();
         var unused =
             cuts.propose(

@@ -1,7 +1,6 @@
 package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.CutInputLog;
-import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.CutTable;
 import dev.weir.core.cut.OffsetLog;
 import dev.weir.core.fetch.InputLog;
@@ -25,7 +24,7 @@ final class ConsumerConnection implements InputConnection, OffsetLog {
   private final InputSetup setup;
   private final InputOffsets offsets;
   private final CutsTopic cuts;
-  private final CutInputLog log = new CutInputLog(this);
+  private final CutInputLog log;
 
   /** Answers from the admin client's thread. There is at most one for each open request. */
   private final BlockingQueue<Runnable> answers = new LinkedBlockingQueue<>();
@@ -37,6 +36,7 @@ final class ConsumerConnection implements InputConnection, OffsetLog {
     this.setup = setup;
     this.offsets = offsets;
     this.cuts = cuts;
+    log = new CutInputLog(this, cuts.schedule());
   }
 
   @Override
@@ -78,11 +78,6 @@ final class ConsumerConnection implements InputConnection, OffsetLog {
   @Override
   public CutTable cuts() {
     return cuts.table();
-  }
-
-  @Override
-  public CutSchedule schedule() {
-    return cuts.schedule();
   }
 
   @Override

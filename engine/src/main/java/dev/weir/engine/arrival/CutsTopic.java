@@ -34,7 +34,7 @@ final class CutsTopic implements WorkerThread.Task {
   private final TopicPartition partition;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Producer<byte[], byte[]> producer;
-  private volatile CutSchedule schedule;
+  private final CutSchedule schedule;
   private volatile CutTable table = CutTable.empty(mostEntries());
 
   /** Whether it began part of the way into the topic, and has seen only one boundary so far. */
@@ -44,7 +44,10 @@ final class CutsTopic implements WorkerThread.Task {
 
   CutsTopic(InputSetup setup) {
     KafkaSettings kafka = setup.kafka();
-    schedule = new CutSchedule(setup.manifest().firstWindowMs(), setup.job().windowLengthMs());
+    schedule =
+        new CutSchedule(
+            setup.first().firstWindowMs(),
+            timeMs -> setup.history().get().jobAt(timeMs).windowLengthMs());
     partition = new TopicPartition(new TopicNames(setup.job().namespace()).cuts(), 0);
     consumer =
         kafka.consumer(
@@ -111,10 +114,6 @@ final class CutsTopic implements WorkerThread.Task {
   /** For any thread. */
   CutSchedule schedule() {
     return schedule;
-  }
-
-  synchronized void cutEvery(long paneLengthMs) {
-    schedule = new CutSchedule(schedule.firstWindowMs(), paneLengthMs);
   }
 
   /** The cuts that have won so far. For any thread. */

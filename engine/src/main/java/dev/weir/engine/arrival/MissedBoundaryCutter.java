@@ -6,6 +6,7 @@ import dev.weir.core.cut.CutTable;
 import dev.weir.core.cut.TimestampSearch;
 import dev.weir.core.cut.TimestampSearch.Stamp;
 import dev.weir.engine.InputSetup;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.InputOffsets.Description;
@@ -59,7 +60,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       Stamp hint = found.offset() < 0 ? null : new Stamp(found.offset(), found.timestamp());
       at =
           new TimestampSearch(o -> probe().read(end.partition(), o, end.offset()), end.offset())
-              .find(Math.max(start, at.offset()), nextMs, schedule.windowLengthMs(), hint);
+              .find(Math.max(start, at.offset()), nextMs, schedule.boundaryAfter(nextMs), hint);
     }
 
     /**
@@ -70,7 +71,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
       boolean followsLoss = isFirstCut && at.offset() == start && start > 0;
       isFirstCut = false;
-      nextMs = boundaryMs + schedule.windowLengthMs();
+      nextMs = schedule.boundaryAfter(boundaryMs);
       long offset = followsLoss ? start - 1 : at.offset();
       return new Cut.End(end.partition(), offset, end.leaderEpoch(), end.truncated());
     }
@@ -80,19 +81,23 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private final KafkaSettings kafka;
 
   private final boolean fromLogStart;
+  private final CutSchedule schedule;
+  private final JobHistoryFollower history;
   private final LogClock clock;
   private final InputOffsets offsets;
   private final CutsTopic cuts;
-  private CutSchedule schedule;
+
   private TimestampProbe probe;
 
   MissedBoundaryCutter(InputSetup setup, InputOffsets offsets, CutsTopic cuts) {
     node = setup.node();
     kafka = setup.kafka();
     clock = setup.clock();
-    fromLogStart = setup.manifest().arrival().fromLogStart();
+    fromLogStart = setup.first().arrival().fromLogStart();
     this.offsets = offsets;
     this.cuts = cuts;
+    schedule = cuts.schedule();
+    history = setup.history();
   }
 
   /** Nodes look at different moments, so that one mostly does the work for all. */
@@ -118,10 +123,10 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   }
 
   private boolean cutSome() {
-    schedule = cuts.schedule();
+
     Description topic = offsets.description();
     CutTable table = cuts.table().ofTopic(topic.topicId());
-    long lastMs = schedule.boundaryBy(clock.nowMs() - schedule.mostDelayMs());
+    long lastMs = schedule.lastMissedMs(clock.nowMs());
     List<Behind> behind = partitionsBehind(topic, table, lastMs);
     long firstMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(0);
     Future<?> saved = null;
@@ -163,6 +168,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
             .toList();
     List<Behind> behind = new ArrayList<>();
     if (!partitions.isEmpty()) {
+      history.refresh(); // The panes may have changed their length while this node was away.
       var ends = list(partitions, OffsetSpec.latest());
       list(List.copyOf(ends.keySet()), OffsetSpec.earliest())
           .forEach(
@@ -198,7 +204,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     }
     long boundaryMs = schedule.boundaryBy(untilMs);
     return new Cut(
-        nextMs - schedule.windowLengthMs(),
+        schedule.boundaryBefore(nextMs),
         boundaryMs,
         clock.nowMs(),
         true,

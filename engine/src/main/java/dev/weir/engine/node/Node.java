@@ -130,9 +130,8 @@ public final class Node implements AutoCloseable {
       InputSettingsWatcher input =
           new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
       closers.push(new WorkerThread("input", input, failure)::abandon);
-      JobManifest first = agreed.first();
-      var setup =
-          new InputSetup(kafka, agreed.job(first), first, clock, input, options.name(), failure);
+
+      var setup = new InputSetup(kafka, history, clock, input, options.name(), failure);
       InputSource source =
           retrier.waitFor("Kafka to serve the input", () -> InputSources.open(setup));
       closers.push(source::close);

@@ -145,7 +145,7 @@ final class Pipelines implements WorkerThread.Task, AutoCloseable {
             .reduce(BigInteger.ZERO, BigInteger::gcd)
             .longValue();
     node.clock().readEvery(paneMs);
-    node.source().cutEvery(paneMs);
+
     for (JobManifest version : wanted) {
       if (running.stream().noneMatch(each -> each.context().manifest().equals(version))) {
         start(version);

@@ -25,7 +25,7 @@ public final class InputSources {
   }
 
   public static InputSource open(InputSetup setup) {
-    if (setup.manifest().byArrival()) {
+    if (setup.first().byArrival()) {
       return ArrivalInput.open(setup);
     }
     String topic = setup.job().topic();

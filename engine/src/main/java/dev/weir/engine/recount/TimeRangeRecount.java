@@ -13,11 +13,13 @@ import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSetup;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.read.InputSources;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.Decoders;
 import java.time.Instant;
 import java.util.List;
@@ -122,7 +124,12 @@ public final class TimeRangeRecount {
         settings.look();
         var setup =
             new InputSetup(
-                kafka, job, history.first(), clock, settings, "recount", new CompletableFuture<>());
+                kafka,
+                new JobHistoryFollower(kafka, new TopicNames(job.namespace()), history),
+                clock,
+                settings,
+                "recount",
+                new CompletableFuture<>());
         try (InputSource source = InputSources.open(setup)) {
           return addUp(reader, source);
         }

@@ -1,0 +1,34 @@
+package dev.weir.core.cut;
+
+import static dev.weir.core.Toy.window;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Cuts of the toy job's windows, which are named by their numbers. */
+final class Cuts {
+  private Cuts() {}
+
+  /** The ends of all partitions, read at a window's start. */
+  static Cut read(int window, long... offsets) {
+    List<Cut.End> ends =
+        IntStream.range(0, offsets.length)
+            .mapToObj(partition -> new Cut.End(partition, offsets[partition], 0, false))
+            .toList();
+    return of(window, false, "topic", offsets.length, ends);
+  }
+
+  static Cut of(
+      int window, boolean byTimestamps, String topicId, int partitions, List<Cut.End> ends) {
+    long atMs = window(window);
+    return new Cut(window(window - 1), atMs, atMs, byTimestamps, "node", topicId, partitions, ends);
+  }
+
+  static CutTable table(Cut... cuts) {
+    CutTable table = CutTable.empty(1000);
+    for (Cut cut : cuts) {
+      table = table.plus(cut);
+    }
+    return table;
+  }
+}
