@@ -17,6 +17,7 @@
     <module>broker</module>
     <module>cli</module>
     <module>tools</module>
+    <module>lab/kafka3</module>
     <module>lab</module>
   </modules>
 

@@ -1,0 +1,97 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.query.JobFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Jobs on a topic whose records keep their producers' timestamps. */
+class WindowsByArrivalIT {
+  private static final String EVENT =
+      "{\"region\":\"eu\",\"cost_micros\":1,\"type\":\"impression\",\"campaign_id\":\"c\"}";
+  private static final long WILD_MS = Duration.ofMinutes(50).toMillis();
+
+  @TempDir private Path folder;
+
+  @Test
+  void everyCommittedEventIsInOneWindowThroughAnOutageAndANewPartition() throws Exception {
+    try (Site site = new Site(folder, "10s");
+        Admin admin = site.kafka().admin();
+        var plain = Impressions.producer(Map.of("compression.type", "lz4"));
+        var transactional = Impressions.producer(Map.of("transactional.id", site.input()))) {
+      site.createInput(2, "CreateTime");
+      transactional.initTransactions();
+      ChildProcess node = site.startNode("--exact");
+      site.awaitWindows(windows -> !windows.isEmpty());
+      Impressions counted = new Impressions(site.input());
+
+      // Windows close while a transaction is open, and what lies behind it arrives when it ends.
+      transactional.beginTransaction();
+      new Impressions(site.input()).send(transactional, 100, 1);
+      counted.send(plain, 1000, 2);
+      List<WindowSummary> during = site.awaitWindowsPast(System.currentTimeMillis());
+      assertThat(during.stream().mapToLong(WindowSummary::events).sum()).isEqualTo(500);
+      transactional.abortTransaction();
+      transactional.beginTransaction();
+      counted.send(transactional, 500, 2);
+      transactional.commitTransaction();
+
+      node.kill();
+      long missedMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
+      missedMs += Site.WINDOW_MS;
+      admin.createPartitions(Map.of(site.input(), NewPartitions.increaseTo(3))).all().get();
+      while (System.currentTimeMillis() < missedMs + Site.WINDOW_MS) {
+        counted.send(plain, 30, 3);
+      }
+      site.startNode("--exact");
+      List<WindowSummary> windows = site.awaitWindowsPast(System.currentTimeMillis());
+
+      List<ResultRecord> results = site.results(site.topics().results());
+      assertThat(Impressions.total(results, "spend")).isEqualTo(counted.spend());
+      assertThat(windows).allMatch(window -> window.reasons().isEmpty());
+      assertThat(windows.stream().filter(WindowSummary::cutByTimestamps))
+          .extracting(WindowSummary::windowStart)
+          .contains(missedMs - Site.WINDOW_MS, missedMs);
+      site.verify();
+    }
+  }
+
+  @Test
+  void oldDataIsCutByItsTimestampsAndWildOnesMoveNoCut() throws Exception {
+    try (Site site = new Site(folder, "60s");
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      long nowMs = System.currentTimeMillis();
+      long firstMs = JobFile.parse(site.jobText()).windowOf(nowMs - 20_000);
+      send(producer, site, 1);
+      for (int event = 1; event < 500; event++) {
+        send(producer, site, event == 50 ? nowMs + WILD_MS : firstMs + event * 20L);
+      }
+      producer.flush();
+
+      site.startNode("--exact", "--start", "earliest");
+      List<WindowSummary> windows = site.awaitWindowsPast(nowMs);
+
+      assertThat(windows.stream().filter(window -> window.events() > 0))
+          .hasSize(5)
+          .allMatch(window -> window.events() == 100 && window.cutByTimestamps())
+          .allMatch(window -> window.windowStart() < firstMs + 5 * Site.WINDOW_MS);
+    }
+  }
+
+  private static void send(KafkaProducer<String, String> producer, Site site, long stampMs) {
+    var unused = producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, EVENT));
+  }
+}
