@@ -36,6 +36,10 @@ class OtherTopicsIT {
         rate: {type: decimal, scale: 2, min: 0}
         price: {type: decimal, scale: 2, min: 0}
         at: {type: timestamp}
+      tables:
+        countries:
+          columns: {code: {type: text}, zone: {type: text}, fee: {type: decimal, scale: 2}}
+          rows: [[c0, north, 0.25], [c1, south, -1.5]]
       queries:
         sales:
           deadline: 2s
@@ -50,6 +54,12 @@ class OtherTopicsIT {
                    SUM(price - 150) AS surplus, AVG(price - 150) AS mean_surplus
             FROM impressions WHERE REGEXP(country, '[12]$')
             GROUP BY TUMBLE(INTERVAL '10' SECOND), UPPER(country), HOUR(at)
+        zones:
+          sql: >
+            SELECT zone, SUM(fee) AS fees, MAX(price + fee) AS dearest, MAX(at) AS latest,
+                   MIN(price) FILTER (WHERE paid) AS cheapest
+            FROM impressions JOIN countries ON country = code
+            GROUP BY TUMBLE(INTERVAL '10' SECOND), zone
       """;
 
   @TempDir private Path folder;
@@ -144,6 +154,7 @@ class OtherTopicsIT {
       assertThat(records(site, site.input() + "_again")).isEqualTo(results);
       assertThat(results)
           .anyMatch(row -> row.contains("{\"country\":\"c1\",\"paid\":true,\"rate\":0.10}"))
+          .anyMatch(row -> row.matches(".*\"zone\":\"south\".*\"dearest\":[^}]*\"high\":null.*"))
           .anyMatch(row -> row.contains("{\"country\":\"C1\",\"EXPR$1\":8}"));
     }
   }

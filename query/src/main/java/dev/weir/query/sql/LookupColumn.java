@@ -18,6 +18,25 @@ import java.util.Optional;
 record LookupColumn(int rowField, Field column, List<Object> values, boolean outer)
     implements FieldFormula {
 
+  /**
+   * Adds to a query's WHERE that no such column among its groups is empty. That is only the
+   * stand-in for an event without a row, which fails the join anyway. But a merger can test this on
+   * a whole stratum, and so never lists a group for it.
+   */
+  static Condition excludingStandIns(Condition where, List<Integer> groupBy, FieldResolver scope) {
+    Condition all = where;
+    for (int index : groupBy) {
+      Field field = scope.field(index);
+      if (field.isText()
+          && !field.optional()
+          && field.computation().isPresent()
+          && scope.isColumn(index)) {
+        all = ConditionTranslator.all(List.of(all, new Condition.TextIn(index, List.of(""), true)));
+      }
+    }
+    return all;
+  }
+
   @Override
   public List<Integer> inputs() {
     return List.of(rowField);

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -94,6 +95,19 @@ class LookupTest {
         .extracting(Field::name)
         .containsExactly("city");
     assertThat(job.isBreakdown(job.queries().get(0))).isFalse();
+  }
+
+  @Test
+  void unmatchedEventsMakeNoGroupEvenWhenSomeAreShed() {
+    Job job = JobFile.parse(JOB.formatted(ROWS, BY_CITY, "city"));
+    List<Text> many = Collections.nCopies(500, SALES).stream().flatMap(List::stream).toList();
+
+    assertThat(
+            new Pipeline(new CompiledJob(job), new Random(1))
+                .window(many, () -> new Budget(1, 0.01)))
+        .flatExtracting(result -> result.answers().get(0).rows())
+        .extracting(Result.Row::group)
+        .containsExactlyInAnyOrder(List.of("Oslo"), List.of("Rome"));
   }
 
   @Test
