@@ -8,8 +8,8 @@ would depend on the draw, and one wild time would close every window.
 **Choice.** Readers keep their ranges of offsets, now called panes, and an event's time becomes one more
 field to group by: its *slot*. A window takes the panes up to its end plus `lateness`, by the log's
 clock. A slot is a function of the event and its pane alone, so replay and recounts agree with the
-reader. The decoder is told the pane once for each batch, and reads a record's own timestamp only if
-asked, by walking back from the key. A job without event time therefore runs no new code for an event.
+reader. The decoder is told the pane once for each batch, and asks for a record's own timestamp only
+if it needs it. A job without event time therefore runs no new code for an event.
 
 ## Measurements
 

@@ -6,7 +6,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -47,7 +46,7 @@ final class RecordIterator implements EventBatch.Events {
   private Source source;
   private long baseOffset;
   private long endOffset;
-  private DefaultRecordBatch batch;
+  private long timestampMs;
   private int recordsLeft;
   private int position;
   private int limit;
@@ -65,7 +64,7 @@ final class RecordIterator implements EventBatch.Events {
     }
     closeSource();
     source = sourceOf(batch, records);
-    this.batch = batch;
+    timestampMs = batch.maxTimestamp();
     baseOffset = batch.baseOffset();
     endOffset = Long.MAX_VALUE;
     recordsLeft = batch.countOrNull();
@@ -163,7 +162,7 @@ final class RecordIterator implements EventBatch.Events {
   private int offsetDelta() {
     position++; // Attributes, unused.
     while (buffer[position++] < 0) {
-      // The producer's timestamp, which few jobs read.
+      // The producer's timestamp; the log's own is in the batch.
     }
     return varint();
   }
@@ -226,27 +225,10 @@ final class RecordIterator implements EventBatch.Events {
     return offset;
   }
 
-  /** Walks back from the key, so that a job that never asks pays nothing. */
+  /** Only batches that a broker stamped are scanned here, and their records share its stamp. */
   @Override
   public long timestampMs() {
-    if (batch.timestampType() == TimestampType.LOG_APPEND_TIME) {
-      return batch.maxTimestamp();
-    }
-    int end = startOfVarint(startOfVarint(keyStart)); // Past the key's length and the offset.
-    long raw = 0;
-    for (int at = end - 1, start = startOfVarint(end); at >= start; at--) {
-      raw = raw << 7 | (buffer[at] & 0x7F);
-    }
-    return batch.baseTimestamp() + ((raw >>> 1) ^ -(raw & 1));
-  }
-
-  /** Every byte of a varint but its last has the top bit set. */
-  private int startOfVarint(int end) {
-    int start = end - 1;
-    while (start > 0 && buffer[start - 1] < 0) {
-      start--;
-    }
-    return start;
+    return timestampMs;
   }
 
   @Override

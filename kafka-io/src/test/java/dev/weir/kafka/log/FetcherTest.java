@@ -25,6 +25,7 @@ import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -131,21 +132,14 @@ class FetcherTest {
   }
 
   @Test
-  void eachRecordGivesItsProducersTimestampHoweverFarFromTheOthers() {
-    long[] times = {1_800_000_000_000L, 0, Long.MAX_VALUE, -1, 1_800_000_000_064L, 5};
-    SimpleRecord[] records = new SimpleRecord[300];
-    for (int i = 0; i < records.length; i++) {
-      byte[] key = i % 7 == 0 ? null : new byte[i];
-      records[i] = new SimpleRecord(times[i % times.length], key, new byte[i * i]);
-    }
+  void aRecordHasTheBrokersStampAndNotItsProducers() {
+    MemoryRecords records = MemoryRecords.withRecords(LZ4, new SimpleRecord(5, new byte[1]));
+    records.batches().forEach(batch -> batch.setMaxTimestamp(TimestampType.LOG_APPEND_TIME, 77));
 
-    EventBatch.Events at =
-        fetch(List.of(MemoryRecords.withRecords(LZ4, records))).batches().get(0).open();
-    for (SimpleRecord record : records) {
-      assertThat(at.next()).isTrue();
-      at.keysAhead(new int[8], new int[8]);
-      assertThat(at.timestampMs()).isEqualTo(record.timestamp());
-    }
+    EventBatch.Events at = fetch(List.of(records)).batches().get(0).open();
+
+    assertThat(at.next()).isTrue();
+    assertThat(at.timestampMs()).isEqualTo(77);
   }
 
   @Test
