@@ -65,7 +65,7 @@ final class ExportCommand implements Runnable {
     if (topics.isOwn(into) || into.equals(job.topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
-    ResultFlattener rows = new ResultFlattener(job, query, withSchema);
+    ResultFlattener rows = new ResultFlattener(job, query, manifest.byArrival(), withSchema);
     while (true) {
       try (FlatRowExporter exporter =
           new FlatRowExporter(kafka, topics, rows, into, id(kafka, manifest, query))) {

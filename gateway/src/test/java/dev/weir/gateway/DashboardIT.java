@@ -107,6 +107,24 @@ class DashboardIT {
   }
 
   @Test
+  void eachQueryIsShownInItsOwnWindowsAndATopNAsOneTable() throws Exception {
+    ComposedLog log = new ComposedLog();
+    served.serve(log.store, Duration.ofMinutes(1)).add(log.upTo(170));
+
+    browser.get(served.gateway.url() + "/#query=so_far&pick=a");
+    see("main", "so far in each 1 min, every 10 s", "Profit", "-330");
+    eventually(() -> assertThat(count(".strip .exact")).isEqualTo(17));
+    picture("cumulative");
+    browser.get(served.gateway.url() + "/#query=by_sale_time&pick=a");
+    see("main", "each 30 s, by the events’ own times", "Of 5 windows", "3 event(s) came too late");
+    picture("event-time");
+    eventually(() -> browser.findElement(By.linkText("Best items")).click());
+    see("table", "a · tea", "a · jam", "b · oil", "1 to 2");
+    assertThat(count("table .uncertain")).isEqualTo(2);
+    picture("top-n");
+  }
+
+  @Test
   void aNewWindowCostsNoRequestAndAnOpenTotalIsExplainedUntilItIsRecounted() throws Exception {
     play("/#pick=c0001&period=1h");
     see("main", "Of 24 windows", "so far, with its range", "phone");

@@ -8,6 +8,7 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SpecificationVersion;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -62,6 +63,22 @@ class OpenApiTest {
       }
     }
     assertThat(scene.pressed).containsExactly("POST /burst", "POST /kill-node");
+  }
+
+  @Test
+  void answersAboutComposedQueriesAreAsDescribed() throws Exception {
+    ComposedLog log = new ComposedLog();
+    try (Served other =
+        new Served(Gateway.Options.local(0)).serve(log.store, Duration.ofMinutes(1))) {
+      other.add(log.upTo(60));
+
+      conforms(other.get("/api/job").json(), "#/components/schemas/Job");
+      for (String query : List.of("so_far", "by_sale_time", "best_items")) {
+        conforms(
+            other.get("/api/queries/" + query + "/history?last=1h").json(),
+            "#/components/schemas/History");
+      }
+    }
   }
 
   @Test

@@ -115,7 +115,11 @@ final class Served implements AutoCloseable {
   }
 
   Stream follow(String question, String... headers) throws IOException {
-    var url = URI.create(gateway.url() + PACING + question).toURL();
+    return streamAt(PACING + question, headers);
+  }
+
+  Stream streamAt(String path, String... headers) throws IOException {
+    var url = URI.create(gateway.url() + path).toURL();
     var connection = (HttpURLConnection) url.openConnection();
     connection.setReadTimeout(30_000);
     for (int i = 0; i < headers.length; i += 2) {

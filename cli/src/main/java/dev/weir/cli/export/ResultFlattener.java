@@ -66,8 +66,11 @@ public final class ResultFlattener {
   private final Set<String> names = new HashSet<>(Set.of(ID, SOURCE));
   private final Optional<ObjectNode> schema;
 
-  /** With a schema, each value is wrapped as Kafka Connect's JSON converter expects. */
-  public ResultFlattener(Job job, Query query, boolean withSchema) {
+  /**
+   * With a schema, each value is wrapped as Kafka Connect's JSON converter expects. Columns that
+   * only some queries or topics need come last.
+   */
+  public ResultFlattener(Job job, Query query, boolean byArrival, boolean withSchema) {
     this.query = query.name();
     copy(Type.STRING, "kind", "basis");
     copy(Type.INT64, "window_start", "window_end", "shard", "shards", "rows");
@@ -97,6 +100,9 @@ public final class ResultFlattener {
     }
     if (query.isInEventTime()) {
       copy(Type.INT64, "events_late", "events_wild");
+    }
+    if (byArrival) {
+      copy(Type.STRING, "cut_by");
     }
     sharesStarts = ResultSchedule.of(job, query).windows().kind() == Windows.Kind.CUMULATE;
     schema = withSchema ? Optional.of(schema()) : Optional.empty();

@@ -101,9 +101,36 @@ class ResultFlattenerTest {
         .containsExactlyElementsOf(() -> wrapped.get("payload").fieldNames());
   }
 
+  @Test
+  void cumulativeWindowsThatShareAStartHaveKeysOfTheirOwnAndUncertainRowsSaySo() {
+    ResultFlattener flattener =
+        rowsOf(
+            """
+        topic: t
+        fields: {shop: {type: text}, sold: {type: timestamp}}
+        queries:
+          q:
+            sql: >
+              SELECT shop, 2 + COUNT(*) AS n FROM t
+              GROUP BY CUMULATE(sold, INTERVAL '1' SECOND, INTERVAL '5' SECOND), shop HAVING COUNT(*) > 3
+        """,
+            false);
+    String row =
+        """
+        {"kind":"row","query":"q","window_start":0,"window_end":%d,"shard":0,"uncertain":true,
+         "group":{"shop":"a"},"measures":{"n":{"estimate":6,"low":4,"high":9}}}""";
+
+    JsonNode first = value(flattener, row.formatted(1000));
+
+    assertThat(first.get("id")).isNotEqualTo(value(flattener, row.formatted(2000)).get("id"));
+    assertThat(first.get("uncertain").asBoolean()).isTrue();
+    assertThat(first.get("n_high").asInt()).isEqualTo(9);
+    assertThat(first.has("events_late")).isTrue();
+  }
+
   private static ResultFlattener rowsOf(String jobFile, boolean withSchema) {
     Job job = JobFile.parse(jobFile);
-    return new ResultFlattener(job, job.queries().get(0), withSchema);
+    return new ResultFlattener(job, job.queries().get(0), /* byArrival= */ false, withSchema);
   }
 
   private String key(String record, Source source) {

@@ -150,6 +150,9 @@ public final class Comparison {
             value == null ? !isExact || bound.path("low").isNull() : holds(bound, value, value);
         List<String> under = new ArrayList<>(kinds);
         under.add(kind);
+        if (!isExact && isNarrow(bound)) {
+          under.add("any bound within 20%");
+        }
         List<Object> details = List.of(query.columns().get(column).sql(), exact, row);
         if (isExact || value != null) {
           claim(under, isExact, held, details);
@@ -235,6 +238,13 @@ public final class Comparison {
         wrong.add(name + " " + otherwise + " " + details);
       }
     }
+  }
+
+  /** Wide bounds hold easily, and would hide a fault in the others. */
+  private static boolean isNarrow(JsonNode bound) {
+    return bound.path("high").isNumber()
+        && bound.path("high").asDouble() - bound.path("low").asDouble()
+            < 0.4 * Math.abs(bound.path("estimate").asDouble());
   }
 
   private static boolean isExact(JsonNode bound) {

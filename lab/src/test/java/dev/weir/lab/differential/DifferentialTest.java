@@ -22,12 +22,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 /**
  * Random jobs over random events, from SQL text to the results topic's records, against DuckDB. The
  * verifier judges the same results, and must agree. For more, set {@code weir.jobs}, which
- * multiplies the number of jobs, and {@code weir.seed}.
+ * multiplies the number of jobs, {@code weir.rate} in events a second, and {@code weir.seed}.
  */
 class DifferentialTest {
 
   private static final long SEED = Long.getLong("weir.seed", 1);
   private static final int JOBS = Integer.getInteger("weir.jobs", 1);
+  private static final int SAMPLED_RATE = Integer.getInteger("weir.rate", 300);
   private static final double CONFIDENCE = 0.95;
 
   private static final List<String> KINDS =
@@ -82,7 +83,7 @@ class DifferentialTest {
   @MethodSource("readings")
   void sampledAnswersHoldAtTheStatedRate(List<Reading> readings) throws Exception {
     Comparison comparison = new Comparison();
-    run(comparison, 16 * JOBS, 300, readings);
+    run(comparison, 16 * JOBS, SAMPLED_RATE, readings);
 
     print(readings.toString(), comparison.scores());
     assertThat(KINDS)

@@ -86,7 +86,7 @@ final class InProcessCluster {
             .toList();
     composer = new Composer(layout, job.shards(), firstPaneMs);
     plans = new LatestSamplePlans(layout, job.shards());
-    reservoirCapacity = 4 << random.nextInt(4);
+    reservoirCapacity = 4 << random.nextInt(6);
     keepProbability = 0.1 + 0.5 * random.nextDouble();
   }
 

@@ -59,9 +59,11 @@ public final class RandomJob {
     latenessS = unitS * random.nextInt(4);
     earlinessS = 1 + random.nextInt(10);
     keyed = random.nextBoolean();
+    int firstTurn = random.nextInt(8);
     queries =
         IntStream.range(0, queryCount)
-            .mapToObj(i -> RandomQuery.draw(random, "q" + i, unitS, eventsPerSecond))
+            .mapToObj(
+                i -> RandomQuery.draw(random, "q" + i, firstTurn + 3 * i, unitS, eventsPerSecond))
             .toList();
   }
 

@@ -101,11 +101,12 @@ record RandomQuery(
   /**
    * Draws a query.
    *
+   * @param turn any eight consecutive ones have every kind of window, on both clocks
    * @param unitS every length of time is a multiple of this
    * @param eventsPerSecond lets a limit in HAVING fall among the groups
    */
-  static RandomQuery draw(Random random, String name, int unitS, int eventsPerSecond) {
-    Window window = window(random, unitS);
+  static RandomQuery draw(Random random, String name, int turn, int unitS, int eventsPerSecond) {
+    Window window = window(random, turn, unitS);
     List<String> groupBy = pick(random, GROUPS);
     List<Column> columns = new ArrayList<>(COLUMNS);
     Collections.shuffle(columns, random);
@@ -139,11 +140,11 @@ record RandomQuery(
         Optional.of(top).filter(any -> !groupBy.isEmpty() && random.nextInt(4) == 0));
   }
 
-  private static Window window(Random random, int unitS) {
-    String time = random.nextBoolean() ? "sold" : "log_time";
+  private static Window window(Random random, int turn, int unitS) {
+    String time = turn % 8 < 4 ? "sold" : "log_time";
     int slide = 1 + random.nextInt(2);
     int offsetS = slide == 2 && random.nextInt(3) == 0 ? unitS : 0;
-    return switch (random.nextInt(4)) {
+    return switch (turn % 4) {
       case 0 -> new Window("TUMBLE", time, unitS, unitS, 0);
       case 1 -> new Window("TUMBLE", time, unitS * 3 * slide, unitS * 3 * slide, offsetS);
       case 2 -> new Window("HOP", time, unitS * (3 + random.nextInt(4)), unitS * slide, offsetS);

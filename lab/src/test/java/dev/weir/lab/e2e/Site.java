@@ -65,7 +65,7 @@ final class Site implements AutoCloseable {
     this.folder = folder;
     jobText =
         example
-            .replaceAll("(topic:|FROM) impressions", "$1 " + input())
+            .replaceAll("(topic:|FROM|TABLE) impressions", "$1 " + input())
             .replace("'10' SECOND", "'2' SECOND")
             .replace("deadline: 2s", "deadline: " + deadline)
             .concat("\nnamespace: " + name + "\n");
