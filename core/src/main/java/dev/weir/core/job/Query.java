@@ -68,9 +68,18 @@ public record Query(
 
   /** Whether HAVING or a top-N may leave a group that has events without a row. */
   public boolean isSelective() {
+    return ranking().isPresent()
+        || composition.filter(whole -> !whole.having().equals(RowCondition.ALWAYS)).isPresent();
+  }
+
+  /** Its top-N, unless that is a bare ORDER BY, which neither drops a row nor numbers one. */
+  public Optional<TopN> ranking() {
     return composition
-        .filter(whole -> whole.top().isPresent() || !whole.having().equals(RowCondition.ALWAYS))
-        .isPresent();
+        .flatMap(Composition::top)
+        .filter(
+            top ->
+                top.limit() < Integer.MAX_VALUE
+                    || columns().stream().anyMatch(ResultColumn::isRank));
   }
 
   public boolean isInEventTime() {

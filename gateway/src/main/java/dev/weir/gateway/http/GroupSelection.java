@@ -1,6 +1,5 @@
 package dev.weir.gateway.http;
 
-import dev.weir.core.job.Composition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -69,8 +68,7 @@ record GroupSelection(Query query, List<Field> fields, GroupFilter filter, Acces
   /** The fields whose values do not affect each other's rows. A ranking compares all the others. */
   private static List<String> independentFields(Job job, Query query) {
     List<Integer> groupBy = query.stated().groupBy();
-    List<Integer> apart =
-        query.composition().flatMap(Composition::top).map(TopN::partitionBy).orElse(groupBy);
+    List<Integer> apart = query.ranking().map(TopN::partitionBy).orElse(groupBy);
     return apart.stream().map(groupBy::indexOf).map(names(job, query)::get).toList();
   }
 

@@ -52,7 +52,7 @@ class DifferentialIT {
   @Test
   void resultsOnKafkaAgreeWithDuckDb() throws Exception {
     String text = drawn.toString().replace("sales", "impressions");
-    try (Site site = new Site(folder, CPUS == null ? "30s" : "2s", text);
+    try (Site site = new Site(folder, CPUS == null ? "5s" : "2s", text);
         var producer = site.kafka().producer(Map.of())) {
       Job job = JobFile.parse(site.jobText());
       site.createInput(3, "LogAppendTime");
