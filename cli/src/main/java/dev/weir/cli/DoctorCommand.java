@@ -64,13 +64,13 @@ final class DoctorCommand implements Callable<Integer> {
         TopicSpec.all(topics, manifest.map(JobManifest::shards).orElse(1), byArrival);
     List<String> names = new ArrayList<>(List.of(input, TopicNames.TRANSACTION_LOG));
     own.forEach(spec -> names.add(spec.name()));
-    ClusterFacts survey;
+    ClusterFacts facts;
     try (Admin admin = kafka.admin()) {
-      survey = ClusterFacts.take(admin, names);
+      facts = ClusterFacts.take(admin, names);
     }
-    findings.addAll(ClusterSettingsRules.of(survey, input, byArrival, own));
+    findings.addAll(ClusterSettingsRules.of(facts, input, byArrival, own));
     String survival =
-        survey.topics().stream()
+        facts.topics().stream()
             .filter(found -> found.name().equals(input))
             .findAny()
             .map(
@@ -82,7 +82,7 @@ final class DoctorCommand implements Callable<Integer> {
     print(
         findings,
         "%s%n%s finding(s) on %s broker(s) and %s topic(s)."
-            .formatted(survival, findings.size(), survey.brokers().size(), survey.topics().size()));
+            .formatted(survival, findings.size(), facts.brokers().size(), facts.topics().size()));
     return findings.stream().anyMatch(finding -> finding.cost() == Finding.Cost.FATAL) ? 1 : 0;
   }
 

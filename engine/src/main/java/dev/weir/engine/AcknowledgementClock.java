@@ -25,7 +25,7 @@ public final class AcknowledgementClock implements LogClock {
 
   private final Producer<byte[], byte[]> producer;
   private final String topic;
-  private final ClockOffsetEstimator readings =
+  private final ClockOffsetEstimator offsetEstimator =
       new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
   private volatile int readingCount;
   private volatile long recoveredMs;
@@ -47,7 +47,7 @@ public final class AcknowledgementClock implements LogClock {
 
   @Override
   public long nowMs() {
-    return monotonicMs() + readings.offsetMs();
+    return monotonicMs() + offsetEstimator.offsetMs();
   }
 
   @Override
@@ -74,7 +74,7 @@ public final class AcknowledgementClock implements LogClock {
     try {
       long stampMs =
           KafkaFutures.await(producer.send(new ProducerRecord<>(topic, 0, null, null))).timestamp();
-      readings.heard(0, stampMs, sentAtMs, monotonicMs());
+      offsetEstimator.heard(0, stampMs, sentAtMs, monotonicMs());
       if (failing || monotonicMs() - sentAtMs > SILENCE_MS) {
         recoveredMs = nowMs();
       }

@@ -33,10 +33,10 @@ public final class BrokerClock implements LogClock {
   private final String inputTopic;
 
   private final BrokerClient brokers;
-  private final BrokerClockProbe stamps;
-  private final ClockPartitionAssigner placement;
-  private final Map<Integer, Dial> dials = new ConcurrentHashMap<>();
-  private final ClockOffsetEstimator readings =
+  private final BrokerClockProbe clockProbe;
+  private final ClockPartitionAssigner assigner;
+  private final Map<Integer, BrokerReading> byBroker = new ConcurrentHashMap<>();
+  private final ClockOffsetEstimator offsetEstimator =
       new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
   private volatile long recoveredMs;
   private volatile long windowMs;
@@ -47,8 +47,8 @@ public final class BrokerClock implements LogClock {
     this.inputTopic = inputTopic;
     this.windowMs = windowMs;
     brokers = new BrokerClient(kafka, topics.clock());
-    stamps = new BrokerClockProbe(brokers);
-    placement = new ClockPartitionAssigner(admin, topics.clock());
+    clockProbe = new BrokerClockProbe(brokers);
+    assigner = new ClockPartitionAssigner(admin, topics.clock());
   }
 
   @Override
@@ -58,13 +58,13 @@ public final class BrokerClock implements LogClock {
 
   @Override
   public long nowMs() {
-    return monotonicMs() + readings.offsetMs();
+    return monotonicMs() + offsetEstimator.offsetMs();
   }
 
   @Override
   public long passedMs(int broker) {
-    Dial dial = dials.get(broker);
-    return dial == null ? 0 : dial.passedMs;
+    BrokerReading reading = byBroker.get(broker);
+    return reading == null ? 0 : reading.passedMs;
   }
 
   @Override
@@ -75,7 +75,7 @@ public final class BrokerClock implements LogClock {
   @Override
   public void awaitFirstReading() {
     long giveUpMs = monotonicMs() + FIRST_READING_PATIENCE_MS;
-    while (dials.values().stream().noneMatch(dial -> dial.passedMs > 0)
+    while (byBroker.values().stream().noneMatch(reading -> reading.passedMs > 0)
         && monotonicMs() < giveUpMs) {
       WorkerThread.rest(10);
     }
@@ -85,8 +85,7 @@ public final class BrokerClock implements LogClock {
   public void step() {
     List<PartitionInfo> partitions = brokers.partitionsOf(brokers.topic());
     if (monotonicMs() >= surveyAtMs) {
-      boolean changing =
-          placement.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());
+      boolean changing = assigner.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());
       surveyAtMs = monotonicMs() + (changing ? QUICK_SURVEY_MS : SILENCE_MS);
       if (changing) {
         brokers.refresh();
@@ -99,10 +98,12 @@ public final class BrokerClock implements LogClock {
     for (PartitionInfo partition : partitions) {
       Node leader = partition.leader();
       if (leader == null) {
-        dials.computeIfAbsent(partition.replicas()[0].id(), Dial::new).failing = true;
+        byBroker.computeIfAbsent(partition.replicas()[0].id(), BrokerReading::new).failing = true;
       } else if (passedMs(leader.id()) < roundMs) {
         settled = false;
-        dials.computeIfAbsent(leader.id(), Dial::new).readIfReady(leader, partition.partition());
+        byBroker
+            .computeIfAbsent(leader.id(), BrokerReading::new)
+            .readIfReady(leader, partition.partition());
       }
     }
     long restMs = Math.min(surveyAtMs - monotonicMs(), lastEndMs + windowMs + RETRY_MS - nowMs);
@@ -124,14 +125,14 @@ public final class BrokerClock implements LogClock {
   }
 
   /** One broker's clock. */
-  private final class Dial {
+  private final class BrokerReading {
     private final int broker;
     private volatile long passedMs;
     private boolean reading;
     private long doneAtMs = Long.MIN_VALUE / 2;
     private boolean failing;
 
-    Dial(int broker) {
+    BrokerReading(int broker) {
       this.broker = broker;
     }
 
@@ -139,7 +140,7 @@ public final class BrokerClock implements LogClock {
       long sentAtMs = monotonicMs();
       if (!reading && sentAtMs - doneAtMs >= RETRY_MS) {
         reading = true;
-        stamps.ask(leader, partition, stamp -> done(sentAtMs, stamp));
+        clockProbe.ask(leader, partition, stamp -> done(sentAtMs, stamp));
       }
     }
 
@@ -149,10 +150,10 @@ public final class BrokerClock implements LogClock {
         if (failing || doneAtMs - sentAtMs > SILENCE_MS) {
           recoveredMs = nowMs();
         }
-        readings.heard(broker, stamp.getAsLong(), sentAtMs, doneAtMs);
+        offsetEstimator.heard(broker, stamp.getAsLong(), sentAtMs, doneAtMs);
         passedMs = stamp.getAsLong();
       } else {
-        readings.failed(broker);
+        offsetEstimator.failed(broker);
         surveyAtMs = Math.min(surveyAtMs, doneAtMs + QUICK_SURVEY_MS);
       }
       failing = stamp.isEmpty();

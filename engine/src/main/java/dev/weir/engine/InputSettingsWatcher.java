@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Looks at the input topic's settings every two seconds. Each batch that is fetched is checked by
- * itself; this is for offsets that are not fetched, and for telling the operator what to put right.
+ * Checks the input topic's settings every two seconds. A batch that is fetched is checked by its
+ * own header. This check covers the offsets that are skipped, and tells the operator what to fix.
  */
 public final class InputSettingsWatcher implements WorkerThread.Task {
 

@@ -9,20 +9,20 @@ class ClockOffsetEstimatorTest {
   private static final long TRUE_MS = 1_000_000;
   private static final long TRIP_MS = 4;
 
-  private ClockOffsetEstimator readings = new ClockOffsetEstimator(TRUE_MS);
+  private ClockOffsetEstimator offsetEstimator = new ClockOffsetEstimator(TRUE_MS);
 
   @Test
   void aNodeWhoseOwnClockIsWrongTakesTheBrokers() {
-    readings = new ClockOffsetEstimator(TRUE_MS - 8000);
+    offsetEstimator = new ClockOffsetEstimator(TRUE_MS - 8000);
     round(0, 0, 0, 0);
-    assertThat(readings.offsetMs()).isBetween(TRUE_MS - TRIP_MS, TRUE_MS + TRIP_MS);
+    assertThat(offsetEstimator.offsetMs()).isBetween(TRUE_MS - TRIP_MS, TRUE_MS + TRIP_MS);
   }
 
   @Test
   void aSlowRoundTripDoesNotSpoilAGoodOffset() {
-    readings.heard(0, TRUE_MS + 1, 0, 1400);
-    readings.heard(0, TRUE_MS + 3399, 2000, 3400);
-    assertThat(readings.offsetMs()).isEqualTo(TRUE_MS);
+    offsetEstimator.heard(0, TRUE_MS + 1, 0, 1400);
+    offsetEstimator.heard(0, TRUE_MS + 3399, 2000, 3400);
+    assertThat(offsetEstimator.offsetMs()).isEqualTo(TRUE_MS);
   }
 
   @Test
@@ -30,30 +30,30 @@ class ClockOffsetEstimatorTest {
     round(0, 0, 0, 0);
     round(10_000, 0, -5000, 0);
     round(20_000, -4000); // The others have yet to answer.
-    assertThat(readings.offsetMs()).isEqualTo(TRUE_MS);
+    assertThat(offsetEstimator.offsetMs()).isEqualTo(TRUE_MS);
   }
 
   @Test
   void oneWrongBrokerCannotMoveTheTimeWhileAnotherIsDown() {
     round(0, 0, 0, 0);
-    readings.failed(2);
+    offsetEstimator.failed(2);
     round(10_000, 6000, 0);
-    assertThat(readings.offsetMs()).isEqualTo(TRUE_MS);
+    assertThat(offsetEstimator.offsetMs()).isEqualTo(TRUE_MS);
   }
 
   @Test
   void afterASuspensionTheTimeCatchesUpThoughMostBrokersHaveBeenRetired() {
     round(0, 0, 0, 0);
-    readings.failed(1);
-    readings.failed(2);
+    offsetEstimator.failed(1);
+    offsetEstimator.failed(2);
     round(10_000, 21_000);
-    assertThat(readings.offsetMs()).isGreaterThan(TRUE_MS + 21_000 - TRIP_MS);
+    assertThat(offsetEstimator.offsetMs()).isGreaterThan(TRUE_MS + 21_000 - TRIP_MS);
   }
 
   private void round(long atMs, long... errorMsByBroker) {
     for (int broker = 0; broker < errorMsByBroker.length; broker++) {
       long stampMs = TRUE_MS + atMs + TRIP_MS / 2 + errorMsByBroker[broker];
-      readings.heard(broker, stampMs, atMs, atMs + TRIP_MS);
+      offsetEstimator.heard(broker, stampMs, atMs, atMs + TRIP_MS);
     }
   }
 }

@@ -56,7 +56,7 @@ public final class Demo implements AutoCloseable {
 
   private final DemoSize size;
   private final PrintStream out = System.out;
-  private final DemoProcesses stage = new DemoProcesses();
+  private final DemoProcesses processes = new DemoProcesses();
   private final DemoControlServer controls = new DemoControlServer();
 
   private volatile long firstWindowMs;
@@ -74,8 +74,8 @@ public final class Demo implements AutoCloseable {
   /** Runs the load for so many seconds, or for ever. Returns the exit code of {@code verify}. */
   public int run(OptionalLong seconds) throws InterruptedException {
     out.println("Starting Kafka...");
-    stage.startKafka();
-    KafkaSettings kafka = stage.kafka();
+    processes.startKafka();
+    KafkaSettings kafka = processes.kafka();
     createInput(kafka);
     out.printf("Starting %s Weir nodes, with %s CPU each...%n", size.nodes(), size.nodeCpus());
     firstWindowMs = nearestWindow(System.currentTimeMillis() + NODE_LEAD_MS);
@@ -90,7 +90,7 @@ public final class Demo implements AutoCloseable {
     out.printf("  Kafka:     %s%n", kafka.bootstrap());
     out.printf(
         "  Load:      %s events/s%n", TerminalFormats.number((double) size.eventsPerSecond()));
-    out.printf("  Ctrl-C stops everything and deletes %s%n%n", stage.folder());
+    out.printf("  Ctrl-C stops everything and deletes %s%n%n", processes.folder());
     out.println(WindowSummary.HEADING);
     try (CommittedRecordReader<ResultRecord> feed =
         new CommittedRecordReader<>(kafka, TOPICS.results(), 0, ResultRecord::parse)) {
@@ -100,7 +100,7 @@ public final class Demo implements AutoCloseable {
 
   @Override
   public void close() {
-    stage.close();
+    processes.close();
     controls.close();
   }
 
@@ -126,7 +126,7 @@ public final class Demo implements AutoCloseable {
       if (running.find()) {
         return running.group(1);
       }
-      stage.requireHealthy();
+      processes.requireHealthy();
       Thread.sleep(100);
     }
   }
@@ -161,7 +161,7 @@ public final class Demo implements AutoCloseable {
 
   /** Does whatever has fallen due, and says whether the show goes on. */
   private synchronized boolean advance(long nowMs, long shownUpToMs) {
-    stage.requireHealthy();
+    processes.requireHealthy();
     if (nowMs + LEAD_MS >= nextBurstMs) {
       burst(nextBurstMs);
     }
@@ -183,13 +183,14 @@ public final class Demo implements AutoCloseable {
   private synchronized Answer burst(long startMs) {
     nextBurstMs = NEVER;
     long seconds = Math.min(BURST_MS, endMs - startMs) / 1000;
-    if (stage.isRunning("burst")) {
+    if (processes.isRunning("burst")) {
       return new Answer(false, "A burst is already under way.");
     }
     if (seconds <= 0) {
       return new Answer(false, "The demo is about to end.");
     }
-    List<NodeStatus> nodes = ClusterStatus.nodes(stage.kafka(), TOPICS, System.currentTimeMillis());
+    List<NodeStatus> nodes =
+        ClusterStatus.nodes(processes.kafka(), TOPICS, System.currentTimeMillis());
     double exactCapacity = nodes.stream().mapToDouble(NodeStatus::exactCapacity).sum();
     int factor = size.burstFactor(exactCapacity);
     long extra = (factor - 1) * size.eventsPerSecond();
@@ -208,7 +209,7 @@ public final class Demo implements AutoCloseable {
     if (restartMs != NEVER) {
       return new Answer(false, "A node is already down.");
     }
-    stage.kill("node-" + size.nodes());
+    processes.kill("node-" + size.nodes());
     restartMs = System.currentTimeMillis() + NODE_DOWN_MS;
     return announce(
         "Killed node %s with SIGKILL. It returns in %s s."
@@ -227,17 +228,17 @@ public final class Demo implements AutoCloseable {
     Collections.addAll(
         options, "--job", InstallDirectory.path().resolve(JOB), "--cpus", size.nodeCpus());
     Collections.addAll(
-        options, "--data-dir", stage.folder().resolve(name), "--start", firstWindowMs);
+        options, "--data-dir", processes.folder().resolve(name), "--start", firstWindowMs);
     if (node == 1) {
       Collections.addAll(options, "--demo-control", controls.url(), "--currency", "USD");
     } else {
       Collections.addAll(options, "--http-port", 0, "--roles", "reader,merger");
     }
-    return stage.start(name, "run", options.toArray());
+    return processes.start(name, "run", options.toArray());
   }
 
   private void generate(String name, int seed, long startMs, long seconds, long eventsPerSecond) {
-    stage.start(
+    processes.start(
         name,
         "generate",
         "--scenario=steady",
@@ -252,8 +253,8 @@ public final class Demo implements AutoCloseable {
   private int verify(long toMs) throws InterruptedException {
     out.println("\nChecking the results against exact answers from the log...");
     out.println("(Good means on time and within 1% in every measure, which few are in a burst.)");
-    IntStream.rangeClosed(1, size.nodes()).forEach(node -> stage.kill("node-" + node));
-    ChildProcess verifier = stage.start("verify", "verify", "--to", toMs);
+    IntStream.rangeClosed(1, size.nodes()).forEach(node -> processes.kill("node-" + node));
+    ChildProcess verifier = processes.start("verify", "verify", "--to", toMs);
     for (long shown = 0; verifier.isAlive(); Thread.sleep(200)) {
       List<String> progress = verifier.output().lines().filter(l -> l.startsWith("Read ")).toList();
       progress.stream().skip(shown).forEach(out::println);

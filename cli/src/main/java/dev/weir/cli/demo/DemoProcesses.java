@@ -28,14 +28,14 @@ final class DemoProcesses implements AutoCloseable {
   private static final String QUICK_JIT = "-XX:TieredStopAtLevel=1";
 
   private final Path folder;
-  private final CleanupOnExit will;
+  private final CleanupOnExit cleanup;
   private final LocalKafka kafka;
   private final Map<String, ChildProcess> children = new HashMap<>();
   private boolean closed;
 
   DemoProcesses() throws IOException {
     folder = Files.createTempDirectory(InstallDirectory.scratch(), "demo-");
-    will = CleanupOnExit.toDelete(folder);
+    cleanup = CleanupOnExit.toDelete(folder);
     kafka =
         LocalKafka.in(folder)
             .heap("512m")
@@ -114,6 +114,6 @@ final class DemoProcesses implements AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    will.revoke();
+    cleanup.revoke();
   }
 }

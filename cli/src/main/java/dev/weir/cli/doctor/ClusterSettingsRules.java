@@ -61,11 +61,11 @@ public final class ClusterSettingsRules {
               1500,
               "A commit waits this long on a frozen broker before it turns to the new leader."));
 
-  private final ClusterFacts survey;
+  private final ClusterFacts facts;
   private final List<Finding> findings = new ArrayList<>();
 
-  private ClusterSettingsRules(ClusterFacts survey) {
-    this.survey = survey;
+  private ClusterSettingsRules(ClusterFacts facts) {
+    this.facts = facts;
   }
 
   /**
@@ -74,10 +74,10 @@ public final class ClusterSettingsRules {
    * @param byArrival true unless a job has begun that follows the brokers' stamps
    */
   public static List<Finding> of(
-      ClusterFacts survey, String inputTopic, boolean byArrival, List<TopicSpec> own) {
-    ClusterSettingsRules diagnosis = new ClusterSettingsRules(survey);
+      ClusterFacts facts, String inputTopic, boolean byArrival, List<TopicSpec> own) {
+    ClusterSettingsRules diagnosis = new ClusterSettingsRules(facts);
     diagnosis.checkBrokers();
-    for (Topic topic : survey.topics()) {
+    for (Topic topic : facts.topics()) {
       if (topic.name().equals(inputTopic)) {
         diagnosis.checkDurability(topic);
         diagnosis.checkInput(topic, byArrival);
@@ -154,9 +154,7 @@ public final class ClusterSettingsRules {
   private void checkBrokers() {
     // A broker that is down is not listed, but a topic's replicas show that it belongs.
     int brokers =
-        survey.topics().stream()
-            .mapToInt(Topic::replicas)
-            .reduce(survey.brokers().size(), Math::max);
+        facts.topics().stream().mapToInt(Topic::replicas).reduce(facts.brokers().size(), Math::max);
     WHEN_A_NODE_FAILS.forEach(ceiling -> check(TIME, ceiling));
     if (brokers > 1) {
       WHEN_A_BROKER_FAILS.forEach(ceiling -> check(TIME, ceiling));
@@ -178,7 +176,7 @@ public final class ClusterSettingsRules {
   /** Brokers that share a bad value share a finding. */
   private void check(Cost cost, Ceiling ceiling) {
     Map<Long, List<Integer>> brokersByValue = new TreeMap<>();
-    survey
+    facts
         .brokers()
         .forEach(
             (id, settings) -> {
@@ -196,7 +194,7 @@ public final class ClusterSettingsRules {
   }
 
   private void checkDurability(Topic topic) {
-    if (topic.replicas() < 3 && survey.brokers().size() >= 3) {
+    if (topic.replicas() < 3 && facts.brokers().size() >= 3) {
       findings.add(
           new Finding(
               SAFETY,

@@ -23,11 +23,11 @@ public final class ChildProcess implements AutoCloseable {
   private ChildProcess(Process process, Path logFile) {
     this.process = process;
     this.logFile = logFile;
-    CleanupOnExit will = CleanupOnExit.toKill(process);
+    CleanupOnExit cleanup = CleanupOnExit.toKill(process);
     this.exitCode =
         process
             .onExit()
-            .whenComplete((ended, failure) -> will.revoke())
+            .whenComplete((ended, failure) -> cleanup.revoke())
             .thenApply(Process::exitValue);
   }
 

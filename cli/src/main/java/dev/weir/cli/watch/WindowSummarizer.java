@@ -18,30 +18,30 @@ public final class WindowSummarizer {
   /** Cumulative windows share a start, so it is the end that names a window. */
   private record Key(String query, long windowEnd) {}
 
-  private final Map<Key, Tally> open = new LinkedHashMap<>();
+  private final Map<Key, OpenWindow> open = new LinkedHashMap<>();
 
   /** Returns the window that this result completes, if it does. */
   public Optional<WindowSummary> add(ResultRecord result) {
     Key key = new Key(result.query(), result.windowEnd());
-    Tally tally = open.computeIfAbsent(key, absent -> new Tally());
+    OpenWindow window = open.computeIfAbsent(key, absent -> new OpenWindow());
     if (open.size() > MAX_OPEN) {
       open.remove(open.keySet().iterator().next());
     }
     if (result.isRow()) {
-      tally.addRow(result);
+      window.addRow(result);
       return Optional.empty();
     }
-    tally.addShard(result);
-    if (tally.shards.cardinality() < result.json().path("shards").asInt()) {
+    window.addShard(result);
+    if (window.shards.cardinality() < result.json().path("shards").asInt()) {
       return Optional.empty();
     }
     open.remove(key);
-    return tally.firstArms.size() == tally.rows
-        ? Optional.of(tally.summary(result))
+    return window.firstArms.size() == window.rows
+        ? Optional.of(window.summary(result))
         : Optional.empty();
   }
 
-  private static final class Tally {
+  private static final class OpenWindow {
     private final BitSet shards = new BitSet();
     private final Set<String> reasons = new TreeSet<>();
     private final List<Double> firstArms = new ArrayList<>();

@@ -54,9 +54,9 @@ class ClusterSettingsRulesTest {
             1,
             3,
             Map.of("message.timestamp.type", "CreateTime", "compression.type", "producer"));
-    var survey = new ClusterFacts(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), List.of(input));
+    var facts = new ClusterFacts(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), List.of(input));
 
-    assertThat(ClusterSettingsRules.of(survey, "in", true, List.of())).isEmpty();
+    assertThat(ClusterSettingsRules.of(facts, "in", true, List.of())).isEmpty();
     assertThat(ClusterSettingsRules.windowsOf(input, Optional.empty())).contains("by arrival");
   }
 
@@ -89,11 +89,11 @@ class ClusterSettingsRulesTest {
         Stream.of("w.clock", "w.job", "w.ledger", TopicNames.TRANSACTION_LOG)
             .map(name -> new Topic(name, 1, 3, defaults))
             .toList();
-    ClusterFacts survey = new ClusterFacts(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), found);
+    ClusterFacts facts = new ClusterFacts(Map.of(0, Map.of(), 1, Map.of(), 2, Map.of()), found);
 
     assertThat(
             ClusterSettingsRules.of(
-                survey, "in", false, TopicSpec.all(new TopicNames("w"), 2, false)))
+                facts, "in", false, TopicSpec.all(new TopicNames("w"), 2, false)))
         .extracting(finding -> finding.fix().replaceAll(".* --topic | --add-config", ""))
         .containsExactly(
             "w.clock message.timestamp.type=LogAppendTime",

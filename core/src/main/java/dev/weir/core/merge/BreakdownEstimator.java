@@ -91,7 +91,7 @@ final class BreakdownEstimator {
 
   private final CompiledJob layout;
   private final CompiledJob.Output output;
-  private final SkippedEvents unopened;
+  private final SkippedEvents skippedEvents;
   private final List<Part> parts = new ArrayList<>();
   private final List<Part> absentParts = new ArrayList<>();
   private final double[] unassigned;
@@ -104,10 +104,10 @@ final class BreakdownEstimator {
       CompiledJob layout,
       CompiledJob.Output output,
       List<GroupSums> groups,
-      SkippedEvents unopened) {
+      SkippedEvents skippedEvents) {
     this.layout = layout;
     this.output = output;
-    this.unopened = unopened;
+    this.skippedEvents = skippedEvents;
     unassigned = new double[output.sources().size()];
     largestUnlisted = new double[unassigned.length];
     groupCount = groups.size();
@@ -160,7 +160,7 @@ final class BreakdownEstimator {
     double cap = layout.cap(source.channel());
     // Unlike in a ratio estimator, nothing is imputed for a shed event here, so its reach is more
     // than its own size.
-    double scale = unopened.events() > 0 ? group.scale(s) : 1 / unopened.leastKeep();
+    double scale = skippedEvents.events() > 0 ? group.scale(s) : 1 / skippedEvents.leastKeep();
     double reach = 2 * whole.largestReach() * scale;
     HorvitzThompsonEstimator all = new HorvitzThompsonEstimator();
     HorvitzThompsonEstimator unnamed = new HorvitzThompsonEstimator();
@@ -172,7 +172,7 @@ final class BreakdownEstimator {
         BreakdownRowReservoir reservoir = stratum.rows(source.division());
         reach = Math.max(reach, reservoir.threshold());
         reservoir.addTo(estimatorOf);
-        if (unopened.events() > 0) {
+        if (skippedEvents.events() > 0) {
           reservoir.addTo(labels -> all);
         }
       }
@@ -183,7 +183,7 @@ final class BreakdownEstimator {
     }
     double rowless = Math.max(0, whole.most() - kept);
     unassigned[s] += unnamed.value() + rowless;
-    double worstReach = Math.max(reach, 2 * whole.largestReach() / unopened.leastKeep());
+    double worstReach = Math.max(reach, 2 * whole.largestReach() / skippedEvents.leastKeep());
     double escaped =
         unnamed.value() > 0 ? rowless : Math.min(rowless, mostToEscape(rowless, worstReach));
     largestUnlisted[s] = Math.max(largestUnlisted[s], unnamed.value() + escaped);
@@ -191,7 +191,7 @@ final class BreakdownEstimator {
       eventsDecoded += whole.decodedValue();
       eventsKept += kept;
     }
-    return new Shed(reach, rowless + unopened.events() * cap, all);
+    return new Shed(reach, rowless + skippedEvents.events() * cap, all);
   }
 
   /**

@@ -15,7 +15,7 @@ import java.util.Set;
 final class IncrementalWindowSums {
 
   private final CompiledJob layout;
-  private final StratumToGroupCache groupMappings;
+  private final StratumToGroupCache groupCache;
   private final int room;
   private long windowMs;
   private int offered;
@@ -27,11 +27,11 @@ final class IncrementalWindowSums {
   IncrementalWindowSums(CompiledJob layout, int room) {
     this.layout = layout;
     this.room = room;
-    groupMappings = new StratumToGroupCache(layout, room);
+    groupCache = new StratumToGroupCache(layout, room);
   }
 
   WindowSums emptySums() {
-    return new WindowSums(layout, groupMappings, room);
+    return new WindowSums(layout, groupCache, room);
   }
 
   /** Takes a window's partials so far. Readers begin the next window while this one still waits. */

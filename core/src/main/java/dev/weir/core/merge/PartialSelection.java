@@ -87,22 +87,22 @@ public final class PartialSelection {
     }
     Set<Partial> contested = DisjointPartials.contested(usable, lossy);
     Map<Long, List<Partial>> bySource = new TreeMap<>();
-    DisjointPartials packing = new DisjointPartials(lossy);
+    DisjointPartials disjoint = new DisjointPartials(lossy);
     for (Partial partial : usable) {
       if (contested.contains(partial)) {
         bySource.computeIfAbsent(partial.header().source(), s -> new ArrayList<>()).add(partial);
       } else {
-        packing.add(partial);
+        disjoint.add(partial);
       }
     }
-    bestOrder(new ArrayList<>(bySource.values())).forEach(source -> source.forEach(packing::add));
+    bestOrder(new ArrayList<>(bySource.values())).forEach(source -> source.forEach(disjoint::add));
     // Tries the newest partials first as well. If all readers have read a window again, moving one
     // reader at a time never finds that choice.
     DisjointPartials newestFirst = new DisjointPartials(lossy);
     for (int place = usable.size() - 1; place >= 0; place--) {
       newestFirst.add(usable.get(place));
     }
-    return newestFirst.offsets() > packing.offsets() ? newestFirst : packing;
+    return newestFirst.offsets() > disjoint.offsets() ? newestFirst : disjoint;
   }
 
   /**
@@ -131,9 +131,9 @@ public final class PartialSelection {
   }
 
   private DisjointPartials pack(List<List<Partial>> sources) {
-    DisjointPartials packing = new DisjointPartials(lossy);
-    sources.forEach(source -> source.forEach(packing::add));
-    return packing;
+    DisjointPartials disjoint = new DisjointPartials(lossy);
+    sources.forEach(source -> source.forEach(disjoint::add));
+    return disjoint;
   }
 
   /** The chosen partials, in the order in which they were saved. */

@@ -29,7 +29,7 @@ final class PendingWindow {
    */
   private final BitSet closed = new BitSet();
 
-  private PartialSelection cover;
+  private PartialSelection selection;
 
   /** The number of partitions for which {@link #finished} was worked out; negative if stale. */
   private int finishedFor = -1;
@@ -65,7 +65,7 @@ final class PendingWindow {
         .forEach(span -> closed.set(span.partition()));
     firstOffset = Math.min(firstOffset, offset);
     bytes += partial.bytes();
-    cover = null;
+    selection = null;
     finishedFor = -1;
     draft = null;
     return true;
@@ -90,10 +90,10 @@ final class PendingWindow {
   }
 
   PartialSelection cover() {
-    if (cover == null) {
-      cover = PartialSelection.of(partials);
+    if (selection == null) {
+      selection = PartialSelection.of(partials);
     }
-    return cover;
+    return selection;
   }
 
   boolean isFinished(int partitions) {

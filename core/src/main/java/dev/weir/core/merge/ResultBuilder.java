@@ -45,7 +45,7 @@ public final class ResultBuilder {
   private final CompiledJob.Output output;
   private final Query query;
   private final WindowSums sums;
-  private final SkippedEvents unopened;
+  private final SkippedEvents skippedEvents;
   private final ConfidenceConstants alone;
   private final ConfidenceConstants paired;
   private final Set<Reason> ofWindow;
@@ -69,7 +69,7 @@ public final class ResultBuilder {
     this.sums = sums;
     this.ofWindow = ofWindow;
     query = output.query();
-    unopened = sums.unopened();
+    skippedEvents = sums.unopened();
     alone = ConfidenceConstants.stated(query.confidence());
     paired = ConfidenceConstants.statedForPair(query.confidence());
     ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
@@ -232,7 +232,7 @@ public final class ResultBuilder {
    * from unread offsets.
    */
   private double unseen(int source) {
-    return unopened.events() * caps[source] + unaccounted(source);
+    return skippedEvents.events() * caps[source] + unaccounted(source);
   }
 
   private double unaccounted(int source) {
@@ -257,7 +257,7 @@ public final class ResultBuilder {
   }
 
   private Result.Basis basis(Bound[] bounds) {
-    if (unopened.events() > 0 || ofWindow.contains(Reason.MISSING_INPUT)) {
+    if (skippedEvents.events() > 0 || ofWindow.contains(Reason.MISSING_INPUT)) {
       return Result.Basis.EXTRAPOLATED;
     }
     for (Bound bound : bounds) {

@@ -45,7 +45,7 @@ final class SkippedRangeExtrapolator {
   private final CompiledJob.Output output;
   private final ConfidenceConstants confidence;
   private final WindowSums sums;
-  private final KeyPartitioningDetector homes;
+  private final KeyPartitioningDetector partitioning;
   private final SampledBlockLayout samples;
   private final BitSet thinReaders = new BitSet();
   private final double windowExposure;
@@ -79,7 +79,7 @@ final class SkippedRangeExtrapolator {
     this.output = output;
     confidence = ConfidenceConstants.stated(output.query().confidence());
     this.sums = sums;
-    homes = sums.homes();
+    partitioning = sums.homes();
     samples = sums.samples();
     for (int n = 0; n < samples.size(); n++) {
       thinReaders.set(
@@ -184,7 +184,7 @@ final class SkippedRangeExtrapolator {
       for (StratumSums stratum : group.strata()) {
         if (stratum.events() > 1 && group.addsTo(stratum, source)) {
           events += stratum.estimatedEvents();
-          strays += homes.strays(stratum);
+          strays += partitioning.strays(stratum);
         }
       }
     }
@@ -224,7 +224,7 @@ final class SkippedRangeExtrapolator {
   }
 
   private void fillSlots(GroupSums group, StratumSums stratum) {
-    int home = homes.of(stratum);
+    int home = partitioning.of(stratum);
     int fed = 0;
     for (int source = firstMeasured; source < termOf.length; source++) {
       if (group.addsTo(stratum, source)) {
@@ -306,7 +306,7 @@ final class SkippedRangeExtrapolator {
     for (StratumSums stratum : group.strata()) {
       if (group.addsTo(stratum, source)) {
         events += stratum.estimatedEvents();
-        strays += homes.strays(stratum);
+        strays += partitioning.strays(stratum);
         int series = samples.seriesOf(stratum.home());
         home =
             Math.max(home, series == SampledBlockLayout.NONE ? 0 : samples.get(series).exposure());

@@ -30,7 +30,7 @@ public final class WindowSums {
   private static final int SEVERAL_EVENTS = 3;
 
   private final CompiledJob layout;
-  private final StratumToGroupCache groupMappings;
+  private final StratumToGroupCache groupCache;
   private final StrataByName strata = new StrataByName();
   private final IdentityHashMap<CompiledJob.Output, List<GroupSums>> groups =
       new IdentityHashMap<>();
@@ -49,7 +49,7 @@ public final class WindowSums {
 
   // Set by {@link #close}.
   private OffsetCoverage coverage;
-  private KeyPartitioningDetector homes;
+  private KeyPartitioningDetector partitioning;
   private PastStratumRates past;
 
   // Made when first needed.
@@ -63,8 +63,8 @@ public final class WindowSums {
    * @param room how many strata it may hold; the rest overflow. It bounds their rows too, and a
    *     long name takes the room of several.
    */
-  public WindowSums(CompiledJob layout, PartialSelection cover, int partitions, int room) {
-    this(layout, cover.partials(), cover.used(partitions), PastStratumRates.NONE, room);
+  public WindowSums(CompiledJob layout, PartialSelection selection, int partitions, int room) {
+    this(layout, selection.partials(), selection.used(partitions), PastStratumRates.NONE, room);
   }
 
   /** Adds up partials in the order given, as a {@link MergeDecision} records them. */
@@ -80,9 +80,9 @@ public final class WindowSums {
   }
 
   /** Sums to which no partial has been added yet. */
-  WindowSums(CompiledJob layout, StratumToGroupCache groupMappings, int room) {
+  WindowSums(CompiledJob layout, StratumToGroupCache groupCache, int room) {
     this.layout = layout;
-    this.groupMappings = groupMappings;
+    this.groupCache = groupCache;
     rowCapacity = new Capacity(layout.job().labelsPerStratum(), layout.job().rowsPerStratum());
     overflow = new StratumSums(layout, StratumToGroupCache.overflow(), -1, Capacity.LEAST);
     this.room = room;
@@ -105,7 +105,7 @@ public final class WindowSums {
    */
   void close(List<MergeDecision.Used> used, PastStratumRates known) {
     coverage = new OffsetCoverage(partials, used, layout.job().bounds() == Job.Bounds.LEARNED);
-    homes = new KeyPartitioningDetector(strata.all(), coverage);
+    partitioning = new KeyPartitioningDetector(strata.all(), coverage);
     past = known.neededBy(coverage);
     for (PastStratumRates.Rate rate : past.strata()) {
       StratumSums sums = strata.get(rate.stratum());
@@ -141,9 +141,9 @@ public final class WindowSums {
 
   private StratumSums enter(Stratum stratum) {
     var sums =
-        new StratumSums(layout, groupMappings.memberFor(stratum), strata.all().size(), rowCapacity);
+        new StratumSums(layout, groupCache.memberFor(stratum), strata.all().size(), rowCapacity);
     strata.add(sums);
-    roomUsed += groupMappings.roomFor(sums.member());
+    roomUsed += groupCache.roomFor(sums.member());
     return sums;
   }
 
@@ -254,7 +254,7 @@ public final class WindowSums {
   }
 
   KeyPartitioningDetector homes() {
-    return homes;
+    return partitioning;
   }
 
   /** The rates from earlier windows that this window's estimates use. */

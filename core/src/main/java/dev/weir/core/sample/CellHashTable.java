@@ -104,14 +104,13 @@ final class CellHashTable {
   /** The first slot in which to look for a name. Finding it touches none of the table. */
   int home(byte[] buffer, int start, int length) {
     int masks = Math.min(length, HEAD_BYTES) * HEAD_WORDS;
-    long first = stir(stir(word(buffer, start, masks, 0)) + word(buffer, start, masks, 1));
-    long second =
-        stir(stir(word(buffer, start, masks, 2)) + word(buffer, start, masks, 3) + length);
+    long first = mix(mix(word(buffer, start, masks, 0)) + word(buffer, start, masks, 1));
+    long second = mix(mix(word(buffer, start, masks, 2)) + word(buffer, start, masks, 3) + length);
     long hash = first + second * 31;
     for (int at = HEAD_BYTES; at < length; at += Long.BYTES) {
-      hash = stir(hash + (long) WORD.get(buffer, start + Math.min(at, length - Long.BYTES)));
+      hash = mix(hash + (long) WORD.get(buffer, start + Math.min(at, length - Long.BYTES)));
     }
-    return (int) stir(hash) & (names.length - 1);
+    return (int) mix(hash) & (names.length - 1);
   }
 
   /**
@@ -130,7 +129,7 @@ final class CellHashTable {
     return Arrays.equals(names[slot], 0, length, buffer, start, start + length);
   }
 
-  private static long stir(long word) {
+  private static long mix(long word) {
     long product = word * 0x9E3779B97F4A7C15L;
     return product ^ (product >>> 32);
   }

@@ -118,11 +118,11 @@ class PartialSelectionTest {
   @Test
   void aLossCountsEvenIfThePartialThatFoundItIsNotUsed() {
     Partial whole = partial(1, span(0, 0, END));
-    PartialSelection cover =
+    PartialSelection selection =
         PartialSelection.of(List.of(whole, partial(2, new OffsetSpan(0, 0, 2, true, false, true))));
 
-    assertThat(cover.partials()).containsExactly(whole);
-    assertThat(cover.isLossy(0)).isTrue();
+    assertThat(selection.partials()).containsExactly(whole);
+    assertThat(selection.isLossy(0)).isTrue();
   }
 
   @Test
@@ -131,10 +131,10 @@ class PartialSelectionTest {
     Partial before = partial(1, span(0, 0, 4), span(1, 0, 4));
     Partial withVoid = partial(1, span(0, 4, 5), voids, span(1, 4, 6));
     Partial after = partial(1, span(1, 6, END));
-    PartialSelection cover = PartialSelection.of(List.of(before, withVoid, after));
+    PartialSelection selection = PartialSelection.of(List.of(before, withVoid, after));
 
-    assertThat(cover.partials()).containsExactly(after);
-    assertThat(cover.isFinished(2)).isTrue();
+    assertThat(selection.partials()).containsExactly(after);
+    assertThat(selection.isFinished(2)).isTrue();
   }
 
   /** One reader's partials of some offsets of every partition, each cut at its own places. */

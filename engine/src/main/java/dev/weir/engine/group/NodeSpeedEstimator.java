@@ -119,14 +119,14 @@ final class NodeSpeedEstimator {
   private Map<String, Double> compare(
       List<Reports> peers, ToDoubleFunction<NodeStatus> capacity, double damping) {
     // A partition is read by one thread, so a node with few partitions cannot use all its CPUs.
-    ToDoubleFunction<NodeStatus> pace =
+    ToDoubleFunction<NodeStatus> throughput =
         s ->
             damping
                 * Math.log(capacity.applyAsDouble(s) / Math.min(s.cpus(), s.partitions().size()));
-    double shift = mean(peers, status -> Math.log(of(status.node()))) - mean(peers, pace);
+    double shift = mean(peers, status -> Math.log(of(status.node()))) - mean(peers, throughput);
     Map<String, Double> speeds = new HashMap<>();
     for (Reports peer : peers) {
-      double speed = Math.exp(mean(List.of(peer), pace) + shift);
+      double speed = Math.exp(mean(List.of(peer), throughput) + shift);
       speeds.put(
           peer.recent.element().node(), Math.max(1 / MOST_RATIO, Math.min(MOST_RATIO, speed)));
     }

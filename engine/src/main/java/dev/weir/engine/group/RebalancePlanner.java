@@ -13,14 +13,14 @@ import java.util.Map;
  */
 final class RebalancePlanner {
 
-  private static final double RELIEF_WORTH_A_REBALANCE = 0.9;
+  private static final double RATIO_WORTH_A_REBALANCE = 0.9;
   private static final long LEAST_EVENTS_TO_JUDGE = 100_000;
   private static final int LASTING_WINDOWS = 6;
 
   private final int shards;
   private final NodeSpeedEstimator speeds = new NodeSpeedEstimator();
 
-  private List<Member> roster = List.of();
+  private List<Member> lastMembers = List.of();
   private int partitions;
   private long[] judgedEvents = {};
 
@@ -36,7 +36,8 @@ final class RebalancePlanner {
     partitions = partitionCount;
     speeds.follow(members);
     Map<String, Share> shares = placement(members, events).shares();
-    roster = members.stream().map(member -> member.holding(shares.get(member.node()))).toList();
+    lastMembers =
+        members.stream().map(member -> member.holding(shares.get(member.node()))).toList();
     return shares;
   }
 
@@ -47,13 +48,13 @@ final class RebalancePlanner {
 
   /** Called when another node has become the group's leader. */
   void standDown() {
-    roster = List.of();
-    speeds.follow(roster);
+    lastMembers = List.of();
+    speeds.follow(lastMembers);
   }
 
   /** Whether this node leads the group, and there is any load to balance. */
   boolean isWatching() {
-    return roster.size() > 1;
+    return lastMembers.size() > 1;
   }
 
   void hear(NodeStatus status) {
@@ -71,7 +72,7 @@ final class RebalancePlanner {
     }
     judgedEvents = events;
     boolean revised = speeds.revise();
-    boolean uneven = placement(roster, events).relief() < RELIEF_WORTH_A_REBALANCE;
+    boolean uneven = placement(lastMembers, events).peakLoadRatio() < RATIO_WORTH_A_REBALANCE;
     boolean wanted = uneven && (revised || ++windowsUneven >= LASTING_WINDOWS);
     if (wanted || !uneven) {
       windowsUneven = 0;

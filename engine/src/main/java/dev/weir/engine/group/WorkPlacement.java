@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  */
 public final class WorkPlacement {
 
-  static final int SEATS_PER_SHARD = 2;
+  static final int REPLICAS_PER_SHARD = 2;
 
   /** A move must cut the load of the busier of two nodes to this share of what it was. */
   private static final double WORTH_A_MOVE = 0.97;
@@ -57,9 +57,9 @@ public final class WorkPlacement {
     }
 
     Member holding(Share share) {
-      List<Integer> seated = List.copyOf(share.seats().keySet());
+      List<Integer> replicaHolders = List.copyOf(share.seats().keySet());
       return new Member(
-          node, cpus, share.speed(), reads, merges, cold, 0, share.partitions(), seated);
+          node, cpus, share.speed(), reads, merges, cold, 0, share.partitions(), replicaHolders);
     }
   }
 
@@ -101,12 +101,12 @@ public final class WorkPlacement {
       this.member = member;
     }
 
-    double strain(double moreLoad) {
+    double loadPerCpuWith(double moreLoad) {
       return (load + moreLoad) / (member.cpus() * member.speed());
     }
 
     /** How busy a node is, for placing merger replicas. Nodes without partitions get them first. */
-    double crowding() {
+    double replicaPlacementCost() {
       return shards.size() + (partitions.isEmpty() ? 0 : 0.75);
     }
   }
@@ -145,7 +145,7 @@ public final class WorkPlacement {
     for (int moves = 0; moves < 2 * partitions && lightenHeaviest(); moves++) {
       // Each round makes one move or one swap.
     }
-    placeSeats(shards);
+    placeReplicas(shards);
   }
 
   /** The members that have a role. Cold newcomers are left out if there are enough warm members. */
@@ -190,31 +190,34 @@ public final class WorkPlacement {
                 give(
                     partition,
                     Collections.min(
-                        readers, Comparator.comparingDouble(r -> r.strain(loads[partition])))));
+                        readers,
+                        Comparator.comparingDouble(r -> r.loadPerCpuWith(loads[partition])))));
   }
 
   /** Tries the heaviest nodes first; one with a single hot partition cannot be helped. */
   private boolean lightenHeaviest() {
-    List<Holder> byStrain =
-        readers.stream().sorted(Comparator.comparingDouble(reader -> -reader.strain(0))).toList();
+    List<Holder> byLoadPerCpu =
+        readers.stream()
+            .sorted(Comparator.comparingDouble(reader -> -reader.loadPerCpuWith(0)))
+            .toList();
     // A node's load is compared as if it had one more partition, since an idle node may be too
     // small to take one.
     double usual = Arrays.stream(loads).average().orElse(0);
     return readers.stream()
-        .min(Comparator.comparingDouble(reader -> reader.strain(usual)))
-        .map(to -> byStrain.stream().anyMatch(from -> lighten(from, to)))
+        .min(Comparator.comparingDouble(reader -> reader.loadPerCpuWith(usual)))
+        .map(to -> byLoadPerCpu.stream().anyMatch(from -> lighten(from, to)))
         .orElse(false);
   }
 
   private boolean lighten(Holder from, Holder to) {
-    double best = from.strain(0) * WORTH_A_MOVE;
+    double best = from.loadPerCpuWith(0) * WORTH_A_MOVE;
     int bestOut = -1;
     int bestBack = -1;
     for (int out : from.partitions) {
       for (int i = -1; i < to.partitions.size(); i++) {
         int back = i < 0 ? -1 : to.partitions.get(i);
         double moved = loads[out] - (back < 0 ? 0 : loads[back]);
-        double worst = Math.max(from.strain(-moved), to.strain(moved));
+        double worst = Math.max(from.loadPerCpuWith(-moved), to.loadPerCpuWith(moved));
         if (from != to && worst < best) {
           best = worst;
           bestOut = out;
@@ -238,7 +241,8 @@ public final class WorkPlacement {
    */
   private boolean lightenByOneOfMany(Holder from, Holder to) {
     for (int out : from.partitions) {
-      if (to.strain(loads[out]) < from.strain(-loads[out]) * WORTH_A_MOVE * WORTH_A_MOVE) {
+      if (to.loadPerCpuWith(loads[out])
+          < from.loadPerCpuWith(-loads[out]) * WORTH_A_MOVE * WORTH_A_MOVE) {
         move(out, from, to);
         return true;
       }
@@ -257,29 +261,32 @@ public final class WorkPlacement {
     to.load += loads[partition];
   }
 
-  private void placeSeats(int shards) {
-    List<Holder> mergers = fitFor(Member::merges, SEATS_PER_SHARD);
+  private void placeReplicas(int shards) {
+    List<Holder> mergers = fitFor(Member::merges, REPLICAS_PER_SHARD);
     for (int shard = 0; shard < shards; shard++) {
       seats.add(new ArrayList<>());
       for (Holder merger : mergers) {
-        if (merger.member.shards().contains(shard) && seats.get(shard).size() < SEATS_PER_SHARD) {
+        if (merger.member.shards().contains(shard)
+            && seats.get(shard).size() < REPLICAS_PER_SHARD) {
           seat(shard, merger);
         }
       }
     }
     for (int shard = 0; shard < shards; shard++) {
-      List<Holder> seated = seats.get(shard);
-      boolean whole = seated.size() == SEATS_PER_SHARD;
-      while (seated.size() < Math.min(SEATS_PER_SHARD, mergers.size())) {
-        seat(shard, leastCrowded(mergers, seated));
+      List<Holder> replicaHolders = seats.get(shard);
+      boolean whole = replicaHolders.size() == REPLICAS_PER_SHARD;
+      while (replicaHolders.size() < Math.min(REPLICAS_PER_SHARD, mergers.size())) {
+        seat(shard, leastCrowded(mergers, replicaHolders));
       }
       // Only one of a shard's replicas moves at a time, so that the other is always ready to
       // publish.
-      if (whole && mergers.size() > SEATS_PER_SHARD) {
-        Holder busiest = Collections.max(seated, Comparator.comparingDouble(Holder::crowding));
-        Holder freest = leastCrowded(mergers, seated);
-        if (busiest.crowding() - freest.crowding() > 1.5) {
-          seated.remove(busiest);
+      if (whole && mergers.size() > REPLICAS_PER_SHARD) {
+        Holder busiest =
+            Collections.max(
+                replicaHolders, Comparator.comparingDouble(Holder::replicaPlacementCost));
+        Holder freest = leastCrowded(mergers, replicaHolders);
+        if (busiest.replicaPlacementCost() - freest.replicaPlacementCost() > 1.5) {
+          replicaHolders.remove(busiest);
           busiest.shards.remove(Integer.valueOf(shard));
           seat(shard, freest);
         }
@@ -290,7 +297,9 @@ public final class WorkPlacement {
   private static Holder leastCrowded(List<Holder> mergers, List<Holder> except) {
     return mergers.stream()
         .filter(merger -> !except.contains(merger))
-        .min(Comparator.comparingDouble(Holder::crowding).thenComparingDouble(m -> m.strain(0)))
+        .min(
+            Comparator.comparingDouble(Holder::replicaPlacementCost)
+                .thenComparingDouble(m -> m.loadPerCpuWith(0)))
         .orElseThrow();
   }
 
@@ -300,11 +309,11 @@ public final class WorkPlacement {
   }
 
   private double peak() {
-    return readers.stream().mapToDouble(reader -> reader.strain(0)).max().orElse(1);
+    return readers.stream().mapToDouble(reader -> reader.loadPerCpuWith(0)).max().orElse(1);
   }
 
   /** The busiest reader's load for each CPU, as a share of what it would be if nothing moved. */
-  public double relief() {
+  public double peakLoadRatio() {
     return peak() / peakBefore;
   }
 

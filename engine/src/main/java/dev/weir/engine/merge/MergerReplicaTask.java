@@ -25,7 +25,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
   private final int shard;
   private final long windowMs;
   private final KafkaShardLog log;
-  private final MergerMetrics meters;
+  private final MergerMetrics metrics;
   private final MergerReplica replica;
   private final WindowCloseTimeRecorder closeTimes;
 
@@ -39,11 +39,11 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
       MergerReplica.Setup setup,
       List<String> replicas,
       KafkaShardLog log,
-      MergerMetrics meters,
+      MergerMetrics metrics,
       WindowCloseTimeRecorder closeTimes) {
     this.closeTimes = closeTimes;
     this.log = log;
-    this.meters = meters;
+    this.metrics = metrics;
     shard = setup.settings().shard();
     windowMs = setup.layout().job().windowLengthMs();
     changedMs = log.nowMs();
@@ -79,7 +79,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
     }
     enteredMs.putIfAbsent(to, changedMs);
     if (from == ReplicaState.CLAIMING && to == ReplicaState.LEADER) {
-      meters.claims().increment();
+      metrics.claims().increment();
       LOG.info("Publishing shard {} from here; claiming it took {} ms", shard, tookMs);
     } else if (to == ReplicaState.ABORTING) {
       LOG.info("Writing a result of shard {} took {} ms, so it is written again", shard, tookMs);
@@ -94,7 +94,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
   public void published(Result result, MergeDecision decision) {
     long endMs = result.windowMs() + windowMs;
     long delayMs = log.nowMs() - endMs;
-    meters.published(result, decision, delayMs);
+    metrics.published(result, decision, delayMs);
     long claimMs = enteredMs.getOrDefault(ReplicaState.CLAIMING, 0L) - endMs;
     closeTimes.committed(
         endMs,
@@ -110,7 +110,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
 
   @Override
   public void corruptPartial(long offset) {
-    meters.corruptPartials().increment();
+    metrics.corruptPartials().increment();
     LOG.warn("The partial at offset {} of shard {} is corrupt, and is ignored", offset, shard);
   }
 

@@ -23,17 +23,17 @@ public final class MergerReplicas implements AutoCloseable {
   private record Running(MergerReplica replica, List<WorkerThread> workers) {}
 
   private final NodeContext context;
-  private final MergerMetrics meters;
+  private final MergerMetrics metrics;
   private final long startedMs;
   private final Map<Integer, Running> running = new TreeMap<>();
 
   // Started with the first shard, since a node may never have one.
-  private WindowOffsetLookups edges;
+  private WindowOffsetLookups offsetLookups;
   private WorkerThread edgeWorker;
 
   public MergerReplicas(NodeContext context) {
     this.context = context;
-    meters = new MergerMetrics(context.meters(), context.layout().job().queries());
+    metrics = new MergerMetrics(context.meters(), context.layout().job().queries());
     startedMs = context.clock().nowMs();
   }
 
@@ -73,7 +73,7 @@ public final class MergerReplicas implements AutoCloseable {
             startedMs,
             ThreadLocalRandom.current().nextLong());
     var log = new KafkaShardLog(context, shard, edges());
-    var task = new MergerReplicaTask(setup, nodes, log, meters, context.closeTimes());
+    var task = new MergerReplicaTask(setup, nodes, log, metrics, context.closeTimes());
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
     return new Running(
         task.replica(),
@@ -83,11 +83,11 @@ public final class MergerReplicas implements AutoCloseable {
   }
 
   private WindowOffsetLookups edges() {
-    if (edges == null) {
-      edges = new WindowOffsetLookups(context);
-      edgeWorker = context.start("edges", edges);
+    if (offsetLookups == null) {
+      offsetLookups = new WindowOffsetLookups(context);
+      edgeWorker = context.start("edges", offsetLookups);
     }
-    return edges;
+    return offsetLookups;
   }
 
   public synchronized List<Integer> shards() {

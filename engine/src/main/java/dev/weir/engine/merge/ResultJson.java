@@ -162,7 +162,7 @@ public final class ResultJson {
     return List.of(writer.promisingNothing(least, 1, window.unrecountable().get()));
   }
 
-  /** A window record that promises nothing, and says why there will be no recount. */
+  /** A window record that has no bounds, and says why there will be no recount. */
   public static byte[] unrecountable(
       Job job, int shards, long windowMs, int shard, Query asked, UnrecountableReason why) {
     Query query = SignedSumAnswer.stated(job, asked);

@@ -32,9 +32,9 @@ import org.slf4j.LoggerFactory;
  * What a replica reads: its shard's ledger from the start, and then its partials and heartbeats
  * too.
  *
- * <p>A leader that is cut off from its cluster is deposed without knowing it. It fails every write,
- * so producers find its successor. But it goes on answering fetches, with nothing new, so a
- * consumer never would: it has to be {@linkplain #savedBy told}.
+ * <p>A partition leader that is cut off from its cluster is deposed without knowing it. It fails
+ * every write, so producers find its successor. But it goes on answering fetches, with nothing new,
+ * so a consumer never would: it has to be {@linkplain #savedBy told}.
  */
 final class ShardConsumer implements AutoCloseable {
 
@@ -48,7 +48,8 @@ final class ShardConsumer implements AutoCloseable {
   private static final Map<String, Object> SETTINGS =
       Map.ofEntries(
           entry("fetch.max.wait.ms", 900),
-          // Kafka would stop at a bad batch for ever. Each record has a checksum of its own.
+          // With this check, the consumer would stop at a corrupt batch for ever. Weir's records
+          // have checksums of their own.
           entry("check.crcs", false),
           entry("max.partition.fetch.bytes", 4 << 20),
           entry("max.poll.records", 5000),
@@ -95,13 +96,14 @@ final class ShardConsumer implements AutoCloseable {
   }
 
   /**
-   * Tells it the leaders of one of its topics, as a producer knows them that has just written to
-   * the shard's partition. If it reads from another, it starts again from that one.
+   * Takes the partition leaders of one of its topics, from a producer that has just written to the
+   * shard. If it has been reading from another broker, it reconnects to the right one.
    */
   void savedBy(List<PartitionInfo> producersView) {
     Node leader = leaderIn(producersView);
     Node own = leaderIn(ownView(producersView.get(0).topic()));
-    // One that knows no leader will find one, unless the only broker that it knows has gone.
+    // A consumer that knows no leader will find one by itself, unless the only broker that it knows
+    // has gone.
     boolean astray = own == null ? restartedFrom != null : !own.equals(leader);
     if (leader == null || !astray) {
       restartedFrom = null;
@@ -222,7 +224,10 @@ final class ShardConsumer implements AutoCloseable {
     return Arrays.equals(record.key(), key.getBytes(UTF_8));
   }
 
-  /** If it has read past where its own new claim is, the topic was replaced or cut back. */
+  /**
+   * Takes the offset of this replica's new claim. If it has already read past that, the topic was
+   * replaced or truncated.
+   */
   void expectClaimAt(long offset) {
     if (ledgerPosition() > offset) {
       inDoubt = true;

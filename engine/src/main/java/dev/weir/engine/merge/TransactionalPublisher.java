@@ -21,9 +21,9 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.PartitionInfo;
 
 /**
- * The right to write one shard's results. Both of a shard's replicas use one transactional id, so
- * Kafka lets only the last to claim it commit. After any exception an instance is finished: the
- * outcome is unknown until somebody claims again and reads the ledger.
+ * Writes one shard's results in Kafka transactions. Both of a shard's replicas use one
+ * transactional id, so Kafka lets only the last to claim it commit. After any exception an instance
+ * is finished: the outcome is unknown until somebody claims again and reads the ledger.
  */
 public final class TransactionalPublisher implements AutoCloseable {
 
@@ -42,7 +42,9 @@ public final class TransactionalPublisher implements AutoCloseable {
     this.shard = shard;
   }
 
-  /** Fences nobody yet. A standby makes one early, to have it ready. */
+  /**
+   * Creates a publisher without fencing the current one. A standby does so early, to have it ready.
+   */
   static TransactionalPublisher open(NodeContext context, KafkaSettings kafka, int shard) {
     return new TransactionalPublisher(
         producer(kafka, context.topics().transactionalId(shard)), context.topics(), shard);
@@ -74,7 +76,10 @@ public final class TransactionalPublisher implements AutoCloseable {
     return KafkaFutures.await(claim).offset();
   }
 
-  /** Who leads the ledger. Just after a claim that is proven for this shard. */
+  /**
+   * The leaders of the ledger topic's partitions. Just after a claim, this shard's is known to be
+   * right.
+   */
   List<PartitionInfo> ledgerLeaders() {
     return producer.partitionsFor(topics.ledger());
   }

@@ -43,9 +43,9 @@ final class JobBootstrap {
   private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
 
   /**
-   * A job's groups are not known when it is created, so its partitions stand in for its size. One
-   * shard closes a thousand groups from 32 readers in about a tenth of a second, and each costs
-   * every reader a record and every window a transaction.
+   * The number of groups is not known when a job is created, so the number of shards follows the
+   * number of partitions. One shard closes a thousand groups from 32 readers in about a tenth of a
+   * second. Each further shard costs every reader a record and every window a transaction.
    */
   private static final int PARTITIONS_PER_SHARD = 50;
 
@@ -179,7 +179,10 @@ final class JobBootstrap {
     }
   }
 
-  /** For a node that would take part in publishing. A gateway can still serve what there is. */
+  /**
+   * Called by a node that would take part in publishing. A gateway can still serve the results that
+   * exist.
+   */
   void requireRecordOfResults(JobHistory history) {
     JobManifest first = history.first();
     OffsetSpec ofThisJob =

@@ -60,7 +60,8 @@ final class JobTopicMaintainer {
   }
 
   /**
-   * Looks first, since a change needs the controller and a restart should not.
+   * It reads the topics first, since a change needs Kafka's controller and a restart should not
+   * depend on that.
    *
    * @throws RetriableException if it should be tried again
    * @throws SetupException with the command to run, if Kafka refuses
@@ -114,7 +115,8 @@ final class JobTopicMaintainer {
   }
 
   /**
-   * From the best to the plainest, since hosted clusters refuse chosen replicas and some settings.
+   * The ways to create a topic, from the best to the plainest, since hosted clusters refuse chosen
+   * replicas and some settings.
    */
   private List<NewTopic> formsOf(TopicSpec spec, TopicReplicaPlacement placement) {
     Map<String, String> all = new HashMap<>();

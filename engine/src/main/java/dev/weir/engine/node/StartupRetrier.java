@@ -28,11 +28,11 @@ final class StartupRetrier {
 
   private static final long REMINDER_NS = TimeUnit.SECONDS.toNanos(30);
 
-  private final Consumer<String> excuses;
+  private final Consumer<String> onWaiting;
 
-  /** {@code excuses} hears, as a sentence, what the node is waiting for. */
-  StartupRetrier(Consumer<String> excuses) {
-    this.excuses = excuses;
+  /** {@code onWaiting} hears, as a sentence, what the node is waiting for. */
+  StartupRetrier(Consumer<String> onWaiting) {
+    this.onWaiting = onWaiting;
   }
 
   /** Makes a call again and again, until it succeeds or fails for good. */
@@ -45,7 +45,7 @@ final class StartupRetrier {
         if (System.nanoTime() - tellAtNs > 0) {
           tellAtNs = System.nanoTime() + REMINDER_NS;
           LOG.warn("Waiting for {}. {}", what, e.getMessage());
-          excuses.accept("This node is waiting for " + what + ".");
+          onWaiting.accept("This node is waiting for " + what + ".");
         }
         WorkerThread.rest(retryMs);
       }

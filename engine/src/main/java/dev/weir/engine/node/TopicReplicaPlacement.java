@@ -14,7 +14,10 @@ import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
-/** Where the replicas of a job's topics are best put. Only time depends on it, never an answer. */
+/**
+ * Chooses the brokers for the replicas of a job's topics. The choice affects latency, and never an
+ * answer.
+ */
 final class TopicReplicaPlacement {
 
   private static final int MOST_REPLICAS = 3;

@@ -8,8 +8,8 @@ import io.micrometer.core.instrument.Counter;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
- * Says where one reader thread's invalid events are, but only so many a second. The log keeps the
- * bytes.
+ * Sends the positions of one reader thread's invalid events to the dead-letter topic, up to a limit
+ * each second. The events themselves stay in the input log.
  */
 final class DeadLetterSender implements BatchScanner.Rejects {
 

@@ -43,7 +43,10 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   private static final int MOST_PARTITIONS = 8;
   private static final int MOST_STRATA = 20_000;
 
-  /** The first pass meets each stratum for the first time, which few events of a window do. */
+  /**
+   * The sample is decoded several times, because the first pass also pays for creating each
+   * stratum.
+   */
   private static final int PASSES = 3;
 
   /** The figure is the median of this many measurements. */
@@ -53,7 +56,10 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   private static final long FIRST_REST_MS = 2000;
   private static final long LOOK_MS = 500;
 
-  /** Once it has a figure, a node with less of its CPU idle than this keeps that figure. */
+  /**
+   * A node that has less than this share of its CPU idle does not measure again, once it has a
+   * figure.
+   */
   private static final double LEAST_IDLE_SHARE = 0.2;
 
   private final NodeContext context;

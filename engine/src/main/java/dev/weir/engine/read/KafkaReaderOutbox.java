@@ -25,7 +25,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
 
   private static final Logger LOG = LoggerFactory.getLogger(KafkaReaderOutbox.class);
 
-  private static final class Parcel {
+  private static final class PendingOutput {
     final BatchScanner.Output output;
     final Map<Integer, Checkpoint> checkpoints;
     final long bytes;
@@ -33,7 +33,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     volatile boolean refused;
     final List<Runnable> then = new ArrayList<>();
 
-    Parcel(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
+    PendingOutput(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
       this.output = output;
       this.checkpoints = checkpoints;
       bytes = output.partials().stream().mapToLong(Partial::bytes).sum();
@@ -44,8 +44,8 @@ final class KafkaReaderOutbox implements Reader.Outbox {
   private final Consumer<Map<Integer, Checkpoint>> onSaved;
   private final Runnable wakeReaderThread;
   private final long maxBytes;
-  private final ArrayDeque<Parcel> savingSamplingRecord = new ArrayDeque<>();
-  private final ArrayDeque<Parcel> savingPartials = new ArrayDeque<>();
+  private final ArrayDeque<PendingOutput> savingSamplingRecord = new ArrayDeque<>();
+  private final ArrayDeque<PendingOutput> savingPartials = new ArrayDeque<>();
   private long bytes;
 
   KafkaReaderOutbox(
@@ -61,14 +61,14 @@ final class KafkaReaderOutbox implements Reader.Outbox {
 
   @Override
   public void send(BatchScanner.Output output, Map<Integer, Checkpoint> checkpoints) {
-    Parcel parcel = new Parcel(output, checkpoints);
-    bytes += parcel.bytes;
-    savingSamplingRecord.add(parcel);
+    PendingOutput pending = new PendingOutput(output, checkpoints);
+    bytes += pending.bytes;
+    savingSamplingRecord.add(pending);
     int partition =
         Math.floorMod(output.samplingRecord().header().source(), context.manifest().shards());
-    parcel.unacknowledged.set(1);
+    pending.unacknowledged.set(1);
     write(
-        parcel,
+        pending,
         context.topics().decisions(),
         partition,
         TopicNames.samplingRecordKey(),
@@ -79,21 +79,21 @@ final class KafkaReaderOutbox implements Reader.Outbox {
   void pump() {
     while (!savingSamplingRecord.isEmpty()
         && savingSamplingRecord.peek().unacknowledged.get() == 0) {
-      Parcel parcel = savingSamplingRecord.remove();
-      savingPartials.add(parcel);
-      int shards = parcel.refused ? 0 : parcel.output.partials().size();
-      parcel.unacknowledged.set(shards);
+      PendingOutput pending = savingSamplingRecord.remove();
+      savingPartials.add(pending);
+      int shards = pending.refused ? 0 : pending.output.partials().size();
+      pending.unacknowledged.set(shards);
       for (int shard = 0; shard < shards; shard++) {
-        byte[] partial = parcel.output.partials().get(shard).toBytes();
-        write(parcel, context.topics().partials(), shard, null, partial);
+        byte[] partial = pending.output.partials().get(shard).toBytes();
+        write(pending, context.topics().partials(), shard, null, partial);
       }
     }
     while (!savingPartials.isEmpty() && savingPartials.peek().unacknowledged.get() == 0) {
-      Parcel parcel = savingPartials.remove();
-      bytes -= parcel.bytes;
-      onSaved.accept(parcel.checkpoints);
-      timeSave(parcel.output.samplingRecord().header().windowMs());
-      parcel.then.forEach(Runnable::run);
+      PendingOutput pending = savingPartials.remove();
+      bytes -= pending.bytes;
+      onSaved.accept(pending.checkpoints);
+      timeSave(pending.output.samplingRecord().header().windowMs());
+      pending.then.forEach(Runnable::run);
     }
   }
 
@@ -107,7 +107,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
 
   /** Runs something once all that has been sent so far is saved. */
   void whenSaved(Runnable action) {
-    Parcel last =
+    PendingOutput last =
         (savingSamplingRecord.isEmpty() ? savingPartials : savingSamplingRecord).peekLast();
     if (last == null) {
       action.run();
@@ -117,17 +117,17 @@ final class KafkaReaderOutbox implements Reader.Outbox {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The callback has the outcome.
-  private void write(Parcel parcel, String topic, int partition, byte[] key, byte[] value) {
+  private void write(PendingOutput pending, String topic, int partition, byte[] key, byte[] value) {
     context
         .bulkProducer()
         .send(
             new ProducerRecord<>(topic, partition, key, value),
             (saved, error) -> {
               if (error != null) { // Not retriable. The merger will see a gap, and say so.
-                parcel.refused = true;
+                pending.refused = true;
                 LOG.warn("Kafka refused a record for {}: {}", topic, error.toString());
               }
-              if (parcel.unacknowledged.decrementAndGet() == 0) {
+              if (pending.unacknowledged.decrementAndGet() == 0) {
                 wakeReaderThread.run();
               }
             });

@@ -121,7 +121,10 @@ final class ReaderThread implements WorkerThread.Task {
     order(() -> reader.assign(partition, checkpoint));
   }
 
-  /** Gives up partitions, and says where to carry on once what it has read is saved. */
+  /**
+   * Gives up partitions. Once what it has read is saved, {@code successor} gets the checkpoints
+   * from which to continue.
+   */
   void release(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> successor) {
     order(
         () ->
@@ -151,16 +154,18 @@ final class ReaderThread implements WorkerThread.Task {
   public void step() {
     for (Runnable order = inbox.poll(); order != null; order = inbox.poll()) {
       order.run();
-      tickedMs = 0; // Published windows should be passed over before any is read.
+      // Forces a tick, so that windows which are already published are skipped before any reading
+      // begins.
+      tickedMs = 0;
     }
-    attend();
+    doUrgentWork();
     long nowMs = clock.nowMs();
     long nextMs = ask(nowMs);
     closes.look(nowMs);
     outbox.pump();
     if (feed.hasArrivals()) { // They are scanned once the next request is on its way.
       input.exchange(0);
-      feed.scan(this::attend);
+      feed.scan(this::doUrgentWork);
     } else {
       input.beUnhurried(feed.isUnhurried());
       meter.waitIn(() -> input.exchange(Math.max(0, nextMs - nowMs)));
@@ -170,8 +175,8 @@ final class ReaderThread implements WorkerThread.Task {
     }
   }
 
-  /** Does what must not wait behind a scan. */
-  private void attend() {
+  /** Does the urgent work that must not wait for a scan to end. */
+  private void doUrgentWork() {
     if (Math.abs(clock.nowMs() - tickedMs) >= Reader.TICK_MS) {
       tick();
     }

@@ -24,20 +24,27 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Chooses the windows to recount, asks the readers for them, and publishes each when all its
- * partitions are reported. It works only on the node that publishes shard 0. That is a hint, which
- * saves an election; what keeps two coordinators apart is the {@link RecountPublisher}'s fencing.
+ * partitions are reported. It works only on the node that publishes shard 0. That rule only saves
+ * an election. If two nodes both think that they coordinate, the {@link RecountPublisher}'s fencing
+ * stops one.
  */
 final class RecountCoordinator implements WorkerThread.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(RecountCoordinator.class);
 
-  /** Several, so that no reader waits for the slowest. A new coordinator begins them again. */
+  /**
+   * How many windows are recounted at once, so that no reader waits for the slowest. A new
+   * coordinator starts them again.
+   */
   private static final int WINDOWS_IN_HAND = 4;
 
   /** How long it waits for news, and how often it repeats its requests. */
   private static final long ROUND_MS = 2000;
 
-  /** It sleeps through a burst. If shedding goes on longer, other nodes may yet have CPU spare. */
+  /**
+   * The coordinator pauses during a burst for at most this long. If its node sheds for longer,
+   * other nodes may still have spare CPU.
+   */
   private static final long LONGEST_BURST_MS = 180_000;
 
   private static final long SAVE_MS = 60_000;
@@ -48,7 +55,7 @@ final class RecountCoordinator implements WorkerThread.Task {
 
   private final NodeContext context;
 
-  private final RecountCpuThrottle pacer;
+  private final RecountCpuThrottle throttle;
   private final Supplier<LiveWork> live;
   private final RetentionWarning retention;
   private final Counter exact;
@@ -68,10 +75,10 @@ final class RecountCoordinator implements WorkerThread.Task {
   private long savedMs;
   private long checkedMs;
 
-  RecountCoordinator(NodeContext context, RecountCpuThrottle pacer, Supplier<LiveWork> live) {
+  RecountCoordinator(NodeContext context, RecountCpuThrottle throttle, Supplier<LiveWork> live) {
     this.context = context;
 
-    this.pacer = pacer;
+    this.throttle = throttle;
     this.live = live;
     retention = new RetentionWarning(context);
     exact = published("exact");
@@ -97,14 +104,14 @@ final class RecountCoordinator implements WorkerThread.Task {
     if (!live.get().replicas().publishing().contains(0)) {
       finish();
     }
-    calmMs = pacer.isInBurst() && calmMs > 0 ? calmMs : nowMs();
-    if (nowMs() < notBeforeMs || (pacer.isInBurst() && nowMs() - calmMs < LONGEST_BURST_MS)) {
+    calmMs = throttle.isInBurst() && calmMs > 0 ? calmMs : nowMs();
+    if (nowMs() < notBeforeMs || (throttle.isInBurst() && nowMs() - calmMs < LONGEST_BURST_MS)) {
       WorkerThread.rest(ROUND_MS / 2);
-    } else if (pacer.closingMs() > 0) {
-      WorkerThread.rest(pacer.closingMs());
+    } else if (throttle.closingMs() > 0) {
+      WorkerThread.rest(throttle.closingMs());
     } else {
       try {
-        pacer.run(log == null ? this::claim : this::serve);
+        throttle.run(log == null ? this::claim : this::serve);
       } catch (InterruptException stopping) {
         LOG.debug("The node is stopping");
       } catch (KafkaException e) {

@@ -28,7 +28,10 @@ final class RecountCpuThrottle {
   private static final long BUCKET_MS = 20;
   private static final long RECHECK_MS = 100;
 
-  /** The coordinator works even with no CPU spare, and readers must not pay for that later. */
+  /**
+   * Limits how far the token bucket can go negative. The coordinator works even with no spare CPU,
+   * and recount readers must not pay for that later.
+   */
   private static final long MOST_DEBT_MS = 200;
 
   /** A burst counts as over only after this long without shedding. */
@@ -50,7 +53,10 @@ final class RecountCpuThrottle {
     this.live = live;
   }
 
-  /** How much longer a window is closing, so that readers and mergers want all the CPU; or 0. */
+  /**
+   * The time until the current close is over, or 0 if none is under way. During a close, readers
+   * and mergers need all the CPU.
+   */
   long closingMs() {
     Job job = live.get().context().layout().job();
     long quietMs = Math.min(QUIET_BEFORE_CLOSE_MS + job.deadlineMs() / 4, job.windowLengthMs() / 5);
@@ -85,7 +91,8 @@ final class RecountCpuThrottle {
         || !live.get().isAvailable()) {
       return 0;
     }
-    // What was measured is a second old. The arrival rate shows a rise in a tenth of that.
+    // The CPU measurement is a second old, whereas the arrival rate shows a rise within a tenth of
+    // a second.
     double liveCores =
         live.get().readerThreads().stats().stream()
             .mapToDouble(l -> l.eventsPerSecond() * l.exactNs() / 1e9)

@@ -111,7 +111,7 @@ final class RecountInputReader implements AutoCloseable {
   }
 
   private boolean fetch(InputLog.Leader leader) {
-    // These come first, so that the fetch shows that they were of the log that is being read.
+    // These are checked before the fetch, which then confirms that they were about the same log.
     boolean timeHasPassed =
         leader.inSync().stream().allMatch(n -> log.passedMs(n) >= read.range().toMs());
     boolean atEnd = stuckNs > 0 && timeHasPassed && logEndsAtPosition(leader);

@@ -42,7 +42,7 @@ final class RecountReader implements WorkerThread.Task {
 
   private final NodeContext context;
   private final Supplier<LiveWork> live;
-  private final RecountCpuThrottle pacer;
+  private final RecountCpuThrottle throttle;
   private final RecountRequestFollower requests;
   private final Counter events;
   private final SecureRandom random = new SecureRandom();
@@ -61,12 +61,12 @@ final class RecountReader implements WorkerThread.Task {
   RecountReader(
       NodeContext context,
       Supplier<LiveWork> live,
-      RecountCpuThrottle pacer,
+      RecountCpuThrottle throttle,
       RecountRequestFollower requests,
       Counter events) {
     this.context = context;
     this.live = live;
-    this.pacer = pacer;
+    this.throttle = throttle;
     this.requests = requests;
     this.events = events;
   }
@@ -78,11 +78,11 @@ final class RecountReader implements WorkerThread.Task {
     } else if (!requests.isWanted(task)) {
       endTask();
     } else {
-      long waitMs = pacer.waitMs();
+      long waitMs = throttle.waitMs();
       if (waitMs > 0) {
         WorkerThread.rest(waitMs);
       } else {
-        pacer.run(this::work);
+        throttle.run(this::work);
       }
     }
   }

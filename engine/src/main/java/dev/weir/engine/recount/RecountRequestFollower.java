@@ -75,7 +75,10 @@ final class RecountRequestFollower implements WorkerThread.Task {
     notifyAll();
   }
 
-  /** A task, or else nothing after the next request or a wait. */
+  /**
+   * Returns a task if there is one. Otherwise it waits for the next request or a timeout, and
+   * returns empty.
+   */
   @SuppressWarnings("WaitNotInLoop") // The caller asks again.
   synchronized Optional<NodeRecountQueue.Task> take(Set<Integer> ownPartitions) {
     Optional<NodeRecountQueue.Task> task = work.take(ownPartitions, clock.nowMs());

@@ -36,12 +36,12 @@ public final class RecountThreads implements AutoCloseable {
     if (!workers.isEmpty()) {
       return;
     }
-    RecountCpuThrottle pacer = new RecountCpuThrottle(context.clock(), cpu, live);
+    RecountCpuThrottle throttle = new RecountCpuThrottle(context.clock(), cpu, live);
     FunctionCounter.builder("weir.recount.cpu.seconds", cpu, CpuLimit::backgroundSeconds)
         .description("CPU time spent on recounts")
         .register(context.meters());
     if (merges) {
-      var coordinator = new RecountCoordinator(context, pacer, live);
+      var coordinator = new RecountCoordinator(context, throttle, live);
       workers.add(context.start("recount-coordinator", coordinator));
     }
     if (reads) {
@@ -52,7 +52,7 @@ public final class RecountThreads implements AutoCloseable {
       RecountRequestFollower requests = new RecountRequestFollower(context);
       workers.add(context.start("recount-requests", requests));
       for (int i = 0; i < Math.min(MOST_READERS, RecountCpuThrottle.MOST_SHARE * cpu.cpus()); i++) {
-        var reader = new RecountReader(context, live, pacer, requests, events);
+        var reader = new RecountReader(context, live, throttle, requests, events);
         workers.add(context.start("recount-" + i, reader));
       }
     }

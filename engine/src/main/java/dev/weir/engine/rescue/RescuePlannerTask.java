@@ -41,7 +41,7 @@ public final class RescuePlannerTask implements WorkerThread.Task {
   private final MergerReplicas replicas;
   private final Supplier<LatestSamplePlans> plans;
   private final RescueSchedule times;
-  private final PartitionCountWatcher width;
+  private final PartitionCountWatcher partitionCount;
   private KafkaConsumer<byte[], byte[]> consumer;
   private RescuePlanner planner;
   private long readToMs;
@@ -52,7 +52,7 @@ public final class RescuePlannerTask implements WorkerThread.Task {
     this.replicas = replicas;
     this.plans = plans;
     times = new RescueSchedule(context.layout().job());
-    width = new PartitionCountWatcher(context);
+    partitionCount = new PartitionCountWatcher(context);
   }
 
   @Override
@@ -95,12 +95,12 @@ public final class RescuePlannerTask implements WorkerThread.Task {
   @SuppressWarnings("FutureReturnValueIgnored") // The other planner sends the same.
   private void watch(long window, long nowMs) {
     if (nowMs >= times.schedule().endMs(window)) {
-      var unused = width.isCurrent(nowMs);
+      var unused = partitionCount.isCurrent(nowMs);
     }
     RescuePlan latest = null;
     for (var record : consumer.poll(Duration.ofMillis(times.roundMs()))) {
       readToMs = record.timestamp();
-      planner.inputHas(width.partitions());
+      planner.inputHas(partitionCount.partitions());
       latest =
           ReadProgress.parse(record.value())
               .flatMap(progress -> planner.hear(progress, record.timestamp()))

@@ -30,7 +30,10 @@ public final class JitWarmUp implements WorkerThread.Task {
   /** The share of the time that the compiler may be busy, or waiting for CPU, in a warm node. */
   private static final double MOST_COMPILING = 0.15;
 
-  /** It takes work after this long in any case, since the others are a node short meanwhile. */
+  /**
+   * A node takes work after this long even if it is not warm, since the others do its share
+   * meanwhile.
+   */
   private static final long LONGEST_MS = 40_000;
 
   /** A close that is further off than this is not waited for. */
@@ -76,12 +79,12 @@ public final class JitWarmUp implements WorkerThread.Task {
     return warm && isGoodMoment(context.clock().nowMs());
   }
 
-  /** Completes once the node is warm, or has been given work for want of a warm one. */
+  /** Completes once the node is warm, or has been given work because no warm node was available. */
   public CompletableFuture<Void> available() {
     return available;
   }
 
-  /** Tells it what the group has said to practise on, if anything. For any thread. */
+  /** Sets the partitions, if any, that the group has chosen for its dry run. For any thread. */
   public void practiseOn(List<Integer> partitions) {
     dryRunPartitions = partitions;
     joinedMs = Math.min(joinedMs, context.clock().nowMs());

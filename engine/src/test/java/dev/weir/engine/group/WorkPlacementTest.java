@@ -62,7 +62,7 @@ class WorkPlacementTest {
     join(3);
     place();
     events = LongStream.range(0, partitions).map(p -> p == 7 ? 100_000 : 1000).toArray();
-    assertThat(placement(members()).relief()).isLessThan(0.97);
+    assertThat(placement(members()).peakLoadRatio()).isLessThan(0.97);
     place();
 
     assertThat(shares.values()).extracting(Share::partitions).contains(List.of(7));

@@ -30,7 +30,10 @@ public final class TroubleDetector {
 
   private static final long NO_INPUT_MS = 8000;
 
-  /** After a window with this many events, silence is no ordinary gap between them. */
+  /**
+   * If the last window had this many events, a silent input is unlikely to be an ordinary gap
+   * between events.
+   */
   private static final long BUSY_WINDOW_EVENTS = 100;
 
   private static final long BAD_INPUT_MS = 30_000;
@@ -46,7 +49,10 @@ public final class TroubleDetector {
     nowMs = evidence.nowMs();
   }
 
-  /** The headline comes first: the worst fault, ahead of what it does to results. */
+  /**
+   * The troubles, with the headline first. That is the worst fault, which is listed ahead of its
+   * effect on results.
+   */
   public static List<Trouble> of(Job job, HealthEvidence evidence) {
     return new TroubleDetector(job, evidence).all();
   }
@@ -58,7 +64,8 @@ public final class TroubleDetector {
     boolean kafkaWorks = !kafka.unreachable() && nowMs - kafka.lastStuckMs() > RECOVERY_MS;
     if (kafkaWorks && evidence.current()) {
       troubles.addAll(NodeTroubleDetector.absences(evidence.nodes(), nowMs));
-      // No node can read a topic that is misconfigured, and that is neither slowness nor overload.
+      // Nodes cannot read a misconfigured topic, and that must not be reported as slowness or
+      // overload.
       if (kafka.input().fault().isEmpty()) {
         troubles.addAll(NodeTroubleDetector.slowNodes(evidence.nodes()));
         checkNoInput(kafka.input());

@@ -7,12 +7,12 @@ import org.eclipse.jetty.http.HttpHeader;
 /** An answer, ready to be sent without blocking. */
 interface Reply {
 
-  void send(ResponseChannel exchange);
+  void send(ResponseChannel channel);
 
   static Reply of(String contentType, byte[] content) {
-    return exchange -> {
-      exchange.response().getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
-      exchange.finish(ByteBuffer.wrap(content));
+    return channel -> {
+      channel.response().getHeaders().put(HttpHeader.CONTENT_TYPE, contentType);
+      channel.finish(ByteBuffer.wrap(content));
     };
   }
 
@@ -21,9 +21,9 @@ interface Reply {
   }
 
   static Reply of(ChunkedBody body) {
-    return exchange -> {
-      exchange.response().getHeaders().put(HttpHeader.CONTENT_TYPE, body.contentType());
-      exchange.send(body);
+    return channel -> {
+      channel.response().getHeaders().put(HttpHeader.CONTENT_TYPE, body.contentType());
+      channel.send(body);
     };
   }
 }

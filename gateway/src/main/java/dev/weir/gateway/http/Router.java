@@ -53,7 +53,7 @@ public final class Router extends Handler.Abstract {
               "Content-Security-Policy",
               "default-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"));
 
-  private final Authenticator guard;
+  private final Authenticator authenticator;
   private final Optional<DemoButtonProxy> demo;
   private final Optional<Currency> currency;
   private final PrometheusMeterRegistry meters;
@@ -79,7 +79,7 @@ public final class Router extends Handler.Abstract {
       Optional<URI> demoControl,
       Optional<Currency> currency,
       PrometheusMeterRegistry meters) {
-    this.guard = new Authenticator(tokens);
+    this.authenticator = new Authenticator(tokens);
     this.signIn = tokens.flatMap(TokenVerifier::signIn).map(SignInApi::new);
     this.demo = demoControl.map(DemoButtonProxy::new);
     this.currency = currency;
@@ -128,26 +128,26 @@ public final class Router extends Handler.Abstract {
     response.getHeaders().add(ALWAYS);
     String path = request.getHttpURI().getDecodedPath();
     Object address = ConnectionLimiter.addressOf(ConnectionLimiter.of(request));
-    ResponseChannel exchange = new ResponseChannel(response, done, address, connections, workers);
+    ResponseChannel channel = new ResponseChannel(response, done, address, connections, workers);
     if (path.startsWith("/api/")) {
-      inTurn(exchange, () -> admitOnceKeyIsKnown(path, request));
+      inTurn(channel, () -> admitOnceKeyIsKnown(path, request));
       return true;
     }
     if (path.startsWith("/auth/") && signIn.isPresent()) {
-      exchange.later(
+      channel.later(
           signIns,
-          () -> send(() -> signIn(path, request), exchange),
-          () -> refuse(ApiError.tooMany("Too many people are signing in. Try again."), exchange));
+          () -> send(() -> signIn(path, request), channel),
+          () -> refuse(ApiError.tooMany("Too many people are signing in. Try again."), channel));
       return true;
     }
-    if (exchange.connection().getMessagesIn() >= MOST_PLAIN_REQUESTS_PER_CONNECTION
-        || HeaderCountLimit.isPipelining(exchange.connection())) {
-      exchange.hangUpAfterwards();
+    if (channel.connection().getMessagesIn() >= MOST_PLAIN_REQUESTS_PER_CONNECTION
+        || HeaderCountLimit.isPipelining(channel.connection())) {
+      channel.hangUpAfterwards();
     }
     try {
-      send(() -> plain(path, request), exchange);
+      send(() -> plain(path, request), channel);
     } catch (RuntimeException bug) {
-      exchange.fail(bug);
+      channel.fail(bug);
     }
     return true;
   }
@@ -167,7 +167,7 @@ public final class Router extends Handler.Abstract {
         yield Reply.json(Map.of("status", "alive"));
       }
       case "/readyz" -> {
-        guard.requireKeys();
+        authenticator.requireKeys();
         if ((api != null || !readyWithoutApi) && !api().source().current().getAsBoolean()) {
           throw ApiDataSource.behind();
         }
@@ -177,7 +177,7 @@ public final class Router extends Handler.Abstract {
         yield Reply.json(Map.of("status", "ready"));
       }
       case "/metrics" -> {
-        Authenticator.requireOperator(guard.identify(request));
+        Authenticator.requireOperator(authenticator.identify(request));
         Optional.ofNullable(healthMeters).ifPresent(HealthMetrics::update);
         byte[] text = meters.scrape().getBytes(StandardCharsets.UTF_8);
         yield Reply.of("text/plain;version=0.0.4;charset=utf-8", text);
@@ -187,18 +187,18 @@ public final class Router extends Handler.Abstract {
   }
 
   private Reply signIn(String path, Request request) {
-    guard.requireKeys();
+    authenticator.requireKeys();
     return signIn.orElseThrow().answer(path, request);
   }
 
   /** A request whose key is unknown holds no thread while the keys are read again. */
   private Reply admitOnceKeyIsKnown(String path, Request request) {
-    var keysRead = guard.awaitKey(request);
+    var keysRead = authenticator.awaitKey(request);
     if (keysRead.isEmpty()) {
       return admit(path, request);
     }
-    return exchange -> {
-      var unused = keysRead.get().thenRun(() -> inTurn(exchange, () -> admit(path, request)));
+    return channel -> {
+      var unused = keysRead.get().thenRun(() -> inTurn(channel, () -> admit(path, request)));
     };
   }
 
@@ -207,10 +207,10 @@ public final class Router extends Handler.Abstract {
    * the token's holder.
    */
   private Reply admit(String path, Request request) {
-    AccessRights access = guard.identify(request);
-    return exchange -> {
-      connections.identify(exchange.connection(), access.caller());
-      inTurn(exchange.from(access.caller()), () -> answer(path, request, access));
+    AccessRights access = authenticator.identify(request);
+    return channel -> {
+      connections.identify(channel.connection(), access.caller());
+      inTurn(channel.from(access.caller()), () -> answer(path, request, access));
     };
   }
 
@@ -225,11 +225,11 @@ public final class Router extends Handler.Abstract {
       if (!notYet.needsRead()) {
         throw notYet;
       }
-      return exchange ->
-          exchange.later(
+      return channel ->
+          channel.later(
               archive,
-              () -> send(() -> readAndAnswer(path, request, access), exchange),
-              () -> refuse(ApiError.tooMany(TOO_MANY_OLD_RANGES), exchange));
+              () -> send(() -> readAndAnswer(path, request, access), channel),
+              () -> refuse(ApiError.tooMany(TOO_MANY_OLD_RANGES), channel));
     }
   }
 
@@ -251,36 +251,35 @@ public final class Router extends Handler.Abstract {
     }
   }
 
-  private void inTurn(ResponseChannel exchange, Supplier<Reply> reply) {
-    exchange.later(
-        () -> send(reply, exchange),
-        () ->
-            refuse(ApiError.tooMany("You have too many requests waiting. Send fewer."), exchange));
+  private void inTurn(ResponseChannel channel, Supplier<Reply> reply) {
+    channel.later(
+        () -> send(reply, channel),
+        () -> refuse(ApiError.tooMany("You have too many requests waiting. Send fewer."), channel));
   }
 
-  private void send(Supplier<Reply> reply, ResponseChannel exchange) {
+  private void send(Supplier<Reply> reply, ResponseChannel channel) {
     try {
-      if (exchange.response().getRequest().getLength() > 0) {
+      if (channel.response().getRequest().getLength() > 0) {
         throw new ApiError(413, "too_large", "No request here takes a body. Leave it out.");
       }
-      reply.get().send(exchange);
+      reply.get().send(channel);
     } catch (ApiError problem) {
-      refuse(problem, exchange);
+      refuse(problem, channel);
     } catch (UnanswerableException cause) {
-      refuse(ApiError.of(cause), exchange);
+      refuse(ApiError.of(cause), channel);
     }
   }
 
-  private void refuse(ApiError problem, ResponseChannel exchange) {
+  private void refuse(ApiError problem, ResponseChannel channel) {
     Counter.builder("weir.gateway.refusals")
         .description("Requests that were answered with an error")
         .tag("status", Integer.toString(problem.status()))
         .register(meters)
         .increment();
     if (problem.status() == 401) {
-      exchange.hangUpAfterwards();
+      channel.hangUpAfterwards();
     }
-    exchange.finish(problem.describeIn(exchange.response()));
+    channel.finish(problem.describeIn(channel.response()));
   }
 
   private ApiRoutes api() {
@@ -320,7 +319,7 @@ public final class Router extends Handler.Abstract {
     workers.close();
     archive.close();
     signIns.close();
-    guard.tokens().ifPresent(TokenVerifier::close);
+    authenticator.tokens().ifPresent(TokenVerifier::close);
     if (api != null) {
       api.streams().close();
     }

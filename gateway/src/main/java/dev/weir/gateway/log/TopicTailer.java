@@ -37,10 +37,10 @@ final class TopicTailer implements AutoCloseable {
    * How often it checks who leads, since a deposed leader may be frozen, or may go on answering
    * with no new records.
    */
-  private static final long DOUBT_LEADERS_MS = 1000;
+  private static final long CHECK_LEADERS_MS = 1000;
 
   /** How long a first read waits for a second replica to confirm who leads. */
-  private static final long SECONDING_MS = 3000;
+  private static final long CONFIRMATION_MS = 3000;
 
   private static final long ORIGIN_NS = System.nanoTime();
 
@@ -81,14 +81,14 @@ final class TopicTailer implements AutoCloseable {
     Map<Node, List<Want>> wants = new HashMap<>();
     for (int partition = 0; partition < positions.length; partition++) {
       Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
-      if (leader.isPresent() && wanted.test(partition) && isSeconded(leader.get(), nowMs)) {
+      if (leader.isPresent() && wanted.test(partition) && isConfirmed(leader.get(), nowMs)) {
         wants
             .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
             .add(new Want(partition, leader.get().epoch(), positions[partition], Optional.empty()));
       }
     }
     wants.forEach((broker, itsWants) -> ask(broker, itsWants, nowMs));
-    if (nowMs - doubtedMs >= DOUBT_LEADERS_MS) {
+    if (nowMs - doubtedMs >= CHECK_LEADERS_MS) {
       doubtedMs = nowMs;
       brokers.refreshFromReplicas();
     }
@@ -99,9 +99,9 @@ final class TopicTailer implements AutoCloseable {
    * Whether another replica has confirmed the leader. A new tailer may have got all its metadata
    * from a deposed leader, whose log is out of date.
    */
-  private boolean isSeconded(BrokerClient.Leader leader, long nowMs) {
+  private boolean isConfirmed(BrokerClient.Leader leader, long nowMs) {
     firstLeaderMs = firstLeaderMs == 0 ? nowMs : firstLeaderMs;
-    if (nowMs - firstLeaderMs > SECONDING_MS) {
+    if (nowMs - firstLeaderMs > CONFIRMATION_MS) {
       return true;
     }
     List<Node> others = leader.inSync().stream().filter(n -> !n.equals(leader.node())).toList();

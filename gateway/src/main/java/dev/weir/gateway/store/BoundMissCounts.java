@@ -13,8 +13,8 @@ import java.util.List;
  * How many bounds of a window were compared with its recount, and how many missed. Immutable.
  *
  * <p>Each measure of each row is one bound. One with {@code low == high} counts as exact whatever
- * its row's basis, so that the exact counts of a sampled row do not flatter its sums. Each sum's
- * {@code unlisted} is one more bound, on all the groups that have no row.
+ * its row's basis, so that the exact counts of a sampled row do not raise the coverage of its sums.
+ * Each sum's {@code unlisted} is one more bound, on all the groups that have no row.
  *
  * <p>They are counted in <em>cells</em>: one for each basis, and then one for each {@link Slice} of
  * each measure. The slices have only the bounds of rows that are not exact.

@@ -96,8 +96,8 @@ public final class BreakdownTotals {
   }
 
   /**
-   * A total is owed a ceiling for each whole group that could hold a part of it, and is excused
-   * from those in which it has a row.
+   * Adds up the totals. Each gets a ceiling for every whole group that could hold a part of it,
+   * except the groups in which it has a row.
    */
   private final class Adding {
 

@@ -37,12 +37,18 @@ public record CoverageAudit(
   /** Enough to find that a fifth of the bounds miss. */
   public static final int RECENT_WINDOWS = 12;
 
-  /** A bold bet finds a gross fault within a few windows, and a timid one a slight fault at all. */
+  /**
+   * The fractions that are bet. A large one detects a gross fault within a few windows, and a small
+   * one eventually detects a slight fault.
+   */
   private static final double[] FRACTIONS = {0.03, 0.1, 0.3, 0.6, 0.9};
 
   private static final double ALARM_ODDS = 10_000;
 
-  /** Large sums miss more often, being large by surprise. They may miss twice the stated share. */
+  /**
+   * Weighted by amount, bounds may miss twice as often as stated, since the sums that miss tend to
+   * be the unexpectedly large ones.
+   */
   private static final double AMOUNT_LEEWAY = 2;
 
   /** A way to count one measure's bounds. Only the last has windows that lack input. */
@@ -53,7 +59,10 @@ public record CoverageAudit(
     AMOUNT,
     /** The rows that were not degraded, which are the ones that people act on without looking. */
     UNFLAGGED,
-    /** The rows of windows with unread input. Those of lost input would flatter any slice. */
+    /**
+     * The rows of windows with unread input. Windows with lost input are left out, since their
+     * worst-case bounds would inflate the coverage.
+     */
     UNREAD
   }
 
@@ -64,7 +73,7 @@ public record CoverageAudit(
    */
   public record Score(double checked, double held, boolean alarm) {
 
-    /** NaN if none has been checked. */
+    /** The share that held; NaN if none has been checked. */
     public double share() {
       return held / checked;
     }

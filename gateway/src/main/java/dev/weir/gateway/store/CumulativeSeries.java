@@ -9,19 +9,19 @@ public final class CumulativeSeries {
   /** The total from the start of the range up to a time, and the windows that are in it. */
   public record Point(long toMs, GroupTotal total, WindowCountsByCertainty counts) {}
 
-  private final TotalsRules totalling;
+  private final TotalsRules rules;
   private final List<Long> endsMs;
   private final List<RangeContributions> steps;
 
-  CumulativeSeries(TotalsRules totalling, List<Long> endsMs, List<RangeContributions> steps) {
-    this.totalling = totalling;
+  CumulativeSeries(TotalsRules rules, List<Long> endsMs, List<RangeContributions> steps) {
+    this.rules = rules;
     this.endsMs = endsMs;
     this.steps = steps;
   }
 
   /** One point for each step, in one pass. There is at least one. */
   public List<Point> cumulative(GroupFilter filter) {
-    TotalsAccumulator running = new TotalsAccumulator(totalling, filter, new int[0]);
+    TotalsAccumulator running = new TotalsAccumulator(rules, filter, new int[0]);
     List<Point> points = new ArrayList<>();
     for (int step = 0; step < steps.size(); step++) {
       running.add(steps.get(step));

@@ -25,10 +25,10 @@ final class QuarterHourSums {
   private NavigableMap<Long, List<WindowIndexEntry>> byWindow;
   private RangeContributions whole;
 
-  QuarterHourSums(TotalsRules totalling, int shardCount, long startMs) {
+  QuarterHourSums(TotalsRules rules, int shardCount, long startMs) {
     this(
         IntStream.range(0, shardCount)
-            .mapToObj(s -> new ShardQuarterHourSums(totalling, s, startMs))
+            .mapToObj(s -> new ShardQuarterHourSums(rules, s, startMs))
             .toList());
   }
 
@@ -40,7 +40,7 @@ final class QuarterHourSums {
     return WindowArithmetic.floor(timeMs, LENGTH_MS);
   }
 
-  /** Greater than that of any period that was made before. */
+  /** A version number, which is greater than that of any period made before. */
   long edition() {
     return edition;
   }
@@ -86,9 +86,9 @@ final class QuarterHourSums {
   }
 
   /** Covers all of its windows with its rollups. */
-  RangeContributions whole(TotalsRules totalling) {
+  RangeContributions whole(TotalsRules rules) {
     if (whole == null) {
-      whole = new RangeContributions(totalling);
+      whole = new RangeContributions(rules);
       for (Certainty certainty : Certainty.values()) {
         whole.add(
             shards.stream()

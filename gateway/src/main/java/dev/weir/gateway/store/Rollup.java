@@ -14,7 +14,7 @@ import java.util.function.UnaryOperator;
 /** One shard's sums by group over some windows that are all of one certainty. Immutable. */
 final class Rollup implements ShardContribution {
 
-  private final TotalsRules totalling;
+  private final TotalsRules rules;
   private final Certainty certainty;
   private final Set<String> reasons;
   private final boolean hasUnseen;
@@ -29,32 +29,32 @@ final class Rollup implements ShardContribution {
   private final int peaksColumn;
   private final int besideColumn;
 
-  Rollup(TotalsRules totalling, Certainty certainty) {
-    this(totalling, certainty, Set.of(), false, totalling.noneUnlisted(), ColumnarTable.EMPTY);
+  Rollup(TotalsRules rules, Certainty certainty) {
+    this(rules, certainty, Set.of(), false, rules.noneUnlisted(), ColumnarTable.EMPTY);
   }
 
   private Rollup(
-      TotalsRules totalling,
+      TotalsRules rules,
       Certainty certainty,
       Set<String> reasons,
       boolean hasUnseen,
       UnlistedAllowance unlisted,
       ColumnarTable table) {
-    this.totalling = totalling;
+    this.rules = rules;
     this.certainty = certainty;
     this.reasons = reasons;
     this.hasUnseen = hasUnseen;
     this.unlisted = unlisted;
     this.table = table;
-    peaksColumn = totalling.zero().length;
-    besideColumn = peaksColumn + totalling.slots();
+    peaksColumn = rules.zero().length;
+    besideColumn = peaksColumn + rules.slots();
   }
 
   /** A row while windows are being added to it. */
   private final class Line {
     final GroupValues group;
-    final double[] sums = totalling.zero();
-    final double[] peaks = totalling.noCeilings();
+    final double[] sums = rules.zero();
+    final double[] peaks = rules.noCeilings();
     UnlistedAllowance beside;
 
     Line(GroupValues group, UnlistedAllowance beside) {
@@ -86,7 +86,7 @@ final class Rollup implements ShardContribution {
     boolean anyUnseen = hasUnseen;
     UnlistedAllowance allUnlisted = unlisted();
     for (ShardResult result : results) {
-      ShardContribution window = new Single(result, certainty, totalling);
+      ShardContribution window = new Single(result, certainty, rules);
       lines = merge(lines, allUnlisted, window);
       allReasons.addAll(window.reasons());
       anyUnseen |= window.hasUnseen();
@@ -96,7 +96,7 @@ final class Rollup implements ShardContribution {
         ColumnarTable.of(
             lines.stream().map(line -> line.group).toList(),
             lines.stream().map(Line::cells).toList());
-    return new Rollup(totalling, certainty, allReasons, anyUnseen, allUnlisted, packed);
+    return new Rollup(rules, certainty, allReasons, anyUnseen, allUnlisted, packed);
   }
 
   /** Both are sorted by group, so one pass pairs them. */
@@ -148,7 +148,7 @@ final class Rollup implements ShardContribution {
   public UnlistedAllowance unlistedBeside(int row) {
     return unlisted.isNone()
         ? unlisted
-        : UnlistedAllowance.ofCells(totalling.slots(), cell -> table.get(row, besideColumn + cell));
+        : UnlistedAllowance.ofCells(rules.slots(), cell -> table.get(row, besideColumn + cell));
   }
 
   @Override
@@ -185,10 +185,10 @@ final class Rollup implements ShardContribution {
       theirReasons.add(Objects.requireNonNull(in.text()));
     }
     boolean theirUnseen = in.flag();
-    UnlistedAllowance theirUnlisted = UnlistedAllowance.read(in, totalling.slots());
-    int fields = totalling.query().stated().groupBy().size();
+    UnlistedAllowance theirUnlisted = UnlistedAllowance.read(in, rules.slots());
+    int fields = rules.query().stated().groupBy().size();
     ColumnarTable theirTable =
         ColumnarTable.read(in, fields, besideColumn + unlisted.width(), sharing);
-    return new Rollup(totalling, certainty, theirReasons, theirUnseen, theirUnlisted, theirTable);
+    return new Rollup(rules, certainty, theirReasons, theirUnseen, theirUnlisted, theirTable);
   }
 }

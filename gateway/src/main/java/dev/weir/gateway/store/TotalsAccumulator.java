@@ -20,7 +20,7 @@ import java.util.stream.IntStream;
  */
 public final class TotalsAccumulator {
 
-  private final TotalsRules totalling;
+  private final TotalsRules rules;
   private final GroupFilter filter;
   private final int[] by;
   private final Map<GroupValues, Parts> byGroup = new HashMap<>();
@@ -28,7 +28,10 @@ public final class TotalsAccumulator {
   /** Whether the filter and the kept fields leave each total just one group. */
   private final boolean isByGroup;
 
-  /** What a total owes to unlisted groups, unless it is that of one group which has had a row. */
+  /**
+   * The allowance for unlisted groups. It applies to every total, except that of a single group
+   * which has had a row.
+   */
   private UnlistedAllowance unlisted;
 
   private final Set<String> reasons = new HashSet<>();
@@ -38,9 +41,9 @@ public final class TotalsAccumulator {
   /** The sums of a group or a total, with those of open windows kept apart for pacing. */
   private final class Parts {
     final GroupValues key;
-    final double[] bounded = totalling.zero();
-    final double[] open = totalling.zero();
-    final double[] peaks = totalling.noCeilings();
+    final double[] bounded = rules.zero();
+    final double[] open = rules.zero();
+    final double[] peaks = rules.noCeilings();
     UnlistedAllowance owed = unlisted;
 
     Parts(GroupValues key) {
@@ -48,19 +51,19 @@ public final class TotalsAccumulator {
     }
   }
 
-  TotalsAccumulator(TotalsRules totalling, GroupFilter filter, int[] by) {
-    this.totalling = totalling;
+  TotalsAccumulator(TotalsRules rules, GroupFilter filter, int[] by) {
+    this.rules = rules;
     this.filter = filter;
     this.by = by;
-    unlisted = totalling.noneUnlisted();
+    unlisted = rules.noneUnlisted();
     isByGroup =
-        IntStream.range(0, totalling.query().stated().groupBy().size())
+        IntStream.range(0, rules.query().stated().groupBy().size())
             .filter(position -> IntStream.of(by).noneMatch(kept -> kept == position))
             .allMatch(position -> filter.allowedAt(position).map(Set::size).orElse(0) == 1);
   }
 
   TotalsAccumulator copy() {
-    TotalsAccumulator copy = new TotalsAccumulator(totalling, filter, by);
+    TotalsAccumulator copy = new TotalsAccumulator(rules, filter, by);
     byGroup.forEach(
         (group, parts) -> {
           Parts same = copy.partsOf(group);
@@ -124,8 +127,8 @@ public final class TotalsAccumulator {
   }
 
   /**
-   * A skipped range is unseen by every shard alike, but input can go missing for one shard alone. A
-   * single group is in only one shard.
+   * The allowance for one window's unlisted groups. Skipped ranges affect every shard alike, but
+   * input can be missing for one shard only. A single group is in only one shard.
    */
   private UnlistedAllowance unlistedIn(List<ShardContribution> shards) {
     UnlistedAllowance first = shards.get(0).unlisted();
@@ -170,9 +173,9 @@ public final class TotalsAccumulator {
     double[] sums = parts.bounded.clone();
     BoundAccumulator.addAll(sums, parts.open);
     parts.owed.addTo(sums);
-    GroupTotal total = totalling.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
+    GroupTotal total = rules.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
     double[] bounded = parts.bounded.clone();
     parts.owed.addAllowancesTo(bounded);
-    return totalling.withPace(total, bounded, parts.open, parts.peaks, counts.open());
+    return rules.withPace(total, bounded, parts.open, parts.peaks, counts.open());
   }
 }

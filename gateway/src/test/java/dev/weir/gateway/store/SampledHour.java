@@ -132,8 +132,8 @@ final class SampledHour {
           1000,
           (reservoir, stratum, shard, channel, keyed) ->
               reservoir.resize(channel == 0 ? 1 : trouble.capacity, Float.POSITIVE_INFINITY));
-      for (int block = 0; block < BLOCKS / 3; block++) {
-        read(block(windowMs, third * BLOCKS / 3 + block), skips);
+      for (int batch = 0; batch < BLOCKS / 3; batch++) {
+        read(block(windowMs, third * BLOCKS / 3 + batch), skips);
       }
       var span =
           new dev.weir.core.sample.OffsetSpan(0, from, inputOffset, third == 0, third == 2, false);
@@ -159,16 +159,16 @@ final class SampledHour {
   }
 
   /** Skipping reads two fifths of a block, from a random start and around its end. */
-  private void read(EventBatch block, boolean skips) {
+  private void read(EventBatch batch, boolean skips) {
     if (!skips) {
-      scanner.read(0, block, false);
+      scanner.read(0, batch, false);
       return;
     }
     int read = BLOCK_EVENTS * 2 / 5;
-    long start = block.baseOffset() + random.nextInt(BLOCK_EVENTS);
-    scanner.readInRange(0, BatchSlice.of(block, start, start + read), false);
-    scanner.readInRange(0, BatchSlice.of(block, 0, start + read - BLOCK_EVENTS), false);
-    scanner.endRange(0, block.baseOffset(), read, BLOCK_EVENTS - read);
+    long start = batch.baseOffset() + random.nextInt(BLOCK_EVENTS);
+    scanner.readInRange(0, BatchSlice.of(batch, start, start + read), false);
+    scanner.readInRange(0, BatchSlice.of(batch, 0, start + read - BLOCK_EVENTS), false);
+    scanner.endRange(0, batch.baseOffset(), read, BLOCK_EVENTS - read);
     scanner.endBlock();
   }
 

@@ -37,7 +37,7 @@ public final class Fetcher {
   private final BrokerClient brokers;
   private final String topicName;
   private final IsolationLevel isolation;
-  private final RecordIterator unpacker = new RecordIterator();
+  private final RecordIterator iterator = new RecordIterator();
 
   public Fetcher(BrokerClient brokers) {
     this(brokers, IsolationLevel.READ_COMMITTED);
@@ -129,11 +129,11 @@ public final class Fetcher {
     } else if (FetchResponse.isDivergingEpoch(data)) {
       return new Fetched<>(Outcome.DIVERGED, List.of(), data.divergingEpoch().endOffset(), -1);
     }
-    return read(data, unpacker);
+    return read(data, iterator);
   }
 
   /** Splits a partition's bytes into batches. The last may have been cut short, and is left out. */
-  static Fetched<FetchedBatch> read(FetchResponseData.PartitionData data, RecordIterator unpacker) {
+  static Fetched<FetchedBatch> read(FetchResponseData.PartitionData data, RecordIterator iterator) {
     MemoryRecords records = (MemoryRecords) FetchResponse.recordsOrFail(data);
     Aborts aborts = new Aborts(data.abortedTransactions());
     ByteBuffer bytes = records.buffer();
@@ -146,7 +146,7 @@ public final class Fetcher {
         }
         int header = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
         ByteBuffer body = bytes.slice(at + header, batch.sizeInBytes() - header);
-        batches.add(new FetchedBatch(batch, body, aborts.isVisible(batch), unpacker));
+        batches.add(new FetchedBatch(batch, body, aborts.isVisible(batch), iterator));
         at += batch.sizeInBytes();
       }
     } catch (CorruptRecordException e) {

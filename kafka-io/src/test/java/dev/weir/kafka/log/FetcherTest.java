@@ -55,7 +55,7 @@ class FetcherTest {
   private record Seen(long offset, ByteBuffer key, ByteBuffer value) {}
 
   private final Random random = new Random(1);
-  private final RecordIterator unpacker = new RecordIterator();
+  private final RecordIterator iterator = new RecordIterator();
 
   @ParameterizedTest
   @EnumSource(CompressionType.class)
@@ -118,7 +118,7 @@ class FetcherTest {
             new Seen(1, whole, none),
             new Seen(2, whole, whole),
             new Seen(3, whole, none));
-    assertThat(unpacker.buffer().length).isLessThan(2 * RecordIterator.LONGEST_RECORD);
+    assertThat(iterator.buffer().length).isLessThan(2 * RecordIterator.LONGEST_RECORD);
   }
 
   @ParameterizedTest
@@ -166,7 +166,7 @@ class FetcherTest {
 
   @Test
   void aValueThatEndsWithTheBufferIsStillFollowedByPadding() throws IOException {
-    SimpleRecord record = new SimpleRecord(new byte[unpacker.buffer().length - 16]);
+    SimpleRecord record = new SimpleRecord(new byte[iterator.buffer().length - 16]);
     MemoryRecords plain = MemoryRecords.withRecords(Compression.NONE, record);
 
     assertThat(walk(fetch(List.of(reframed(plain, BLOCKSIZE.SIZE_256KB))))).hasSize(1);
@@ -327,7 +327,7 @@ class FetcherTest {
 
   private Fetched<FetchedBatch> read(ByteBuffer bytes, AbortedTransaction... aborted) {
     PartitionData data = new PartitionData().setRecords(MemoryRecords.readableRecords(bytes));
-    return Fetcher.read(data.setAbortedTransactions(List.of(aborted)), unpacker);
+    return Fetcher.read(data.setAbortedTransactions(List.of(aborted)), iterator);
   }
 
   private static int count(FetchedBatch batch) {

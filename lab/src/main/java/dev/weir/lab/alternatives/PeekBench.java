@@ -104,7 +104,7 @@ public final class PeekBench implements Runnable {
     private final MemberNameSearch costSearch = new MemberNameSearch(List.of(names.get(COST)));
     private final WordScanPeek wordScan = new WordScanPeek(names.get(COST));
     private final StructureWalkPeek costSkim = new StructureWalkPeek(List.of(names.get(COST)));
-    private final StructureWalkPeek skim = new StructureWalkPeek(names);
+    private final StructureWalkPeek walkPeek = new StructureWalkPeek(names);
     private final JsonFactory jackson = new JsonFactory();
 
     Designs() {
@@ -155,9 +155,9 @@ public final class PeekBench implements Runnable {
     }
 
     private long peekBySkim(byte[] buffer, int start, int end) {
-      boolean found = skim.search(buffer, start, end);
+      boolean found = walkPeek.search(buffer, start, end);
       for (int field = 0; found && field < readers.length; field++) {
-        found = readers[field].readJson(buffer, skim.valueStart(field), end, event);
+        found = readers[field].readJson(buffer, walkPeek.valueStart(field), end, event);
       }
       return found ? event.number(COST) : -1;
     }

@@ -79,10 +79,10 @@ final class BenchRunner {
       throws IOException, InterruptedException {
     List<ContenderMeasurement> measurements = new ArrayList<>();
     int room = cores.count() - options.loadCores(workload);
-    for (List<Contender> heat : heats(contenders, room)) {
+    for (List<Contender> batch : heats(contenders, room)) {
       out.println();
       out.println(title + ": " + workload);
-      List<ContenderMeasurement> found = attempt(heat, workload);
+      List<ContenderMeasurement> found = attempt(batch, workload);
       MeasurementTables.trial(found, out);
       if (options.producers.areStock() || options.firehose) {
         out.println(lastUpstream.describe(found.get(0).burstEvents()));
@@ -101,26 +101,26 @@ final class BenchRunner {
       var room =
           heats.stream()
               .filter(
-                  heat ->
-                      heat.stream().mapToInt(Contender::cores).sum() + contender.cores() <= cores)
+                  batch ->
+                      batch.stream().mapToInt(Contender::cores).sum() + contender.cores() <= cores)
               .findFirst();
       room.ifPresentOrElse(
-          heat -> heat.add(contender), () -> heats.add(new ArrayList<>(List.of(contender))));
+          batch -> batch.add(contender), () -> heats.add(new ArrayList<>(List.of(contender))));
     }
     return heats;
   }
 
   /** Only the generator's failure is tried again. Whatever a contender does is its result. */
-  private List<ContenderMeasurement> attempt(List<Contender> heat, Workload workload)
+  private List<ContenderMeasurement> attempt(List<Contender> batch, Workload workload)
       throws IOException, InterruptedException {
-    if (heat.get(0).cores() > cores.count()) {
+    if (batch.get(0).cores() > cores.count()) {
       throw new SetupException(
-          heat.get(0).name() + " needs more cores than there are. Lower --scale.");
+          batch.get(0).name() + " needs more cores than there are. Lower --scale.");
     }
     for (int attempt = 1; ; attempt++) {
       try {
         BurstTrial trial = new BurstTrial(options, workload, folder.resolve("trial-" + ++trials));
-        List<ContenderMeasurement> found = trial.run(heat, cores);
+        List<ContenderMeasurement> found = trial.run(batch, cores);
         lastUpstream = trial.upstream();
         return found;
       } catch (BurstTrial.Spoiled e) {

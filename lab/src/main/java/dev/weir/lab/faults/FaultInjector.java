@@ -27,20 +27,20 @@ final class FaultInjector {
   private static final int KILLED = 128 + 9;
   private static final String ASSIGNED = "Reading partitions";
 
-  private final TestCluster rig;
+  private final TestCluster cluster;
   private final CurrentRoles roles;
   private final ForgedRecordWriter forgeries;
-  private final RollingVerifier bookkeeper;
+  private final RollingVerifier verifier;
 
   FaultInjector(
-      TestCluster rig,
+      TestCluster cluster,
       CurrentRoles roles,
       ForgedRecordWriter forgeries,
-      RollingVerifier bookkeeper) {
-    this.rig = rig;
+      RollingVerifier verifier) {
+    this.cluster = cluster;
     this.roles = roles;
     this.forgeries = forgeries;
-    this.bookkeeper = bookkeeper;
+    this.verifier = verifier;
   }
 
   String onHost(Step step, FaultableHost victim) {
@@ -71,12 +71,12 @@ final class FaultInjector {
       case CORRUPT_PARTIALS -> some(forgeries.corruptPartials(dice), "bad records acknowledged");
       case REPEATED_BATCH -> some(forgeries.repeatInput(), "copies acknowledged");
       case SCALE_OUT -> scaleOut(step.holdMs());
-      case ROLLING_NODES -> roll(rig.nodes());
-      case ROLLING_BROKERS -> roll(rig.brokers());
+      case ROLLING_NODES -> roll(cluster.nodes());
+      case ROLLING_BROKERS -> roll(cluster.brokers());
       case RETENTION -> retention(step.holdMs(), dice);
       case TENTH_OF_NODES_DOWN -> killTenth(step.holdMs(), dice);
       case ALL_NODES_DOWN -> outage(List.of(), step.holdMs());
-      case BLACKOUT -> outage(rig.brokers(), step.holdMs());
+      case BLACKOUT -> outage(cluster.brokers(), step.holdMs());
       default -> throw new IllegalArgumentException(step.fault() + " is for one host");
     };
   }
@@ -126,7 +126,7 @@ final class FaultInjector {
       case MUTE -> List.of(link.outward());
       case SPLIT -> {
         List<FaultableHost> others =
-            rig.brokers().stream().filter(broker -> broker != victim).toList();
+            cluster.brokers().stream().filter(broker -> broker != victim).toList();
         NetworkLink other = others.get(dice.nextInt(others.size())).link();
         yield List.of(link.outward() + " " + other.inward(), other.outward() + " " + link.inward());
       }
@@ -153,7 +153,7 @@ final class FaultInjector {
 
   private String frozenHeir(FaultableHost victim, long holdMs) {
     Map<FaultableHost, Long> before =
-        rig.nodes().stream()
+        cluster.nodes().stream()
             .collect(Collectors.toMap(Function.identity(), n -> n.logged(ASSIGNED)));
     List<FaultableHost> heirs = new ArrayList<>();
     kill(victim);
@@ -162,7 +162,9 @@ final class FaultInjector {
           RECOVERY_PATIENCE,
           () ->
               heirs.addAll(
-                  rig.nodes().stream().filter(n -> n.logged(ASSIGNED) > before.get(n)).toList()));
+                  cluster.nodes().stream()
+                      .filter(n -> n.logged(ASSIGNED) > before.get(n))
+                      .toList()));
       some(heirs.size(), "heirs");
       return heirs.get(0) + ", " + freeze(heirs.get(0), holdMs);
     } finally {
@@ -171,10 +173,10 @@ final class FaultInjector {
   }
 
   private String scaleOut(long holdMs) {
-    rig.spare().start();
-    boolean joined = awaitBack(List.of(rig.spare()));
+    cluster.spare().start();
+    boolean joined = awaitBack(List.of(cluster.spare()));
     Wait.millis(holdMs);
-    return stop(rig.spare()) + ", " + expect(true, joined, "it was given partitions:");
+    return stop(cluster.spare()) + ", " + expect(true, joined, "it was given partitions:");
   }
 
   private String roll(List<FaultableHost> hosts) {
@@ -188,18 +190,18 @@ final class FaultInjector {
   /** The truth is taken before the deletion, so that the bounds can still be held to it. */
   private String retention(long holdMs, Random dice) {
     long downMs = System.currentTimeMillis();
-    rig.nodes().forEach(FaultInjector::kill);
+    cluster.nodes().forEach(FaultInjector::kill);
     try {
       Wait.millis(holdMs);
-      long deleted = bookkeeper.deleteInputBefore(downMs + dice.nextLong(2000, 12_000));
+      long deleted = verifier.deleteInputBefore(downMs + dice.nextLong(2000, 12_000));
       return some(deleted, "events deleted");
     } finally {
-      rig.nodes().forEach(FaultableHost::start);
+      cluster.nodes().forEach(FaultableHost::start);
     }
   }
 
   private String killTenth(long holdMs, Random dice) {
-    List<FaultableHost> nodes = new ArrayList<>(rig.nodes());
+    List<FaultableHost> nodes = new ArrayList<>(cluster.nodes());
     Collections.shuffle(nodes, dice);
     List<FaultableHost> victims = nodes.subList(0, Math.max(2, (nodes.size() + 9) / 10));
     victims.parallelStream().forEach(FaultInjector::kill);
@@ -210,7 +212,7 @@ final class FaultInjector {
 
   private String outage(List<FaultableHost> brokers, long holdMs) {
     List<FaultableHost> all = new ArrayList<>(brokers);
-    all.addAll(rig.nodes());
+    all.addAll(cluster.nodes());
     all.forEach(FaultInjector::kill);
     Wait.millis(holdMs);
     all.forEach(FaultableHost::start);

@@ -31,22 +31,22 @@ final class FaultScheduler {
   private static final Set<Fault> RESTARTS =
       Set.of(Fault.KILL, Fault.STOP, Fault.EMPTY_DISK, Fault.OLD_DISK);
 
-  private final TestCluster rig;
+  private final TestCluster cluster;
   private final CurrentRoles roles;
-  private final FaultInjector effects;
+  private final FaultInjector injector;
   private final Optional<OperatorActions> operator;
   private final StartupAnswerProbe firstAnswers;
   private final Set<FaultableHost> inTrouble = ConcurrentHashMap.newKeySet();
 
   FaultScheduler(
-      TestCluster rig,
+      TestCluster cluster,
       CurrentRoles roles,
-      FaultInjector effects,
+      FaultInjector injector,
       Optional<OperatorActions> operator,
       StartupAnswerProbe firstAnswers) {
-    this.rig = rig;
+    this.cluster = cluster;
     this.roles = roles;
-    this.effects = effects;
+    this.injector = injector;
     this.operator = operator;
     this.firstAnswers = firstAnswers;
   }
@@ -77,7 +77,7 @@ final class FaultScheduler {
     boolean fired = true;
     String evidence;
     try {
-      evidence = victim.isPresent() ? effects.onHost(step, victim.get()) : onCluster(step);
+      evidence = victim.isPresent() ? injector.onHost(step, victim.get()) : onCluster(step);
     } catch (RuntimeException e) {
       fired = false;
       evidence = e.toString();
@@ -87,7 +87,7 @@ final class FaultScheduler {
       victim.filter(host -> !host.isBroker()).ifPresent(firstAnswers::await);
     }
     boolean back =
-        effects.awaitBack(undoneMs, victim.map(List::of).orElseGet(() -> victimsOf(step.fault())))
+        injector.awaitBack(undoneMs, victim.map(List::of).orElseGet(() -> victimsOf(step.fault())))
             && operator.map(o -> o.awaitWholeWindow(undoneMs)).orElse(true);
     if (!back) {
       evidence += roles.underReplicated().map(list -> "; under-replicated: " + list).orElse("");
@@ -104,13 +104,13 @@ final class FaultScheduler {
   }
 
   private String onCluster(Step step) {
-    return step.fault().isOperators() ? operator.orElseThrow().act(step) : effects.onCluster(step);
+    return step.fault().isOperators() ? operator.orElseThrow().act(step) : injector.onCluster(step);
   }
 
   private List<FaultableHost> victimsOf(Fault fault) {
     return switch (fault) {
-      case RETENTION, TENTH_OF_NODES_DOWN, ALL_NODES_DOWN -> rig.nodes();
-      case BLACKOUT -> Stream.concat(rig.nodes().stream(), rig.brokers().stream()).toList();
+      case RETENTION, TENTH_OF_NODES_DOWN, ALL_NODES_DOWN -> cluster.nodes();
+      case BLACKOUT -> Stream.concat(cluster.nodes().stream(), cluster.brokers().stream()).toList();
       default -> List.of();
     };
   }
@@ -122,13 +122,13 @@ final class FaultScheduler {
     return switch (step.target()) {
       case READER ->
           Stream.concat(
-              among(rig.nodes(), node -> !roles.isSeated(node) && !roles.publishes(node), dice),
-              among(rig.nodes(), standsBy, dice));
-      case PUBLISHER -> among(rig.nodes(), roles::publishes, dice);
-      case STANDBY -> among(rig.nodes(), standsBy, dice);
+              among(cluster.nodes(), node -> !roles.isSeated(node) && !roles.publishes(node), dice),
+              among(cluster.nodes(), standsBy, dice));
+      case PUBLISHER -> among(cluster.nodes(), roles::publishes, dice);
+      case STANDBY -> among(cluster.nodes(), standsBy, dice);
       case BROKER ->
           roles.controller().stream()
-              .flatMap(c -> among(rig.brokers(), b -> b != c, dice))
+              .flatMap(c -> among(cluster.brokers(), b -> b != c, dice))
               .toList()
               .stream();
       case CONTROLLER -> roles.controller().stream();

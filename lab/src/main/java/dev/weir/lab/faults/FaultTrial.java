@@ -75,7 +75,7 @@ final class FaultTrial implements AutoCloseable {
   private final NodeCpuQuotaMeter cpuMeter;
   private final TopicNames topics;
   private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(11);
-  private final List<InjectedFault> strikes = new CopyOnWriteArrayList<>();
+  private final List<InjectedFault> injectedFaults = new CopyOnWriteArrayList<>();
   private final List<RunLog.Vitals> vitals = new CopyOnWriteArrayList<>();
 
   FaultTrial(Plan plan, Consumer<String> news) {
@@ -116,21 +116,20 @@ final class FaultTrial implements AutoCloseable {
     ForgedRecordWriter forgeries = new ForgedRecordWriter(rig.kafka(), plan.job().topic(), topics);
     try (CurrentRoles roles = new CurrentRoles(rig, topics, manifest.shards());
         ResultsClient client = new ResultsClient(rig.kafka(), plan.job(), manifest.shards())) {
-      RollingVerifier bookkeeper =
+      RollingVerifier verifier =
           new RollingVerifier(rig.kafka(), plan.job(), manifest, client, load);
-      FaultInjector effects = new FaultInjector(rig, roles, forgeries, bookkeeper);
+      FaultInjector injector = new FaultInjector(rig, roles, forgeries, verifier);
       Optional<OperatorActions> operator =
-          recording.map(
-              p -> new OperatorActions(rig, plan.job(), p, client, bookkeeper, forgeries));
-      effects.awaitBack(rig.nodes());
+          recording.map(p -> new OperatorActions(rig, plan.job(), p, client, verifier, forgeries));
+      injector.awaitBack(rig.nodes());
       load.start();
       long loadedMs = System.currentTimeMillis();
       every(
           WINDOW_MS,
           () -> {
-            bookkeeper.keepUp();
+            verifier.keepUp();
             if (!plan.profile().keepsInput()) {
-              bookkeeper.freeDisk();
+              verifier.freeDisk();
             }
           });
       GatewayClient gateways = new GatewayClient(rig, plan.job());
@@ -142,7 +141,7 @@ final class FaultTrial implements AutoCloseable {
       long warmMs = System.currentTimeMillis();
       news.accept("The cluster is up and under load");
       StartupAnswerProbe firstAnswers = new StartupAnswerProbe(rig, client, plan.job());
-      inflict(new FaultScheduler(rig, roles, effects, operator, firstAnswers), roles);
+      inflict(new FaultScheduler(rig, roles, injector, operator, firstAnswers), roles);
       operator.ifPresent(OperatorActions::close);
 
       Wait.millis(REST_MS);
@@ -155,22 +154,22 @@ final class FaultTrial implements AutoCloseable {
       Wait.until(
           FaultInjector.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(gateways::isPast));
       chores.shutdown();
-      AuditReport report = bookkeeper.finish(toMs, plan.awaitsRecounts(), operator.isPresent());
+      AuditReport report = verifier.finish(toMs, plan.awaitsRecounts(), operator.isPresent());
       try {
-        bookkeeper.replay(toMs);
-        operator.ifPresent(unused -> bookkeeper.replayAgain());
+        verifier.replay(toMs);
+        operator.ifPresent(unused -> verifier.replayAgain());
       } catch (RuntimeException e) {
         crashes.add("Replay failed: " + e);
       }
       crashes.addAll(rig.crashes());
       return logbook(
           warmMs,
-          windows(owed, report, client, bookkeeper),
+          windows(owed, report, client, verifier),
           report,
           apartFromJunk(report, forgeries),
           crashes,
           firstAnswers.all(),
-          gateways.served(client, bookkeeper.truth(), toMs));
+          gateways.served(client, verifier.truth(), toMs));
     }
   }
 
@@ -191,13 +190,13 @@ final class FaultTrial implements AutoCloseable {
         .toList();
   }
 
-  private void inflict(FaultScheduler striker, CurrentRoles roles) {
+  private void inflict(FaultScheduler scheduler, CurrentRoles roles) {
     long endMs = System.currentTimeMillis() + plan.durationMs();
     Random seeds = new Random(plan.seed());
     List<CompletableFuture<Void>> playing = new ArrayList<>();
     for (FaultSequence track : plan.tracks()) {
       Random random = new Random(seeds.nextLong());
-      playing.add(CompletableFuture.runAsync(() -> play(track, random, striker, endMs), chores));
+      playing.add(CompletableFuture.runAsync(() -> play(track, random, scheduler, endMs), chores));
     }
     while (plan.tracks().isEmpty() && System.currentTimeMillis() < endMs) {
       takeVitals(roles);
@@ -209,16 +208,16 @@ final class FaultTrial implements AutoCloseable {
     }
   }
 
-  private void play(FaultSequence track, Random random, FaultScheduler striker, long endMs) {
+  private void play(FaultSequence track, Random random, FaultScheduler scheduler, long endMs) {
     boolean once = plan.durationMs() == 0;
     do {
       for (FaultSequence.Step step : track.deal(random)) {
         if (once || System.currentTimeMillis() < endMs) {
-          InjectedFault strike = striker.strike(step);
-          strikes.add(strike);
-          news.accept(strike.toText());
+          InjectedFault injected = scheduler.strike(step);
+          injectedFaults.add(injected);
+          news.accept(injected.toText());
           // Forgeries cost nothing, and should not swell the count of faults.
-          Wait.millis(strike.forges() && !once ? 3 * WINDOW_MS : REST_MS);
+          Wait.millis(injected.forges() && !once ? 3 * WINDOW_MS : REST_MS);
           awaitQuotas();
         }
       }
@@ -262,7 +261,7 @@ final class FaultTrial implements AutoCloseable {
   }
 
   private List<WindowOutcome> windows(
-      long[] owed, AuditReport report, ResultsClient client, RollingVerifier bookkeeper) {
+      long[] owed, AuditReport report, ResultsClient client, RollingVerifier verifier) {
     Map<Long, AuditReport.Window> verified =
         report.windows().stream()
             .collect(
@@ -278,7 +277,7 @@ final class FaultTrial implements AutoCloseable {
                     verified.get(startMs).medianArms().get("spend"),
                     client.recordsPerWindow(),
                     client.arrivals(startMs),
-                    bookkeeper.replayed(startMs)))
+                    verifier.replayed(startMs)))
         .toList();
   }
 
@@ -301,7 +300,7 @@ final class FaultTrial implements AutoCloseable {
             plan.traffic(),
             plan.profile().goals()),
         warmMs,
-        strikes.stream().sorted(Comparator.comparingLong(InjectedFault::startMs)).toList(),
+        injectedFaults.stream().sorted(Comparator.comparingLong(InjectedFault::startMs)).toList(),
         windows,
         violations,
         report.coverage(),

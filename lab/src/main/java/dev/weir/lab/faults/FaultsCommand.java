@@ -136,17 +136,17 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<RunLog> logbooks = new ArrayList<>();
+    List<RunLog> runLogs = new ArrayList<>();
     for (Path file : logbookFiles) {
-      logbooks.add(JsonRecords.read(Files.readAllBytes(file), RunLog.class));
+      runLogs.add(JsonRecords.read(Files.readAllBytes(file), RunLog.class));
     }
-    if (logbooks.isEmpty()) {
+    if (runLogs.isEmpty()) {
       if (!inNamespace && needs(Fault.Need.LINKS) && NetworkLink.isPossible()) {
         return NetworkNamespace.runAgain(spec.commandLine().getParseResult().originalArgs());
       }
-      logbooks.add(run());
+      runLogs.add(run());
     }
-    Verdict verdict = new Verdict(logbooks);
+    Verdict verdict = new Verdict(runLogs);
     verdict.print(spec.commandLine().getOut());
     return verdict.passed() ? 0 : 1;
   }
@@ -165,9 +165,9 @@ public final class FaultsCommand implements Callable<Integer> {
     Files.createDirectories(folder);
     say("Logs and the logbook go to " + folder);
     try (FaultTrial trial = new FaultTrial(plan(folder), this::say)) {
-      RunLog logbook = trial.run();
-      Files.write(folder.resolve("logbook.json"), JsonRecords.write(logbook));
-      return logbook;
+      RunLog runLog = trial.run();
+      Files.write(folder.resolve("logbook.json"), JsonRecords.write(runLog));
+      return runLog;
     }
   }
 

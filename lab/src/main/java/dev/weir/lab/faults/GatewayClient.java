@@ -33,7 +33,7 @@ final class GatewayClient {
 
   private record Streamed(long startMs, boolean late, long rowsHash) {}
 
-  private final TestCluster rig;
+  private final TestCluster cluster;
   private final Query query;
   private final List<String> groupFields;
   private final List<Streamed> streamed = new CopyOnWriteArrayList<>();
@@ -44,8 +44,8 @@ final class GatewayClient {
   private int streamTurn;
   private int askTurn;
 
-  GatewayClient(TestCluster rig, Job job) {
-    this.rig = rig;
+  GatewayClient(TestCluster cluster, Job job) {
+    this.cluster = cluster;
     query = job.queries().get(0);
     groupFields = query.groupBy().stream().map(field -> job.fields().get(field).name()).toList();
   }
@@ -53,7 +53,7 @@ final class GatewayClient {
   /** Resumes the stream on the next node, until that fails or the request times out. */
   void stream() {
     FaultableHost node = node(streamTurn++);
-    String response = rig.httpGet(node, path("stream"), resumeHeader);
+    String response = cluster.httpGet(node, path("stream"), resumeHeader);
     if (OK.matcher(response).find()) {
       connections.incrementAndGet();
     }
@@ -88,7 +88,7 @@ final class GatewayClient {
   }
 
   private Optional<JsonNode> get(FaultableHost node, String resource) {
-    String response = rig.httpGet(node, path(resource), "");
+    String response = cluster.httpGet(node, path(resource), "");
     try {
       return OK.matcher(response).find()
           ? Optional.of(parse(response.substring(response.indexOf("\r\n\r\n") + 1)))
@@ -99,7 +99,7 @@ final class GatewayClient {
   }
 
   private FaultableHost node(int turn) {
-    return rig.nodes().get(turn % rig.nodes().size());
+    return cluster.nodes().get(turn % cluster.nodes().size());
   }
 
   private String path(String resource) {

@@ -53,30 +53,30 @@ final class OperatorActions implements AutoCloseable {
   private static final List<Long> SKEWS_MS = List.of(-30_000L, -800L, 45_000L, 1_800_000L);
   private static final short REPLICAS = 3;
 
-  private final TestCluster rig;
+  private final TestCluster cluster;
   private final String input;
   private final TopicNames topics;
   private final RecordingProducer producer;
   private final ResultsClient client;
-  private final RollingVerifier bookkeeper;
+  private final RollingVerifier verifier;
   private final ForgedRecordWriter forgeries;
   private final TopicAdmin admin;
 
   OperatorActions(
-      TestCluster rig,
+      TestCluster cluster,
       Job job,
       RecordingProducer producer,
       ResultsClient client,
-      RollingVerifier bookkeeper,
+      RollingVerifier verifier,
       ForgedRecordWriter forgeries) {
-    this.rig = rig;
+    this.cluster = cluster;
     this.input = job.topic();
     this.topics = new TopicNames(job.namespace());
     this.producer = producer;
     this.client = client;
-    this.bookkeeper = bookkeeper;
+    this.verifier = verifier;
     this.forgeries = forgeries;
-    this.admin = new TopicAdmin(rig.kafka());
+    this.admin = new TopicAdmin(cluster.kafka());
   }
 
   String act(Step step) {
@@ -132,19 +132,19 @@ final class OperatorActions implements AutoCloseable {
     return switch (dice.nextInt(3)) {
       case 0 -> running(action.get());
       case 1 -> {
-        rig.nodes().forEach(FaultableHost::pause);
+        cluster.nodes().forEach(FaultableHost::pause);
         try {
           yield "nodes frozen, " + action.get();
         } finally {
-          rig.nodes().forEach(FaultableHost::resume);
+          cluster.nodes().forEach(FaultableHost::resume);
         }
       }
       default -> {
-        rig.nodes().forEach(FaultableHost::kill);
+        cluster.nodes().forEach(FaultableHost::kill);
         try {
           yield "nodes down, " + action.get();
         } finally {
-          rig.nodes().forEach(FaultableHost::start);
+          cluster.nodes().forEach(FaultableHost::start);
         }
       }
     };
@@ -152,11 +152,11 @@ final class OperatorActions implements AutoCloseable {
 
   /** After such an action, replay may say that it cannot make the earlier windows again. */
   private String destroy(Random dice, Supplier<String> action) {
-    bookkeeper.excuseReplayBefore(Long.MAX_VALUE);
+    verifier.excuseReplayBefore(Long.MAX_VALUE);
     try {
       return meanwhile(dice, action);
     } finally {
-      bookkeeper.excuseReplayBefore(System.currentTimeMillis());
+      verifier.excuseReplayBefore(System.currentTimeMillis());
     }
   }
 
@@ -257,7 +257,7 @@ final class OperatorActions implements AutoCloseable {
 
   /** How many offsets a consumer passes over before its first record of each partition. */
   private long holesAt(Map<TopicPartition, Long> offsets) {
-    try (var consumer = rig.kafka().consumer(Map.of())) {
+    try (var consumer = cluster.kafka().consumer(Map.of())) {
       consumer.assign(offsets.keySet());
       offsets.forEach(consumer::seek);
       var records = consumer.poll(Duration.ofSeconds(5));
@@ -290,11 +290,11 @@ final class OperatorActions implements AutoCloseable {
 
   private String cut(Map<TopicPartition, Long> cuts) {
     long before = sum(admin.ends(input));
-    rig.brokers().forEach(FaultableHost::kill);
+    cluster.brokers().forEach(FaultableHost::kill);
     try {
-      rig.brokers().forEach(broker -> cuts.forEach(broker::cutLog));
+      cluster.brokers().forEach(broker -> cuts.forEach(broker::cutLog));
     } finally {
-      rig.startBrokers();
+      cluster.startBrokers();
     }
     TopicAdmin.require("the shorter log", () -> admin.ends(input).equals(cuts));
     return some(before - sum(cuts), "records lost");
@@ -345,7 +345,8 @@ final class OperatorActions implements AutoCloseable {
   /** Nodes may put the setting right before it can be read back, and then they say so. */
   private String spoilClock(Runnable cause, long holdMs) {
     String repair = topics.clock() + " the settings " + STAMPS;
-    LongSupplier repairs = () -> rig.nodes().stream().mapToLong(node -> node.logged(repair)).sum();
+    LongSupplier repairs =
+        () -> cluster.nodes().stream().mapToLong(node -> node.logged(repair)).sum();
     long before = repairs.getAsLong();
     cause.run();
     Wait.millis(holdMs);

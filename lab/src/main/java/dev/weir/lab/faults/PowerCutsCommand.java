@@ -81,21 +81,21 @@ final class PowerCutsCommand implements Callable<Integer> {
     Path jobFile = Files.writeString(folder.resolve("job.yaml"), JobFile.defaultText());
     var hosts =
         new TestCluster.Spec(folder, jobFile, 1, 1, false, 0, false, stock, false, false, Map.of());
-    try (TestCluster rig = new TestCluster(hosts)) {
-      rig.startBrokers();
-      new InputTopicSpec(job.topic(), 3, 0, 0).ensure(rig.kafka());
-      rig.nodes().forEach(FaultableHost::start);
+    try (TestCluster cluster = new TestCluster(hosts)) {
+      cluster.startBrokers();
+      new InputTopicSpec(job.topic(), 3, 0, 0).ensure(cluster.kafka());
+      cluster.nodes().forEach(FaultableHost::start);
       List<String> load = List.of("--rate", "1000", "--scenario", "steady", "--duration", "0");
-      RecordingProducer producer = new RecordingProducer(rig.kafka(), job, load);
+      RecordingProducer producer = new RecordingProducer(cluster.kafka(), job, load);
       producer.start();
       String results = new TopicNames(job.namespace()).results();
-      TopicSubscription listening = new TopicSubscription(rig.kafka(), results, 1, this::hear);
+      TopicSubscription listening = new TopicSubscription(cluster.kafka(), results, 1, this::hear);
       try (listening;
-          TopicAdmin admin = new TopicAdmin(rig.kafka())) {
+          TopicAdmin admin = new TopicAdmin(cluster.kafka())) {
         awaitExact(producer, System.currentTimeMillis())
             .orElseThrow(() -> new SetupException("The node gave no exact answer before any cut."));
         admin.set(TopicNames.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
-        return cutAndJudge(rig.kafka(), new PowerCutEmulator(rig, admin), producer) ? 0 : 1;
+        return cutAndJudge(cluster.kafka(), new PowerCutEmulator(cluster, admin), producer) ? 0 : 1;
       } finally {
         producer.stop();
       }

@@ -16,13 +16,13 @@ final class StartupAnswerProbe {
   private static final Pattern ANSWER =
       Pattern.compile("\\AHTTP/1.. 200 .*?\"window_end\":(\\d+)", Pattern.DOTALL);
 
-  private final TestCluster rig;
+  private final TestCluster cluster;
   private final ResultsClient client;
   private final String path;
   private final List<FirstAnswer> answers = new CopyOnWriteArrayList<>();
 
-  StartupAnswerProbe(TestCluster rig, ResultsClient client, Job job) {
-    this.rig = rig;
+  StartupAnswerProbe(TestCluster cluster, ResultsClient client, Job job) {
+    this.cluster = cluster;
     this.client = client;
     path = "/api/queries/" + job.queries().get(0).name() + "/latest";
   }
@@ -34,7 +34,7 @@ final class StartupAnswerProbe {
     boolean answered =
         Wait.until(
             FaultInjector.RECOVERY_PATIENCE,
-            () -> answer.reset(rig.httpGet(node, path, "")).find());
+            () -> answer.reset(cluster.httpGet(node, path, "")).find());
     answers.add(
         new FirstAnswer(node.name(), knownEndMs, answered ? Long.parseLong(answer.group(1)) : -1));
   }

@@ -110,9 +110,9 @@ final class DashboardAndBotClients {
     return tokens.size();
   }
 
-  void join(int visitor, SseClients audience) {
+  void join(int visitor, SseClients clients) {
     if (visitor >= dashboards) {
-      audience.join(visitor, about(visitor, "stream"), tokens.get(visitor));
+      clients.join(visitor, about(visitor, "stream"), tokens.get(visitor));
       return;
     }
     String view =
@@ -121,22 +121,22 @@ final class DashboardAndBotClients {
                 campaign(visitor),
                 PERIODS.get(visitor % PERIODS.size()),
                 ZONES.get(visitor / 10 % ZONES.size()));
-    audience.join(visitor, PACING + view, tokens.get(visitor));
+    clients.join(visitor, PACING + view, tokens.get(visitor));
   }
 
   /** Called on the audience's threads. */
-  void react(SseClients.Receipt receipt, SseClients audience) {
+  void react(SseClients.Receipt receipt, SseClients clients) {
     int visitor = receipt.subscriber();
     if (receipt.event().equals("summary")) {
       summaries.set(visitor, receipt.data());
     } else if (visitor >= dashboards && visitor < count()) {
       String zone = botsZone.getId().replace("+", "%2B");
-      call("bots' totals", visitor, about(visitor, "totals") + "&last=today&tz=" + zone, audience);
+      call("bots' totals", visitor, about(visitor, "totals") + "&last=today&tz=" + zone, clients);
     }
   }
 
   /** Makes the requests that dashboards have come to since the last call, at random. */
-  void stir(SseClients audience) {
+  void stir(SseClients clients) {
     long nowMs = System.currentTimeMillis();
     double elapsedMs = stirredAtMs == 0 ? 0 : (double) (nowMs - stirredAtMs);
     stirredAtMs = nowMs;
@@ -144,9 +144,9 @@ final class DashboardAndBotClients {
       boolean reload = random.nextDouble() < elapsedMs / RELOAD_EVERY_MS;
       if (reload) {
         for (String file : FILES) {
-          call("pages", tab, file, audience);
+          call("pages", tab, file, clients);
         }
-        call("history", tab, about(tab, "history") + "&last=5m", audience);
+        call("history", tab, about(tab, "history") + "&last=5m", clients);
       }
       if (summaries.get(tab) != null
           && (reload || random.nextDouble() < elapsedMs / CURVE_EVERY_MS)) {
@@ -155,7 +155,7 @@ final class DashboardAndBotClients {
         long toMs = summary.path("to").asLong();
         String step = toMs - fromMs > 3_600_000 ? "15m" : toMs - fromMs > 1_200_000 ? "1m" : "10s";
         String range = "&from=" + fromMs + "&to=" + toMs + "&step=" + step;
-        call("curves", tab, about(tab, "cumulative") + range, audience);
+        call("curves", tab, about(tab, "cumulative") + range, clients);
       }
     }
   }
@@ -164,9 +164,9 @@ final class DashboardAndBotClients {
     return PACING + question + "?campaign_id=" + campaign(visitor);
   }
 
-  private void call(String kind, int visitor, String path, SseClients audience) {
+  private void call(String kind, int visitor, String path, SseClients clients) {
     unanswered.incrementAndGet();
-    audience.call(
+    clients.call(
         visitor,
         new HttpCall(
             path,

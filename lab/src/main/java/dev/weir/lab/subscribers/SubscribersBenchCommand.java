@@ -116,7 +116,7 @@ public final class SubscribersBenchCommand implements Callable<Integer> {
   private final Queue<SseClients.Receipt> unchecked = new ConcurrentLinkedQueue<>();
   private final AtomicInteger received = new AtomicInteger();
   private volatile int killAtReceipt = Integer.MAX_VALUE;
-  private volatile SseClients audience;
+  private volatile SseClients clients;
   private DashboardAndBotClients visitors;
   private DeliveryChecker deliveries;
   private long windowMs;
@@ -143,7 +143,7 @@ public final class SubscribersBenchCommand implements Callable<Integer> {
     deliveries = new DeliveryChecker(streams(), campaigns);
     try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
         SseClients listening = new SseClients(ports, this::receive)) {
-      audience = listening;
+      clients = listening;
       createInput(kafka.settings(), job);
       for (int port : ports) {
         gateways.add(startGateway(kafka, port, firstMs));
@@ -218,8 +218,8 @@ public final class SubscribersBenchCommand implements Callable<Integer> {
     }
     if (kill != Kill.NEVER && nth < (warmUp - 2) / 2 * 2) {
       // Back and forth, so that the second gateway has served someone before it is needed.
-      audience.moveAll();
-      await(() -> audience.listening() == streams(), "every subscriber to move");
+      clients.moveAll();
+      await(() -> clients.listening() == streams(), "every subscriber to move");
     }
     stirUntil(() -> false, nextMs - System.currentTimeMillis());
     check();
@@ -232,7 +232,7 @@ public final class SubscribersBenchCommand implements Callable<Integer> {
   private void stirUntil(BooleanSupplier done, long patienceMs) {
     waitUntil(
         () -> {
-          visitors.stir(audience);
+          visitors.stir(clients);
           return done.getAsBoolean();
         },
         patienceMs);
@@ -240,7 +240,7 @@ public final class SubscribersBenchCommand implements Callable<Integer> {
 
   private void receive(SseClients.Receipt receipt) {
     unchecked.add(receipt);
-    visitors.react(receipt, audience);
+    visitors.react(receipt, clients);
     if (receipt.event().equals("window") && received.incrementAndGet() == killAtReceipt) {
       ProcessHandle.of(gateways.get(0).pid()).ifPresent(ProcessHandle::destroyForcibly);
     }
@@ -283,14 +283,14 @@ public final class SubscribersBenchCommand implements Callable<Integer> {
   private void join() {
     for (int subscriber = 0; subscriber < streams(); subscriber++) {
       if (subscriber < visitors.count()) {
-        visitors.join(subscriber, audience);
+        visitors.join(subscriber, clients);
       } else {
         String campaign = SyntheticResults.campaign(subscriber % campaigns);
-        audience.join(
+        clients.join(
             subscriber, "/api/queries/pacing/stream?campaign_id=" + campaign, tokenFor(campaign));
       }
     }
-    await(() -> audience.listening() == streams(), "every subscriber to connect");
+    await(() -> clients.listening() == streams(), "every subscriber to connect");
   }
 
   private String tokenFor(String campaign) {

@@ -35,12 +35,12 @@ class FaultsIT {
       assertThat(run.awaitExit(Duration.ofMinutes(12))).as(run.output()).isZero();
     }
 
-    RunLog logbook =
+    RunLog runLog =
         JsonRecords.read(Files.readAllBytes(folder.resolve("logbook.json")), RunLog.class);
-    assertThat(logbook.strikes())
+    assertThat(runLog.strikes())
         .extracting(InjectedFault::fault)
         .containsExactlyInAnyOrder(
             Fault.KILL, Fault.KILL, Fault.FREEZE, Fault.REPEATED_PARTIALS, Fault.CORRUPT_PARTIALS);
-    assertThat(logbook.windows()).anyMatch(w -> w.eventsDecoded() < w.events());
+    assertThat(runLog.windows()).anyMatch(w -> w.eventsDecoded() < w.events());
   }
 }

@@ -59,7 +59,7 @@ class LostInputIT {
   private final List<TopicSubscription> subscriptions = new ArrayList<>();
 
   @TempDir private Path folder;
-  private TestCluster rig;
+  private TestCluster cluster;
   private FaultableHost node;
   private long acknowledged;
   private int bills;
@@ -67,19 +67,19 @@ class LostInputIT {
   @AfterEach
   void close() {
     subscriptions.forEach(TopicSubscription::close);
-    if (rig != null) {
-      rig.close();
+    if (cluster != null) {
+      cluster.close();
     }
   }
 
   @Test
   void aWindowIsNotRecountedIfItsLeaderReturnsWithoutEventsThatWereRead() throws IOException {
     start(List.of(0, 1, 2), false, 0);
-    try (TopicAdmin admin = new TopicAdmin(rig.kafka())) {
+    try (TopicAdmin admin = new TopicAdmin(cluster.kafka())) {
       admin.set(INPUT, Map.of("min.insync.replicas", "1"));
       admin.reassign(Map.of(FIRST, List.of(2)));
     }
-    FaultableHost leader = rig.brokers().get(2);
+    FaultableHost leader = cluster.brokers().get(2);
     awaitExactWindowAfter(System.currentTimeMillis());
     send(0, 400);
     awaitExactWindowAfter(System.currentTimeMillis());
@@ -88,7 +88,10 @@ class LostInputIT {
     await()
         .atMost(PATIENCE)
         .until(
-            () -> rig.httpGet(node, "/metrics", "").matches("(?s).*\nweir_events_total\\S* 500.*"));
+            () ->
+                cluster
+                    .httpGet(node, "/metrics", "")
+                    .matches("(?s).*\nweir_events_total\\S* 500.*"));
     leader.kill();
     await().atMost(PATIENCE).until(() -> results.containsKey(windowMs + WINDOW_MS));
     leader.cutLog(FIRST, 400);
@@ -113,15 +116,15 @@ class LostInputIT {
     node.stop();
     assertThat(billed()).isEqualTo(800);
 
-    rig.brokers().forEach(FaultableHost::kill);
-    rig.brokers().forEach(broker -> broker.cutLog(FIRST, 400));
-    rig.startBrokers();
+    cluster.brokers().forEach(FaultableHost::kill);
+    cluster.brokers().forEach(broker -> broker.cutLog(FIRST, 400));
+    cluster.startBrokers();
     send(0, 600);
     assertRefused();
 
-    try (TopicAdmin admin = new TopicAdmin(rig.kafka())) {
+    try (TopicAdmin admin = new TopicAdmin(cluster.kafka())) {
       admin.set(TopicNames.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
-      assertThat(new PowerCutEmulator(rig, admin).cut(0).get(TOPICS.decisions())).isPositive();
+      assertThat(new PowerCutEmulator(cluster, admin).cut(0).get(TOPICS.decisions())).isPositive();
     }
     send(0, 2000);
     assertRefused();
@@ -131,26 +134,26 @@ class LostInputIT {
   void stragglersInANewPartitionOrDuringARestartAreFlaggedAndBilled() throws IOException {
     assumeThat(FakeClock.isPossible()).as("libfaketime is installed").isTrue();
     start(List.of(0, 1), true, 0);
-    rig.brokers().get(2).clock().shift(-2.5 * WINDOW_MS / 1e3);
+    cluster.brokers().get(2).clock().shift(-2.5 * WINDOW_MS / 1e3);
     send(0, 400);
     awaitExactWindowAfter(Math.max(System.currentTimeMillis(), results.firstKey() + 3 * WINDOW_MS));
 
-    try (Admin admin = rig.kafka().admin()) {
+    try (Admin admin = cluster.kafka().admin()) {
       var onSlowBroker = NewPartitions.increaseTo(2, List.of(List.of(2, 0)));
       KafkaFutures.await(admin.createPartitions(Map.of(INPUT, onSlowBroker)).all());
     }
     long stampedMs = windowOf(send(1, 300));
     assertThat(isExact(results.get(stampedMs))).as("their window was already final").isTrue();
-    rig.brokers().get(2).clock().shift(0);
+    cluster.brokers().get(2).clock().shift(0);
     assertStragglersShow(stampedMs);
 
     awaitExactWindowAfter(System.currentTimeMillis() + WINDOW_MS);
     node.stop();
     long stoppedMs = System.currentTimeMillis();
-    rig.brokers().get(0).clock().shift(-2.5 * WINDOW_MS / 1e3);
+    cluster.brokers().get(0).clock().shift(-2.5 * WINDOW_MS / 1e3);
     Wait.millis(2000); // The broker looks at its clock's setting once a second.
     assertThat(isExact(results.get(windowOf(send(0, 100))))).isTrue();
-    rig.brokers().get(0).clock().shift(0);
+    cluster.brokers().get(0).clock().shift(0);
     node.start();
     assertStragglersShow(stoppedMs - WINDOW_MS);
   }
@@ -190,12 +193,12 @@ class LostInputIT {
     Path job =
         Files.writeString(
             folder.resolve("job.yaml"), JobFile.defaultText().replace("'10' SECOND", "'4' SECOND"));
-    rig =
+    cluster =
         new TestCluster(
             new TestCluster.Spec(
                 folder, job, 1, 2, false, 0, false, false, false, fakeClocks, Map.of()));
-    rig.startBrokers();
-    try (Admin admin = rig.kafka().admin()) {
+    cluster.startBrokers();
+    try (Admin admin = cluster.kafka().admin()) {
       NewTopic input = new NewTopic(INPUT, Map.of(0, replicas));
       KafkaFutures.await(
           admin
@@ -203,12 +206,12 @@ class LostInputIT {
                   List.of(input.configs(Map.of("message.timestamp.type", "LogAppendTime"))))
               .all());
     }
-    node = rig.nodes().get(0);
+    node = cluster.nodes().get(0);
     if (nodeAheadSeconds > 0) {
       node.clock().shift(nodeAheadSeconds);
     }
     node.start();
-    try (TopicAdmin admin = new TopicAdmin(rig.kafka())) {
+    try (TopicAdmin admin = new TopicAdmin(cluster.kafka())) {
       TopicAdmin.require(
           "the job's topics",
           () -> admin.exists(TOPICS.recounts()) && admin.exists(TOPICS.results()));
@@ -222,7 +225,7 @@ class LostInputIT {
   private void follow(String topic, Map<Long, JsonNode> into) {
     subscriptions.add(
         new TopicSubscription(
-            rig.kafka(),
+            cluster.kafka(),
             topic,
             1,
             record ->
@@ -234,7 +237,8 @@ class LostInputIT {
   /** Gives the stamp of the last event. */
   private long send(int partition, int events) {
     try (var producer =
-        rig.kafka()
+        cluster
+            .kafka()
             .producer(Map.of("linger.ms", 50, "batch.size", 1 << 20, "metadata.max.age.ms", 100))) {
       List<Future<RecordMetadata>> sent = new ArrayList<>();
       for (int i = 0; i < events; i++) {
@@ -268,7 +272,7 @@ class LostInputIT {
         InstallDirectory.weir(
             "recount",
             "--bootstrap",
-            rig.kafka().bootstrap(),
+            cluster.kafka().bootstrap(),
             "--from",
             results.firstKey(),
             "--to",

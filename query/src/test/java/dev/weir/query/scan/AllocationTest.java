@@ -32,8 +32,8 @@ class AllocationTest {
   void noEventOfAKnownStratumAllocates(Form form) {
     scanner.begin(0, Pipeline.AMPLE, (reservoir, s, shard, c, keyed) -> reservoir.resize(5, 1e9f));
     Consumer<EventBatch> sampleRange =
-        block -> {
-          scanner.readInRange(0, block, false);
+        batch -> {
+          scanner.readInRange(0, batch, false);
           scanner.endRange(0, 0, EVENTS, EVENTS);
         };
 
@@ -59,9 +59,9 @@ class AllocationTest {
         0, Stream.generate(() -> Sale.random(random, shops, form)).limit(EVENTS).toList());
   }
 
-  private long bytesToScan(EventBatch block, Consumer<EventBatch> scan) {
+  private long bytesToScan(EventBatch batch, Consumer<EventBatch> scan) {
     long before = THREADS.getCurrentThreadAllocatedBytes();
-    scan.accept(block);
+    scan.accept(batch);
     return THREADS.getCurrentThreadAllocatedBytes() - before;
   }
 }

@@ -122,8 +122,8 @@ public final class FailoverBenchCommand implements Callable<Integer> {
         }
       }
       List<Outcome> outcomes = new ArrayList<>();
-      for (Future<Outcome> heat : heats) {
-        outcomes.add(heat.get());
+      for (Future<Outcome> trial : heats) {
+        outcomes.add(trial.get());
       }
       generator.kill();
       return outcomes;
@@ -146,28 +146,28 @@ public final class FailoverBenchCommand implements Callable<Integer> {
         folder.resolve("generate.log"));
   }
 
-  private Outcome run(FailoverTrial heat, CyclicBarrier together) throws Exception {
-    try (heat) {
+  private Outcome run(FailoverTrial trial, CyclicBarrier together) throws Exception {
+    try (trial) {
       together.await(5, TimeUnit.MINUTES);
-      heat.rest(WARM_UP_WINDOWS);
+      trial.rest(WARM_UP_WINDOWS);
       long startMs = System.currentTimeMillis();
-      FailoverTrial.Calm calm = heat.rest(calmWindows);
+      FailoverTrial.Calm calm = trial.rest(calmWindows);
       List<Long> worstMs = new ArrayList<>();
       for (int i = 0; i < faults; i++) {
         long phaseMs = phasesMs.get(i % phasesMs.size());
-        worstMs.add(heat.strike(phaseMs));
+        worstMs.add(trial.strike(phaseMs));
         spec.commandLine()
             .getOut()
-            .printf("%s at %+d ms: longest delay %d ms%n", heat.name(), phaseMs, worstMs.get(i));
+            .printf("%s at %+d ms: longest delay %d ms%n", trial.name(), phaseMs, worstMs.get(i));
       }
-      Collection<Long> allMs = heat.delaysSince(startMs);
+      Collection<Long> allMs = trial.delaysSince(startMs);
       together.await(faults + 1L, TimeUnit.MINUTES);
-      boolean verified = heat.stopAndVerify();
+      boolean verified = trial.stopAndVerify();
       return new Outcome(
           String.format(
               Locale.ROOT,
               "| %s | %s | %.3f / %.3f | %d of %d | %s | %d of %d | %s |",
-              heat.name(),
+              trial.name(),
               spread(calm.delaysMs()),
               calm.publisherCpu(),
               calm.standbyCpu(),

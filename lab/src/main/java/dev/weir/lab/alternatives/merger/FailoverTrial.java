@@ -61,7 +61,7 @@ final class FailoverTrial implements AutoCloseable {
   private final Path job;
   private final ChildProcess reader;
   private final List<ChildProcess> mergers = new ArrayList<>();
-  private final ResultObserver witness;
+  private final ResultObserver observer;
   private final WorkerThread watching;
   private int launches;
 
@@ -80,8 +80,8 @@ final class FailoverTrial implements AutoCloseable {
     mergers.add(launchMerger(1));
     awaitRunning(reader);
     mergers.forEach(this::awaitRunning);
-    witness = new ResultObserver(venue.kafka(), topics);
-    watching = new WorkerThread("witness", witness, new CompletableFuture<>());
+    observer = new ResultObserver(venue.kafka(), topics);
+    watching = new WorkerThread("witness", observer, new CompletableFuture<>());
   }
 
   String name() {
@@ -130,12 +130,12 @@ final class FailoverTrial implements AutoCloseable {
   }
 
   Collection<Long> delaysSince(long timeMs) {
-    return List.copyOf(witness.delaysMs().tailMap(timeMs).values());
+    return List.copyOf(observer.delaysMs().tailMap(timeMs).values());
   }
 
   /** Stops the job, and says whether its results, and a replay of them, pass {@code verify}. */
   boolean stopAndVerify() {
-    String to = "--to=" + witness.delaysMs().lastKey();
+    String to = "--to=" + observer.delaysMs().lastKey();
     close();
     String replayed = name() + ".replayed";
     return passes("verify", "verify", "--job=" + job, to)
@@ -148,7 +148,7 @@ final class FailoverTrial implements AutoCloseable {
   }
 
   private int publisher() {
-    return witness.publisher().startsWith("merger-0") ? 0 : 1;
+    return observer.publisher().startsWith("merger-0") ? 0 : 1;
   }
 
   private List<Long> awaitDelays(long firstCloseMs, long lastCloseMs) {
@@ -156,8 +156,8 @@ final class FailoverTrial implements AutoCloseable {
         LongStream.iterate(firstCloseMs, ms -> ms <= lastCloseMs, ms -> ms + WINDOW_MS)
             .boxed()
             .toList();
-    await("results", () -> witness.delaysMs().keySet().containsAll(closes));
-    return closes.stream().map(witness.delaysMs()::get).toList();
+    await("results", () -> observer.delaysMs().keySet().containsAll(closes));
+    return closes.stream().map(observer.delaysMs()::get).toList();
   }
 
   private ChildProcess launchMerger(int index) {

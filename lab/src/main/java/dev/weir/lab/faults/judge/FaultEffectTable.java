@@ -22,16 +22,18 @@ final class FaultEffectTable {
   static void print(List<RunLog> runs, PrintWriter out) {
     Map<String, Row> rows = new TreeMap<>();
     for (RunLog run : runs) {
-      for (InjectedFault strike : run.strikes()) {
+      for (InjectedFault injected : run.strikes()) {
         Row row =
             row(
                 rows,
-                InjectedFault.words(strike.fault()) + ": " + InjectedFault.words(strike.target()));
-        row.strikes().add(strike);
-        row.windows().addAll(run.touchedBy(strike));
+                InjectedFault.words(injected.fault())
+                    + ": "
+                    + InjectedFault.words(injected.target()));
+        row.strikes().add(injected);
+        row.windows().addAll(run.touchedBy(injected));
       }
       run.warmWindows().stream()
-          .filter(window -> run.strikes().stream().noneMatch(strike -> strike.touches(window)))
+          .filter(window -> run.strikes().stream().noneMatch(injected -> injected.touches(window)))
           .forEach(row(rows, "(none)").windows()::add);
     }
     out.printf(
@@ -50,8 +52,8 @@ final class FaultEffectTable {
                 medianAndWorst(row.windows().stream().mapToLong(WindowOutcome::delayMs)),
                 medianAndWorst(
                     row.strikes().stream()
-                        .filter(strike -> strike.backMs() != InjectedFault.NEVER)
-                        .mapToLong(strike -> strike.backMs() - strike.undoneMs()))));
+                        .filter(injected -> injected.backMs() != InjectedFault.NEVER)
+                        .mapToLong(injected -> injected.backMs() - injected.undoneMs()))));
   }
 
   private static Row row(Map<String, Row> rows, String name) {

@@ -65,12 +65,12 @@ public enum PerformanceGoal {
     List<String> late = new ArrayList<>();
     int touched = 0;
     for (RunLog run : runs) {
-      for (InjectedFault strike : run.strikes()) {
-        List<WindowOutcome> windows = run.chargedTo(strike);
+      for (InjectedFault injected : run.strikes()) {
+        List<WindowOutcome> windows = run.chargedTo(injected);
         touched += windows.size();
         windows.stream()
             .filter(WindowOutcome::wasLate)
-            .forEach(w -> late.add(blame(run, strike, List.of(w))));
+            .forEach(w -> late.add(blame(run, injected, List.of(w))));
       }
     }
     return new CheckedClaim(
@@ -84,13 +84,13 @@ public enum PerformanceGoal {
     List<String> breaches = new ArrayList<>();
     int flagged = 0;
     for (RunLog run : runs) {
-      for (InjectedFault strike : run.strikes()) {
+      for (InjectedFault injected : run.strikes()) {
         List<WindowOutcome> missing =
-            run.chargedTo(strike).stream().filter(WindowOutcome::missesInput).toList();
+            run.chargedTo(injected).stream().filter(WindowOutcome::missesInput).toList();
         flagged += missing.size();
         if (missing.size() > 1
-            || missing.stream().anyMatch(w -> w.endMs() - strike.startMs() >= EARLY_MS)) {
-          breaches.add(blame(run, strike, missing));
+            || missing.stream().anyMatch(w -> w.endMs() - injected.startMs() >= EARLY_MS)) {
+          breaches.add(blame(run, injected, missing));
         }
       }
     }
@@ -125,11 +125,11 @@ public enum PerformanceGoal {
   private static CheckedClaim costsOneWindow(List<RunLog> runs) {
     List<String> breaches = new ArrayList<>();
     for (RunLog run : runs) {
-      for (InjectedFault strike : run.strikes()) {
+      for (InjectedFault injected : run.strikes()) {
         List<WindowOutcome> hurt =
-            run.chargedTo(strike).stream().filter(w -> w.wasLate() || w.wasDegraded()).toList();
+            run.chargedTo(injected).stream().filter(w -> w.wasLate() || w.wasDegraded()).toList();
         if (hurt.size() > 1) {
-          breaches.add(blame(run, strike, hurt));
+          breaches.add(blame(run, injected, hurt));
         }
       }
     }
@@ -192,9 +192,9 @@ public enum PerformanceGoal {
     return runs.stream().mapToInt(run -> run.strikes().size()).sum();
   }
 
-  static String blame(RunLog run, InjectedFault strike, List<WindowOutcome> windows) {
+  static String blame(RunLog run, InjectedFault injected, List<WindowOutcome> windows) {
     return "%s: %s after %s"
         .formatted(
-            run.name(), windows.stream().map(WindowOutcome::toText).toList(), strike.toText());
+            run.name(), windows.stream().map(WindowOutcome::toText).toList(), injected.toText());
   }
 }

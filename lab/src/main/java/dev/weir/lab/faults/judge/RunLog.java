@@ -91,32 +91,35 @@ public record RunLog(
   boolean skewedABroker() {
     return strikes.stream()
         .filter(
-            strike -> strike.fault() == Fault.CLOCK_AHEAD || strike.fault() == Fault.CLOCK_BEHIND)
-        .anyMatch(strike -> strike.victim().startsWith("broker"));
+            injected ->
+                injected.fault() == Fault.CLOCK_AHEAD || injected.fault() == Fault.CLOCK_BEHIND)
+        .anyMatch(injected -> injected.victim().startsWith("broker"));
   }
 
   /** If so, acknowledged events were destroyed on purpose. */
   boolean hadOperator() {
-    return strikes.stream().anyMatch(strike -> strike.fault().isOperators());
+    return strikes.stream().anyMatch(injected -> injected.fault().isOperators());
   }
 
-  List<WindowOutcome> touchedBy(InjectedFault strike) {
-    return windows.stream().filter(strike::touches).toList();
+  List<WindowOutcome> touchedBy(InjectedFault injected) {
+    return windows.stream().filter(injected::touches).toList();
   }
 
   /**
    * The windows that a fault answers for when faults come one at a time. Where two touch a window,
    * it goes to the later if that began before the result arrived, and else to the earlier.
    */
-  List<WindowOutcome> chargedTo(InjectedFault strike) {
-    return touchedBy(strike).stream().filter(w -> culprit(w).equals(Optional.of(strike))).toList();
+  List<WindowOutcome> chargedTo(InjectedFault injected) {
+    return touchedBy(injected).stream()
+        .filter(w -> culprit(w).equals(Optional.of(injected)))
+        .toList();
   }
 
   private Optional<InjectedFault> culprit(WindowOutcome window) {
     List<InjectedFault> touching =
-        strikes.stream().filter(strike -> strike.touches(window)).toList();
+        strikes.stream().filter(injected -> injected.touches(window)).toList();
     return touching.stream()
-        .filter(strike -> strike.startMs() < window.endMs() + window.delayMs())
+        .filter(injected -> injected.startMs() < window.endMs() + window.delayMs())
         .reduce((earlier, later) -> later)
         .or(() -> touching.stream().findFirst());
   }

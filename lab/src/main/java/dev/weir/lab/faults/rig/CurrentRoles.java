@@ -31,20 +31,20 @@ public final class CurrentRoles implements AutoCloseable {
 
   private record Heard(NodeStatus status, long atMs) {}
 
-  private final TestCluster rig;
+  private final TestCluster cluster;
   private final TopicNames topics;
   private final Admin admin;
   private final List<TopicSubscription> subscriptions = new ArrayList<>();
   private final Map<String, Heard> statuses = new ConcurrentHashMap<>();
   private final Map<Integer, String> publishers = new ConcurrentHashMap<>();
 
-  public CurrentRoles(TestCluster rig, TopicNames topics, int shards) {
-    this.rig = rig;
+  public CurrentRoles(TestCluster cluster, TopicNames topics, int shards) {
+    this.cluster = cluster;
     this.topics = topics;
-    admin = rig.kafka().admin();
-    subscriptions.add(new TopicSubscription(rig.kafka(), topics.status(), 1, this::hearStatus));
+    admin = cluster.kafka().admin();
+    subscriptions.add(new TopicSubscription(cluster.kafka(), topics.status(), 1, this::hearStatus));
     subscriptions.add(
-        new TopicSubscription(rig.kafka(), topics.ledger(), shards, this::hearLedger));
+        new TopicSubscription(cluster.kafka(), topics.ledger(), shards, this::hearLedger));
   }
 
   private void hearStatus(ConsumerRecord<byte[], byte[]> record) {
@@ -91,19 +91,19 @@ public final class CurrentRoles implements AutoCloseable {
   public Optional<FaultableHost> controller() {
     return answer(admin.describeMetadataQuorum().quorumInfo())
         .filter(quorum -> quorum.leaderId() >= 0)
-        .map(quorum -> rig.brokers().get(quorum.leaderId()));
+        .map(quorum -> cluster.brokers().get(quorum.leaderId()));
   }
 
   public Optional<FaultableHost> groupCoordinator() {
     return answer(admin.describeConsumerGroups(List.of(topics.group())).all())
-        .map(groups -> rig.brokers().get(groups.get(topics.group()).coordinator().id()));
+        .map(groups -> cluster.brokers().get(groups.get(topics.group()).coordinator().id()));
   }
 
   /** That of shard 0. */
   public Optional<FaultableHost> transactionCoordinator() {
     String id = topics.transactionalId(0);
     return answer(admin.describeTransactions(List.of(id)).description(id))
-        .map(transaction -> rig.brokers().get(transaction.coordinatorId()));
+        .map(transaction -> cluster.brokers().get(transaction.coordinatorId()));
   }
 
   /** Whether a host has shown, since a time, that it does its full share. */
@@ -124,7 +124,7 @@ public final class CurrentRoles implements AutoCloseable {
   }
 
   private boolean answers(FaultableHost broker) {
-    String id = Integer.toString(rig.brokers().indexOf(broker));
+    String id = Integer.toString(cluster.brokers().indexOf(broker));
     return answer(
             admin
                 .describeConfigs(List.of(new ConfigResource(ConfigResource.Type.BROKER, id)))

@@ -22,9 +22,9 @@ public final class NetworkNamespace {
     ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
     builder.environment().put("WEIR_NO_BUILD", "1");
     Process process = builder.start();
-    CleanupOnExit will = CleanupOnExit.of("kill -9 \"$1\"", Long.toString(process.pid()));
+    CleanupOnExit cleanup = CleanupOnExit.of("kill -9 \"$1\"", Long.toString(process.pid()));
     int exitCode = process.waitFor();
-    will.revoke();
+    cleanup.revoke();
     return exitCode;
   }
 }

@@ -12,12 +12,12 @@ import org.apache.kafka.common.TopicPartition;
  */
 public final class PowerCutEmulator {
 
-  private final TestCluster rig;
+  private final TestCluster cluster;
   private final TopicAdmin admin;
   private Map<TopicPartition, Long> onDisk = Map.of();
 
-  public PowerCutEmulator(TestCluster rig, TopicAdmin admin) {
-    this.rig = rig;
+  public PowerCutEmulator(TestCluster cluster, TopicAdmin admin) {
+    this.cluster = cluster;
     this.admin = admin;
   }
 
@@ -29,19 +29,19 @@ public final class PowerCutEmulator {
   /** Returns once every broker serves again, with about how many offsets each topic has lost. */
   public Map<String, Long> cut(long outageMs) {
     Map<TopicPartition, Long> ends = unflushedEnds();
-    rig.brokers().parallelStream().forEach(FaultableHost::kill);
+    cluster.brokers().parallelStream().forEach(FaultableHost::kill);
     Map<String, Long> lost = new HashMap<>();
     ends.forEach(
         (partition, end) -> {
           long kept = onDisk.getOrDefault(partition, 0L);
-          rig.brokers().stream()
+          cluster.brokers().stream()
               .filter(broker -> broker.holds(partition))
               .forEach(broker -> broker.cutLog(partition, kept));
           lost.merge(partition.topic(), end - kept, Long::sum);
         });
     onDisk = Map.of();
     Wait.millis(outageMs);
-    rig.startBrokers();
+    cluster.startBrokers();
     return lost;
   }
 

@@ -52,7 +52,7 @@ final class OverloadedCluster implements AutoCloseable {
   private final Path folder;
   private final Path kafkaFolder;
   private final Consumer<String> say;
-  private final TestCluster rig;
+  private final TestCluster cluster;
   private final TopicNames topics = new TopicNames(NAMESPACE);
   private final List<ChildProcess> pumps = new ArrayList<>();
   private final List<WindowReport> reports = new CopyOnWriteArrayList<>();
@@ -90,7 +90,7 @@ final class OverloadedCluster implements AutoCloseable {
             /* fakeClocks= */ false,
             Map.of("log.retention.check.interval.ms", "1000"));
     List<String> brokerFlags = List.of("-Xms1g", "-Xmx1g", "-Xmn512m", "-XX:+UseParallelGC");
-    rig =
+    cluster =
         new TestCluster(
             spec, new TestCluster.Placement(options.brokers, kafkaFolder, brokerFlags, this::seat));
   }
@@ -122,21 +122,22 @@ final class OverloadedCluster implements AutoCloseable {
         "Readers on cores %s, mergers on %s, and %d brokers with their pumps on %s"
             .formatted(seating.readers(), seating.mergers(), options.brokers, seating.kafka()));
     seating.kafka().confine(ProcessHandle.current().pid()); // Brokers and pumps inherit this.
-    rig.startBrokers();
+    cluster.startBrokers();
     ChildProcess maker = ChildProcess.start(firehose("topic"), folder.resolve("topic.log"));
     if (maker.awaitExit(PATIENCE) != 0) {
       throw new SetupException("Cannot make the input topic:\n" + maker.lastLines(10));
     }
     nodes().forEach(FaultableHost::start);
-    if (!Wait.until(PATIENCE, () -> JobManifest.read(rig.kafka(), topics).isPresent())) {
+    if (!Wait.until(PATIENCE, () -> JobManifest.read(cluster.kafka(), topics).isPresent())) {
       throw new SetupException("No node began the job. Their logs are in " + folder);
     }
     roles =
-        new CurrentRoles(rig, topics, JobManifest.read(rig.kafka(), topics).orElseThrow().shards());
+        new CurrentRoles(
+            cluster, topics, JobManifest.read(cluster.kafka(), topics).orElseThrow().shards());
     if (!awaitBack(nodes(), 0)) {
       throw new SetupException("Not every node was given work. Their logs are in " + folder);
     }
-    try (TopicAdmin admin = new TopicAdmin(rig.kafka())) {
+    try (TopicAdmin admin = new TopicAdmin(cluster.kafka())) {
       admin.set(topics.partials(), Map.of("retention.ms", "60000", "segment.ms", "15000"));
     }
     long startSeconds = (System.currentTimeMillis() + PUMP_LEAD_MS) / 1000;
@@ -152,7 +153,7 @@ final class OverloadedCluster implements AutoCloseable {
       command.addAll(List.of("--broker=" + id, "--start=" + startSeconds));
       pumps.add(ChildProcess.start(command, folder.resolve("pump-" + id + ".log")));
     }
-    judge = new ResultJudge(rig.kafka(), INPUT, List.of(NAMESPACE), options.brokers);
+    judge = new ResultJudge(cluster.kafka(), INPUT, List.of(NAMESPACE), options.brokers);
     watching = watcher.scheduleWithFixedDelay(this::watch, 0, 200, TimeUnit.MILLISECONDS);
   }
 
@@ -160,7 +161,7 @@ final class OverloadedCluster implements AutoCloseable {
     return InstallDirectory.weir(
         "firehose",
         command,
-        "--bootstrap=" + rig.kafka().bootstrap(),
+        "--bootstrap=" + cluster.kafka().bootstrap(),
         "--topic=" + INPUT,
         "--partitions=" + options.partitions,
         "--campaigns=" + options.campaigns,
@@ -184,7 +185,7 @@ final class OverloadedCluster implements AutoCloseable {
   }
 
   List<FaultableHost> nodes() {
-    return rig.nodes();
+    return cluster.nodes();
   }
 
   List<FaultableHost> readers() {
@@ -192,7 +193,7 @@ final class OverloadedCluster implements AutoCloseable {
   }
 
   List<FaultableHost> brokers() {
-    return rig.brokers();
+    return cluster.brokers();
   }
 
   CoreSet coreOf(FaultableHost node) {
@@ -226,7 +227,7 @@ final class OverloadedCluster implements AutoCloseable {
         Wait.until(
             PATIENCE,
             () -> {
-              rig.reviveCrashed();
+              cluster.reviveCrashed();
               return hosts.stream().allMatch(host -> isBack(host, sinceMs));
             });
     if (!back) {
@@ -253,7 +254,7 @@ final class OverloadedCluster implements AutoCloseable {
       problems.add(
           watching.isDone() ? "the judge failed" : "the pumps fell silent; see their logs");
     }
-    rig.reviveCrashed();
+    cluster.reviveCrashed();
   }
 
   List<WindowReport> reports() {
@@ -261,7 +262,7 @@ final class OverloadedCluster implements AutoCloseable {
   }
 
   List<String> problems() {
-    return Stream.of(problems, rig.crashes(), strays).flatMap(List::stream).toList();
+    return Stream.of(problems, cluster.crashes(), strays).flatMap(List::stream).toList();
   }
 
   @Override
@@ -274,7 +275,7 @@ final class OverloadedCluster implements AutoCloseable {
     if (roles != null) {
       roles.close();
     }
-    rig.close();
+    cluster.close();
     for (FaultableHost broker : brokers()) {
       Path log = kafkaFolder.resolve(broker.name()).resolve("kafka.log");
       if (Files.exists(log)) {

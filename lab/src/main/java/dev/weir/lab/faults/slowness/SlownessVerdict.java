@@ -80,12 +80,13 @@ final class SlownessVerdict {
 
     List<DisturbanceEpisode> episodes =
         runs.stream().flatMap(run -> run.episodes().stream()).toList();
-    List<DisturbanceEpisode> duds = episodes.stream().filter(episode -> !episode.fired()).toList();
+    List<DisturbanceEpisode> unfired =
+        episodes.stream().filter(episode -> !episode.fired()).toList();
     check(
-        duds.stream().allMatch(dud -> dud.kind().experiment == ExperimentKind.NODES),
+        unfired.stream().allMatch(dud -> dud.kind().experiment == ExperimentKind.NODES),
         "%d of %d episodes fired, and only those count"
-            .formatted(episodes.size() - duds.size(), episodes.size()));
-    duds.forEach(dud -> note(dud.toText()));
+            .formatted(episodes.size() - unfired.size(), episodes.size()));
+    unfired.forEach(dud -> note(dud.toText()));
     if (episodes.stream()
         .anyMatch(e -> e.kind() != DisturbanceEpisode.Kind.RUNG && e.readers() < FEWEST_READERS)) {
       check(false, "The targets are for at least " + FEWEST_READERS + " readers");
@@ -98,16 +99,16 @@ final class SlownessVerdict {
         .noneMatch(episode -> episode.kind().experiment == ExperimentKind.NODES)) {
       return;
     }
-    List<DisturbanceCost> blows = blows(runs, ExperimentKind.NODES);
+    List<DisturbanceCost> costs = blows(runs, ExperimentKind.NODES);
     List<WindowReport> windows = runs.stream().flatMap(run -> spanOfNodes(run).stream()).toList();
     check(
-        blows.size() >= fewest,
-        "%d disturbances of one node (%d needed)".formatted(blows.size(), fewest));
-    share(0.99, blows, DisturbanceCost::onTime, "disturbances left every window on time");
-    share(0.95, blows, DisturbanceCost::hasAllInput, "disturbances left no input missing");
+        costs.size() >= fewest,
+        "%d disturbances of one node (%d needed)".formatted(costs.size(), fewest));
+    share(0.99, costs, DisturbanceCost::onTime, "disturbances left every window on time");
+    share(0.95, costs, DisturbanceCost::hasAllInput, "disturbances left no input missing");
     share(
         0.9,
-        blows,
+        costs,
         DisturbanceCost::isNearUsual,
         "disturbances left the median spend bound within ±2% or 1.5 times the usual");
     share(0.99, windows, WindowReport::onTime, "windows, disturbed or not, were on time");
@@ -121,8 +122,8 @@ final class SlownessVerdict {
     note(
         "%-15s %5s %5s %8s %5s %5s %9s %9s %12s"
             .formatted("", "count", "late", "missing", "open", "wide", "usual", "median", "worst"));
-    blows.stream()
-        .collect(groupingBy(blow -> blow.episode().kind(), TreeMap::new, toList()))
+    costs.stream()
+        .collect(groupingBy(cost -> cost.episode().kind(), TreeMap::new, toList()))
         .forEach((kind, some) -> note(row(kind, some)));
     note(
         "A median of %s of the events was decoded"
@@ -139,30 +140,30 @@ final class SlownessVerdict {
         window -> window.endMs() >= ends.getMin() && window.endMs() <= ends.getMax());
   }
 
-  private static String row(DisturbanceEpisode.Kind kind, List<DisturbanceCost> blows) {
-    List<Double> bounds = blows.stream().map(DisturbanceCost::bound).toList();
+  private static String row(DisturbanceEpisode.Kind kind, List<DisturbanceCost> costs) {
+    List<Double> bounds = costs.stream().map(DisturbanceCost::bound).toList();
     return "%-15s %5d %5d %8d %5d %5d %9s %9s %12s"
         .formatted(
             kind,
-            blows.size(),
-            blows.size() - count(blows, DisturbanceCost::onTime),
-            blows.size() - count(blows, DisturbanceCost::hasAllInput),
-            blows.size() - count(blows, DisturbanceCost::isFinite),
-            blows.size() - count(blows, DisturbanceCost::isNearUsual),
-            percent(quantile(blows.stream().map(DisturbanceCost::usualBound).toList(), 0.5)),
+            costs.size(),
+            costs.size() - count(costs, DisturbanceCost::onTime),
+            costs.size() - count(costs, DisturbanceCost::hasAllInput),
+            costs.size() - count(costs, DisturbanceCost::isFinite),
+            costs.size() - count(costs, DisturbanceCost::isNearUsual),
+            percent(quantile(costs.stream().map(DisturbanceCost::usualBound).toList(), 0.5)),
             percent(quantile(bounds, 0.5)),
             percent(quantile(bounds, 1)));
   }
 
-  private void judgeBroker(List<DisturbanceCost> blows) {
-    if (!blows.isEmpty()) {
-      List<WindowReport> later = blows.stream().flatMap(b -> b.windows().stream().skip(1)).toList();
+  private void judgeBroker(List<DisturbanceCost> costs) {
+    if (!costs.isEmpty()) {
+      List<WindowReport> later = costs.stream().flatMap(b -> b.windows().stream().skip(1)).toList();
       share(
           1,
           later,
           SlownessVerdict::isSound,
           "windows after the first with a slow broker were on time, with all input");
-      blows.forEach(this::noteBounds);
+      costs.forEach(this::noteBounds);
     }
   }
 
@@ -284,11 +285,11 @@ final class SlownessVerdict {
                 percent(Quantiles.of(uses, CpuCoreTicks.Use::stolen).max())));
   }
 
-  private void noteBounds(DisturbanceCost blow) {
+  private void noteBounds(DisturbanceCost cost) {
     note(
         "%s: median spend bound at worst ±%s, usually ±%s"
             .formatted(
-                blow.episode().evidence(), percent(blow.bound()), percent(blow.usualBound())));
+                cost.episode().evidence(), percent(cost.bound()), percent(cost.usualBound())));
   }
 
   private void note(String detail) {

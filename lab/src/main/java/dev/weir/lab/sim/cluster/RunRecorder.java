@@ -55,8 +55,8 @@ public final class RunRecorder {
     parser = new ResultParser(job);
   }
 
-  void appended(PackedBatch block, long windowMs) {
-    truths.computeIfAbsent(windowMs, w -> new ExactWindowAnswers()).add(block);
+  void appended(PackedBatch batch, long windowMs) {
+    truths.computeIfAbsent(windowMs, w -> new ExactWindowAnswers()).add(batch);
   }
 
   void sent(Partial partial, int bytes) {

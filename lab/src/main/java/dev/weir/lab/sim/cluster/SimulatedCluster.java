@@ -34,7 +34,7 @@ public final class SimulatedCluster {
 
   private static final double RATE_WORTH_MORE_THREADS = 2e6;
 
-  private final SimulationConfig blueprint;
+  private final SimulationConfig config;
   private final CompiledJob layout;
   private final SplittableRandom random;
   private final Network network;
@@ -45,7 +45,7 @@ public final class SimulatedCluster {
   private final RescueTopic rescueTopic;
   private final SimulatedConsumerGroup group = new SimulatedConsumerGroup(this);
   private final Invariants invariants = new Invariants(this);
-  private final RunRecorder witness;
+  private final RunRecorder recorder;
   private final NavigableMap<Long, List<Runnable>> agenda = new TreeMap<>();
   private long nowMs = SimulatedJobs.START_MS;
   private int nodesStarted;
@@ -55,26 +55,26 @@ public final class SimulatedCluster {
   int partialsToRepeat;
   int partialsToCorrupt;
 
-  public SimulatedCluster(SimulationConfig blueprint) {
-    this.blueprint = blueprint;
-    layout = new CompiledJob(blueprint.job());
-    random = new SplittableRandom(blueprint.seed());
-    witness = new RunRecorder(blueprint.job(), blueprint.shards());
-    network = new Network(blueprint.hardware(), nowMs, STEP_MS, blueprint.seed());
+  public SimulatedCluster(SimulationConfig config) {
+    this.config = config;
+    layout = new CompiledJob(config.job());
+    random = new SplittableRandom(config.seed());
+    recorder = new RunRecorder(config.job(), config.shards());
+    network = new Network(config.hardware(), nowMs, STEP_MS, config.seed());
     brokers =
-        IntStream.range(0, blueprint.hardware().brokers())
+        IntStream.range(0, config.hardware().brokers())
             .mapToObj(id -> new SimulatedBroker(id, network.addBroker()))
             .toList();
     rescueTopic = new RescueTopic(broker(2));
     partitions =
-        IntStream.range(0, blueprint.partitions())
+        IntStream.range(0, config.partitions())
             .mapToObj(p -> new SimulatedPartition(List.of(broker(p), broker(p + 1), broker(p + 2))))
             .toList();
     shards =
-        IntStream.range(0, blueprint.shards())
+        IntStream.range(0, config.shards())
             .mapToObj(s -> new SimulatedShardTopics(broker(s + 1)))
             .toList();
-    blueprint.machines().forEach(this::start);
+    config.machines().forEach(this::start);
   }
 
   /** Throws if an invariant breaks, and names the seed. */
@@ -85,7 +85,7 @@ public final class SimulatedCluster {
       }
     } catch (RuntimeException e) {
       throw new IllegalStateException(
-          "Seed %d failed after %d ms. %s".formatted(blueprint.seed(), elapsedMs(), e.getMessage()),
+          "Seed %d failed after %d ms. %s".formatted(config.seed(), elapsedMs(), e.getMessage()),
           e);
     }
   }
@@ -97,10 +97,9 @@ public final class SimulatedCluster {
       agenda.pollFirstEntry().getValue().forEach(Runnable::run);
     }
     brokers.forEach(broker -> broker.advance(nowMs));
-    partitions.forEach(partition -> partition.step(nowMs, witness::appended));
+    partitions.forEach(partition -> partition.step(nowMs, recorder::appended));
     network.beginStep(nowMs);
-    boolean heavy =
-        blueprint.producers().traffic().load().eventsPerSecond() > RATE_WORTH_MORE_THREADS;
+    boolean heavy = config.producers().traffic().load().eventsPerSecond() > RATE_WORTH_MORE_THREADS;
     (heavy ? nodes.parallelStream() : nodes.stream()).forEach(node -> node.work(nowMs));
     nodes.forEach(node -> node.send(nowMs));
     group.step();
@@ -109,8 +108,8 @@ public final class SimulatedCluster {
   }
 
   private void produce() {
-    long[][] batches = blueprint.producers().batches(elapsedMs(), elapsedMs() + STEP_MS);
-    boolean aborted = blueprint.producers().traffic().isAborted(elapsedMs());
+    long[][] batches = config.producers().batches(elapsedMs(), elapsedMs() + STEP_MS);
+    boolean aborted = config.producers().traffic().isAborted(elapsedMs());
     for (int p = 0; p < batches.length; p++) {
       partitions.get(p).produce(batches[p], aborted);
       if (batchesToRepeat > 0 && batches[p].length > 0) {
@@ -141,7 +140,7 @@ public final class SimulatedCluster {
 
   /** What a client and the log have seen. */
   public RunRecorder witness() {
-    return witness;
+    return recorder;
   }
 
   void after(long delayMs, Runnable action) {
@@ -163,12 +162,12 @@ public final class SimulatedCluster {
 
   void saveSamplingRecord(BatchScanner.Output output) {
     invariants.saved(output.samplingRecord());
-    witness.sampled(output.samplingRecord());
+    recorder.sampled(output.samplingRecord());
   }
 
   void savePartial(int shard, Partial partial, byte[] bytes) {
     invariants.saved(shard, partial);
-    witness.sent(partial, bytes.length);
+    recorder.sent(partial, bytes.length);
     byte[] stored = bytes;
     if (partialsToCorrupt > 0) {
       partialsToCorrupt--;
@@ -185,7 +184,7 @@ public final class SimulatedCluster {
 
   /** What producers are sending now, in all. */
   double inputBytesPerSecond() {
-    Traffic traffic = blueprint.producers().traffic();
+    Traffic traffic = config.producers().traffic();
     return PackedBatch.BYTES_PER_OFFSET
         * traffic.load().eventsPerSecond()
         * Math.max(1, traffic.bursts().factorAt(elapsedMs()));
@@ -204,33 +203,31 @@ public final class SimulatedCluster {
   void commit(int partition, SimulatedConsumerGroup.Commit commit) {
     group.commit(partition, commit);
     Checkpoint checkpoint = commit.checkpoint();
-    if (!blueprint.keepsLog() && checkpoint.owedFromMs() == checkpoint.windowMs()) {
+    if (!config.keepsLog() && checkpoint.owedFromMs() == checkpoint.windowMs()) {
       // A rescuer may be reading the same offsets.
       after(
-          blueprint.job().deadlineMs(),
-          () -> partition(partition).forgetBefore(checkpoint.offset()));
+          config.job().deadlineMs(), () -> partition(partition).forgetBefore(checkpoint.offset()));
     }
   }
 
   void published(Result result, MergeDecision decision, long appendedMs, long visibleMs) {
     invariants.published(result, decision);
-    witness.received(result, decision, appendedMs, visibleMs);
+    recorder.received(result, decision, appendedMs, visibleMs);
   }
 
   void announce(int shard, SamplePlan plan) {
     byte[] bytes = plan.toBytes();
-    witness.planned(bytes.length);
+    recorder.planned(bytes.length);
     shard(shard)
-        .announce(SamplePlan.parse(bytes).orElseThrow(), nowMs + STEP_MS + blueprint.planDelayMs());
+        .announce(SamplePlan.parse(bytes).orElseThrow(), nowMs + STEP_MS + config.planDelayMs());
   }
 
   BatchScanner.Setup scanning(Decoder decoder) {
-    return new BatchScanner.Setup(
-        layout, decoder, blueprint.seed(), shards.size(), (p, o, why) -> {});
+    return new BatchScanner.Setup(layout, decoder, config.seed(), shards.size(), (p, o, why) -> {});
   }
 
   void mark(NotableEvent mark) {
-    witness.mark(mark);
+    recorder.mark(mark);
   }
 
   long nowMs() {
@@ -238,7 +235,7 @@ public final class SimulatedCluster {
   }
 
   SimulationConfig blueprint() {
-    return blueprint;
+    return config;
   }
 
   CompiledJob layout() {

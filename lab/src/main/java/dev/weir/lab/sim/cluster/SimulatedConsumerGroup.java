@@ -63,7 +63,7 @@ final class SimulatedConsumerGroup {
     }
     if (!evenedOut && partitionEvents().length > 0) {
       evenedOut = true;
-      if (placement().relief() < RELIEF_WORTH_A_REBALANCE) {
+      if (placement().peakLoadRatio() < RELIEF_WORTH_A_REBALANCE) {
         unsettle();
       }
     }

@@ -28,7 +28,7 @@ final class SimulatedInputLog implements InputLog {
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final ThreadClock clock;
-  private final CpuCosts prices;
+  private final CpuCosts costs;
   private final long offsetsPerResponse;
   private final LongConsumer chargeNs;
   private final Map<Integer, Leader> leaders = new HashMap<>();
@@ -46,7 +46,7 @@ final class SimulatedInputLog implements InputLog {
     this.clock = clock;
     this.offsetsPerResponse = offsetsPerResponse;
     this.chargeNs = chargeNs;
-    prices = cluster.blueprint().prices();
+    costs = cluster.blueprint().prices();
   }
 
   /** Lets brokers answer what reaches them in this step, whether or not the client is busy. */
@@ -176,11 +176,11 @@ final class SimulatedInputLog implements InputLog {
             Fetched<EventBatch> fetched =
                 read(connection.broker(), want, room - offsets, offsets == 0);
             answers.put(want.partition(), fetched);
-            for (EventBatch block : fetched.batches()) {
-              offsets += block.nextOffset() - block.baseOffset();
+            for (EventBatch batch : fetched.batches()) {
+              offsets += batch.nextOffset() - batch.baseOffset();
             }
           }
-          long fetchNs = offsets * prices.fetchNs();
+          long fetchNs = offsets * costs.fetchNs();
           return new RequestQueue.Response(
               offsets * PackedBatch.BYTES_PER_OFFSET,
               () -> {
@@ -201,16 +201,16 @@ final class SimulatedInputLog implements InputLog {
       return Fetched.failed(Outcome.OUT_OF_RANGE);
     }
     long until = want.offset() + Math.min(room, want.mostBytes() / PackedBatch.BYTES_PER_OFFSET);
-    List<EventBatch> blocks = new ArrayList<>();
+    List<EventBatch> batches = new ArrayList<>();
     for (long offset = want.offset(); offset < ends.get().visible(); ) {
-      PackedBatch block = log.blockAt(offset);
-      if (block.nextOffset() > until && !(isFirst && blocks.isEmpty())) {
+      PackedBatch batch = log.blockAt(offset);
+      if (batch.nextOffset() > until && !(isFirst && batches.isEmpty())) {
         break;
       }
-      blocks.add(new Charged(block));
-      offset = block.nextOffset();
+      batches.add(new Charged(batch));
+      offset = batch.nextOffset();
     }
-    return new Fetched<>(Outcome.READ, blocks, ends.get().visible(), -1);
+    return new Fetched<>(Outcome.READ, batches, ends.get().visible(), -1);
   }
 
   /**
@@ -299,41 +299,41 @@ final class SimulatedInputLog implements InputLog {
 
   /** Charges for the scan when, and as often as, it is opened. */
   private final class Charged implements EventBatch {
-    private final EventBatch block;
+    private final EventBatch batch;
 
-    Charged(EventBatch block) {
-      this.block = block;
+    Charged(EventBatch batch) {
+      this.batch = batch;
     }
 
     @Override
     public long baseOffset() {
-      return block.baseOffset();
+      return batch.baseOffset();
     }
 
     @Override
     public long nextOffset() {
-      return block.nextOffset();
+      return batch.nextOffset();
     }
 
     @Override
     public long timestampMs() {
-      return block.timestampMs();
+      return batch.timestampMs();
     }
 
     @Override
     public int events() {
-      return block.events();
+      return batch.events();
     }
 
     @Override
     public int bytes() {
-      return block.bytes();
+      return batch.bytes();
     }
 
     @Override
     public Events open() {
-      chargeNs.accept(block.events() * prices.scanNs());
-      return block.open();
+      chargeNs.accept(batch.events() * costs.scanNs());
+      return batch.open();
     }
   }
 }

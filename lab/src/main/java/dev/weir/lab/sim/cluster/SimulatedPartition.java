@@ -26,7 +26,7 @@ final class SimulatedPartition {
 
   private final List<SimulatedBroker> replicas;
   private final Queue<Batch> waiting = new ArrayDeque<>();
-  private final NavigableMap<Long, PackedBatch> blocks = new TreeMap<>();
+  private final NavigableMap<Long, PackedBatch> batches = new TreeMap<>();
   private final NavigableMap<Long, Long> firstOffsetOfWindow = new TreeMap<>();
   private SimulatedBroker leader;
   private int epoch;
@@ -94,7 +94,7 @@ final class SimulatedPartition {
     visibleEnd = nowMs >= leader.stalledUntilMs ? end : visibleEnd;
     for (Batch batch = waiting.poll(); batch != null; batch = waiting.poll()) {
       PackedBatch block = new PackedBatch(end, leader.clockMs(), batch.events(), batch.aborted());
-      blocks.put(end, block);
+      batches.put(end, block);
       // A new leader's clock may be behind the last one's, but a window is a range of offsets.
       latestWindowMs = Math.max(latestWindowMs, SimulatedJobs.windowOf(block.timestampMs()));
       firstOffsetOfWindow.putIfAbsent(latestWindowMs, end);
@@ -111,12 +111,12 @@ final class SimulatedPartition {
 
   /** The block that holds an offset. */
   PackedBatch blockAt(long offset) {
-    return blocks.floorEntry(offset).getValue();
+    return batches.floorEntry(offset).getValue();
   }
 
   /** For the checks, which see even what retention has taken. */
   Collection<PackedBatch> between(long from, long to) {
-    return blocks.subMap(Objects.requireNonNullElse(blocks.floorKey(from), from), to).values();
+    return batches.subMap(Objects.requireNonNullElse(batches.floorKey(from), from), to).values();
   }
 
   long start() {
@@ -138,6 +138,6 @@ final class SimulatedPartition {
   /** Saves the simulator's own memory. */
   void forgetBefore(long offset) {
     // A cursor that looks for its window starts at the block before.
-    blocks.headMap(Objects.requireNonNullElse(blocks.floorKey(offset - 1), 0L)).clear();
+    batches.headMap(Objects.requireNonNullElse(batches.floorKey(offset - 1), 0L)).clear();
   }
 }

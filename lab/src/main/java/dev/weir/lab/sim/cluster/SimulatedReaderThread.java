@@ -28,7 +28,7 @@ final class SimulatedReaderThread {
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
-  private final CpuCosts prices;
+  private final CpuCosts costs;
   private final PackedDecoder decoder;
   private final ThreadClock clock = new ThreadClock(this::cpuNs);
   private final Reader reader;
@@ -45,14 +45,14 @@ final class SimulatedReaderThread {
   SimulatedReaderThread(SimulatedCluster cluster, SimulatedNode node, SplittableRandom ids) {
     this.cluster = cluster;
     this.node = node;
-    SimulationConfig blueprint = cluster.blueprint();
-    prices = blueprint.prices();
-    decoder = new PackedDecoder(blueprint.job());
+    SimulationConfig config = cluster.blueprint();
+    costs = config.prices();
+    decoder = new PackedDecoder(config.job());
     outbox = new SimulatedOutbox(cluster, node, this::reached);
     reader =
         new Reader(new Reader.Setup(cluster.scanning(decoder), false, this::post, ids::nextLong));
     reader.room(node.machine().room());
-    long offsets = (long) (node.machine().cores() * RESPONSE_MS * 1e6 / prices.exactNs());
+    long offsets = (long) (node.machine().cores() * RESPONSE_MS * 1e6 / costs.exactNs());
     log = new SimulatedInputLog(cluster, node, clock, offsets, ns -> chargedNs += ns);
     feed =
         new InputFeed(
@@ -76,7 +76,7 @@ final class SimulatedReaderThread {
   }
 
   long cpuNs() {
-    return chargedNs + decoder.decodes() * prices.decodeNs();
+    return chargedNs + decoder.decodes() * costs.decodeNs();
   }
 
   /** How long the oldest event that it could read for a live window has waited. */
@@ -171,7 +171,7 @@ final class SimulatedReaderThread {
     long bytes = output.samplingRecord().reservoirs().length;
     bytes += output.partials().stream().mapToLong(partial -> partial.toBytes().length).sum();
     chargedNs +=
-        prices.partialsNs(output.partials().stream().mapToLong(Partial::strata).sum(), bytes);
+        costs.partialsNs(output.partials().stream().mapToLong(Partial::strata).sum(), bytes);
     outbox.send(output, checkpoints, Math.max((double) cluster.nowMs(), clock.nowMs()));
   }
 

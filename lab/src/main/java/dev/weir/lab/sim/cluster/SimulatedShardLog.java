@@ -209,11 +209,11 @@ final class SimulatedShardLog implements ShardLog {
   public void render(Result result, MergeDecision decision) {
     if (!result.equals(rendered)) {
       rendered = result;
-      CpuCosts prices = cluster.blueprint().prices();
+      CpuCosts costs = cluster.blueprint().prices();
       Merging merging = mergingOfWindow.getOrDefault(result.windowMs(), new Merging());
       // It starts again if it has added a partial that is not used after all.
       boolean carriesOn = Set.copyOf(decision.partials()).containsAll(merging.added);
-      work(merging.allNs - (carriesOn ? merging.addedNs : 0) + rows(result) * prices.rowNs());
+      work(merging.allNs - (carriesOn ? merging.addedNs : 0) + rows(result) * costs.rowNs());
     }
   }
 

@@ -22,10 +22,10 @@ public final class ExactWindowAnswers {
   private final Map<Long, Alike> kinds = new HashMap<>();
   private long abortedOffsets;
 
-  public void add(PackedBatch block) {
-    abortedOffsets += block.nextOffset() - block.baseOffset() - block.events();
-    for (int i = 0; i < block.events(); i++) {
-      long event = block.event(i);
+  public void add(PackedBatch batch) {
+    abortedOffsets += batch.nextOffset() - batch.baseOffset() - batch.events();
+    for (int i = 0; i < batch.events(); i++) {
+      long event = batch.event(i);
       Alike alike = kinds.computeIfAbsent(PackedEvent.withCost(event, 0), kind -> new Alike());
       alike.events++;
       alike.cost += PackedEvent.cost(event);

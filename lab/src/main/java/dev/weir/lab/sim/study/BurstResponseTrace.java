@@ -41,10 +41,10 @@ record BurstResponseTrace(
   private static final double BAND = 0.1;
 
   static BurstResponseTrace of(
-      SimulationConfig blueprint, int windows, Consumer<SimulatedCluster> atEachSample) {
-    SimulatedCluster cluster = new SimulatedCluster(blueprint);
+      SimulationConfig config, int windows, Consumer<SimulatedCluster> atEachSample) {
+    SimulatedCluster cluster = new SimulatedCluster(config);
     List<List<Reading>> samples = new ArrayList<>();
-    BurstSchedule bursts = blueprint.producers().traffic().bursts();
+    BurstSchedule bursts = config.producers().traffic().bursts();
     double unsteadiness = 1;
     while (cluster.elapsedMs() < windows * SimulatedJobs.WINDOW_MS + 2_000) {
       samples.add(cluster.readers());

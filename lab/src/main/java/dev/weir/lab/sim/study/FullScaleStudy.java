@@ -74,9 +74,9 @@ public final class FullScaleStudy extends Study {
     List<SimulatedCluster.Reading> before = cluster.readers();
     cluster.runUntil(windows * SimulatedJobs.WINDOW_MS + 2_000);
 
-    RunRecorder witness = cluster.witness();
-    AuditReport report = witness.report(windows);
-    printWindows(report, witness, shards);
+    RunRecorder recorder = cluster.witness();
+    AuditReport report = recorder.report(windows);
+    printWindows(report, recorder, shards);
     DoubleSummaryStatistics busy = busy(before, cluster.readers());
     print(
         "%d of %d nodes read, using %s of their CPU on average and %s at most. %d shards, plans of"
@@ -88,14 +88,14 @@ public final class FullScaleStudy extends Study {
                     shards)
             + " up to %,d bytes, %d rebalances."
                 .formatted(
-                    witness.largestPlanBytes(), witness.marks().get(NotableEvent.REBALANCE)));
+                    recorder.largestPlanBytes(), recorder.marks().get(NotableEvent.REBALANCE)));
     AuditReport.Summary all = report.queries().get(0);
     demand(report.passed(), "a promise broke: " + report.violations());
     demand(
         Math.min(all.goodByGroup(), all.goodBySpend()) >= GOOD_ENOUGH, "too few answers are good");
   }
 
-  private void printWindows(AuditReport report, RunRecorder witness, int shards) {
+  private void printWindows(AuditReport report, RunRecorder recorder, int shards) {
     MarkdownTable table =
         new MarkdownTable(
             "events",
@@ -108,7 +108,7 @@ public final class FullScaleStudy extends Study {
             "cells a shard",
             "MB of partials in all");
     for (AuditReport.Window window : report.windows()) {
-      RunRecorder.Shuffle shuffle = witness.shuffle(report.windows().indexOf(window));
+      RunRecorder.Shuffle shuffle = recorder.shuffle(report.windows().indexOf(window));
       table.add(
           "%,d".formatted(window.events()),
           percent((double) window.eventsDecoded() / window.events(), 1),

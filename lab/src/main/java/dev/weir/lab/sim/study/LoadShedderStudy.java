@@ -130,9 +130,9 @@ public final class LoadShedderStudy extends Study {
   }
 
   private BurstResponseTrace respond(Case each) {
-    SimulationConfig blueprint = each.fleet().under(each.bursts(), readers, seed());
+    SimulationConfig config = each.fleet().under(each.bursts(), readers, seed());
     long planDelayMs = each.planIsLost() ? SimulationConfig.NEVER : LATE_PLAN_MS;
-    return BurstResponseTrace.of(blueprint.withPlanDelayMs(planDelayMs), WINDOWS, cluster -> {});
+    return BurstResponseTrace.of(config.withPlanDelayMs(planDelayMs), WINDOWS, cluster -> {});
   }
 
   /**

@@ -39,10 +39,6 @@ final class SamplingPipeline {
 
     /** As with a 10 s window and a 2 s deadline, when there is little to send. */
     static final Shape USUAL = new Shape(2, 50, 2);
-
-    Shape withReaders(int count) {
-      return new Shape(count, rounds, partials);
-    }
   }
 
   /** Small, so that a flood overflows. */

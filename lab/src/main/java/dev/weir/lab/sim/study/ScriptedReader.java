@@ -61,11 +61,11 @@ final class ScriptedReader {
     int[] reached = new int[width];
     for (int round = fromRound; round < toRound; round++) {
       for (int partition = number; partition < width; partition += shape.readers()) {
-        List<PackedBatch> blocks = blocksOf(window, partition, round, round + 1);
-        ReadBudget budget = budgets.at(partition, blocks.get(0).timestampMs());
+        List<PackedBatch> batches = blocksOf(window, partition, round, round + 1);
+        ReadBudget budget = budgets.at(partition, batches.get(0).timestampMs());
         stopped.set(partition, stopped.get(partition) || budget.keep() == 0);
         if (!stopped.get(partition)) {
-          pass(partition, blocks, budget);
+          pass(partition, batches, budget);
           reached[partition] = round + 1;
         }
       }
@@ -76,10 +76,10 @@ final class ScriptedReader {
     List<OffsetSpan> spans = new ArrayList<>();
     for (int partition = number; partition < width; partition += shape.readers()) {
       if (reached[partition] > 0) {
-        List<PackedBatch> blocks = blocksOf(window, partition, fromRound, reached[partition]);
+        List<PackedBatch> batches = blocksOf(window, partition, fromRound, reached[partition]);
         boolean closes = reached[partition] == shape.rounds();
         spans.add(
-            new OffsetSpan(partition, from(blocks), to(blocks), fromRound == 0, closes, false));
+            new OffsetSpan(partition, from(batches), to(batches), fromRound == 0, closes, false));
       }
     }
     long id = ((long) number << 32) + partialsMade++;
@@ -96,36 +96,36 @@ final class ScriptedReader {
     return all.subList(fromRound * each, toRound * each);
   }
 
-  private static long from(List<PackedBatch> blocks) {
-    return blocks.get(0).baseOffset();
+  private static long from(List<PackedBatch> batches) {
+    return batches.get(0).baseOffset();
   }
 
-  private static long to(List<PackedBatch> blocks) {
-    return blocks.get(blocks.size() - 1).nextOffset();
+  private static long to(List<PackedBatch> batches) {
+    return batches.get(batches.size() - 1).nextOffset();
   }
 
   /**
    * Passes one range. A reservoir takes the effort that is in force when a partial first meets it.
    */
-  private void pass(int partition, List<PackedBatch> blocks, ReadBudget budget) {
+  private void pass(int partition, List<PackedBatch> batches, ReadBudget budget) {
     effort = budget.decodesAll() ? 1 : budget.effort();
-    long from = from(blocks);
-    long length = (long) Math.ceil(budget.keep() * (double) (to(blocks) - from));
-    if (length == to(blocks) - from) {
-      blocks.forEach(block -> scanner.read(partition, block, budget.decodesAll()));
+    long from = from(batches);
+    long length = (long) Math.ceil(budget.keep() * (double) (to(batches) - from));
+    if (length == to(batches) - from) {
+      batches.forEach(batch -> scanner.read(partition, batch, budget.decodesAll()));
       return;
     }
     CircularSample arc =
         new CircularSample(
             from,
-            to(blocks),
+            to(batches),
             length,
             SamplingStage.rank(SamplingStage.INTAKE.stream(seed, partition), from));
     while (!arc.isComplete()) {
-      for (PackedBatch block : blocks) {
-        if (block.nextOffset() > arc.next() && block.baseOffset() < arc.pieceEnd()) {
+      for (PackedBatch batch : batches) {
+        if (batch.nextOffset() > arc.next() && batch.baseOffset() < arc.pieceEnd()) {
           scanner.readInRange(
-              partition, BatchSlice.of(block, arc.next(), arc.pieceEnd()), budget.decodesAll());
+              partition, BatchSlice.of(batch, arc.next(), arc.pieceEnd()), budget.decodesAll());
         }
       }
       arc.readTo(arc.pieceEnd());

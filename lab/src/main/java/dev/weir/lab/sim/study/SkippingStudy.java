@@ -87,14 +87,14 @@ public final class SkippingStudy extends Study {
   @Override
   void run() {
     Job job = asked.job.apply(confidence);
-    List<CoverageTraffic> subjects =
+    List<CoverageTraffic> trafficKinds =
         (hostile ? SkippingStudyTraffic.hostile() : SkippingStudyTraffic.tuning())
             .stream().filter(subject -> subject.name().matches(traffic)).toList();
     var setup =
         new SkippingTrial.Setup(job, rate, overloads, draws, Pattern.compile(campaign), seed());
     List<SkippingTrial> trials =
         inParallel(
-            subjects,
+            trafficKinds,
             BYTES_PER_DRAW * draws * overloads.size(),
             each -> new SkippingTrial(each, setup).run(windows));
     trials.forEach(trial -> counts.putAll(trial.counts()));

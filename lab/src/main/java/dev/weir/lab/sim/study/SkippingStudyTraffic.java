@@ -35,8 +35,8 @@ final class SkippingStudyTraffic {
   private SkippingStudyTraffic() {}
 
   /** Whether prices are log-normal and events independent. */
-  static boolean isLight(CoverageTraffic subject) {
-    return LIGHT.contains(subject);
+  static boolean isLight(CoverageTraffic traffic) {
+    return LIGHT.contains(traffic);
   }
 
   /** What the method was tuned on. */

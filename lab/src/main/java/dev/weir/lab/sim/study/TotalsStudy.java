@@ -59,10 +59,10 @@ public final class TotalsStudy extends Study {
 
   @Override
   void run() {
-    List<CoverageTraffic> subjects =
+    List<CoverageTraffic> trafficKinds =
         (hostile ? SkippingStudyTraffic.hostile() : SkippingStudyTraffic.tuning())
             .stream().filter(subject -> subject.name().matches(traffic)).toList();
-    List<Run> runs = inParallel(subjects, this::runs).stream().flatMap(List::stream).toList();
+    List<Run> runs = inParallel(trafficKinds, this::runs).stream().flatMap(List::stream).toList();
     printTotals(runs);
     printAudits(runs);
   }

@@ -120,18 +120,22 @@ public final class UnreadInputStudy extends Study {
 
   @Override
   void run() {
-    List<CoverageTraffic> subjects =
+    List<CoverageTraffic> trafficKinds =
         UnreadInputStudyTraffic.all().stream()
             .filter(each -> each.name().matches(traffic))
             .toList();
-    List<List<Trial>> trials = inParallel(subjects, this::trials);
-    print("worst measure's coverage: all rows", subjects, trials, t -> percent(t.rows.worst(), 1));
-    print("rows with unread events", subjects, trials, t -> percent(t.touched.worst(), 1));
-    print("groups without a row, together", subjects, trials, UnreadInputStudy::unlisted);
-    print("median spend bound", subjects, trials, UnreadInputStudy::medianArm);
-    for (int i = 0; i < subjects.size(); i++) {
+    List<List<Trial>> trials = inParallel(trafficKinds, this::trials);
+    print(
+        "worst measure's coverage: all rows",
+        trafficKinds,
+        trials,
+        t -> percent(t.rows.worst(), 1));
+    print("rows with unread events", trafficKinds, trials, t -> percent(t.touched.worst(), 1));
+    print("groups without a row, together", trafficKinds, trials, UnreadInputStudy::unlisted);
+    print("median spend bound", trafficKinds, trials, UnreadInputStudy::medianArm);
+    for (int i = 0; i < trafficKinds.size(); i++) {
       for (Trial trial : trials.get(i)) {
-        String name = subjects.get(i).name();
+        String name = trafficKinds.get(i).name();
         double worst = trial.rows.worst();
         demand(
             worst >= STATED
@@ -199,9 +203,9 @@ public final class UnreadInputStudy extends Study {
   private static Set<List<String>> groupsIn(Gap gap, WindowPopulation window) {
     ExactWindowAnswers truth = new ExactWindowAnswers();
     for (int partition = 0; partition < window.partitions().size(); partition++) {
-      for (PackedBatch block : window.partitions().get(partition)) {
-        if (gap.has(partition, block.timestampMs())) {
-          truth.add(block);
+      for (PackedBatch batch : window.partitions().get(partition)) {
+        if (gap.has(partition, batch.timestampMs())) {
+          truth.add(batch);
         }
       }
     }
@@ -220,14 +224,14 @@ public final class UnreadInputStudy extends Study {
 
   private void print(
       String title,
-      List<CoverageTraffic> subjects,
+      List<CoverageTraffic> trafficKinds,
       List<List<Trial>> trials,
       Function<Trial, String> cell) {
     List<String> header = new ArrayList<>(List.of(title));
     gaps.forEach(gap -> header.add(gap.toString()));
     MarkdownTable table = new MarkdownTable(header);
-    for (int i = 0; i < subjects.size(); i++) {
-      List<String> row = new ArrayList<>(List.of(subjects.get(i).name()));
+    for (int i = 0; i < trafficKinds.size(); i++) {
+      List<String> row = new ArrayList<>(List.of(trafficKinds.get(i).name()));
       trials.get(i).forEach(trial -> row.add(cell.apply(trial)));
       table.add(row.toArray());
     }

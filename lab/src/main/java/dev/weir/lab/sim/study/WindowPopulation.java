@@ -32,11 +32,11 @@ record WindowPopulation(long windowMs, List<List<PackedBatch>> partitions, Windo
       boolean aborted = producers.traffic().isAborted(atMs);
       for (int partition = 0; partition < width; partition++) {
         long offset = index * OFFSETS_PER_WINDOW + written[partition];
-        PackedBatch block =
+        PackedBatch batch =
             new PackedBatch(offset, SimulatedJobs.START_MS + atMs, batches[partition], aborted);
         written[partition] += batches[partition].length;
-        partitions.get(partition).add(block);
-        truth.add(block);
+        partitions.get(partition).add(batch);
+        truth.add(batch);
       }
     }
     return new WindowPopulation(SimulatedJobs.START_MS + startMs, partitions, truth.answers(job));

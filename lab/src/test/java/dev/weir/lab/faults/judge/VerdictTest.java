@@ -27,7 +27,7 @@ class VerdictTest {
   private final List<WindowOutcome> windows =
       new ArrayList<>(
           LongStream.rangeClosed(1, 6).mapToObj(n -> window(n * 10_000, GOOD)).toList());
-  private final List<InjectedFault> strikes = new ArrayList<>();
+  private final List<InjectedFault> injectedFaults = new ArrayList<>();
   private final List<AuditReport.Violation> violations = new ArrayList<>();
   private final List<String> crashes = new ArrayList<>();
   private final List<RunLog.FirstAnswer> firstAnswers = new ArrayList<>();
@@ -70,7 +70,7 @@ class VerdictTest {
 
   @Test
   void aRunFailsIfAFaultDidNotFireOrAVictimNeverCameBack() {
-    strikes.add(
+    injectedFaults.add(
         new InjectedFault(
             Fault.KILL, FaultTarget.READER, "node-0", 0, 1, InjectedFault.NEVER, false, ""));
     assertThat(broken()).hasSize(2);
@@ -86,7 +86,7 @@ class VerdictTest {
 
   @Test
   void aWrongClockDoesNotExcuseAnUnmarkedRowInALateResult() {
-    strikes.add(
+    injectedFaults.add(
         new InjectedFault(Fault.CLOCK_AHEAD, FaultTarget.BROKER, "broker-0", 0, 1, 2, true, ""));
     violations.add(new AuditReport.Violation(ContractBreach.UNMARKED_ROW, 1, List.of()));
     assertThat(broken()).isNotEmpty();
@@ -94,7 +94,7 @@ class VerdictTest {
 
   @Test
   void whenABrokersClockIsWrongLatenessIsJudgedByTheClientsClock() {
-    strikes.add(
+    injectedFaults.add(
         new InjectedFault(Fault.CLOCK_AHEAD, FaultTarget.BROKER, "broker-0", 0, 1, 2, true, ""));
     violations.add(new AuditReport.Violation(ContractBreach.UNMARKED_LATE, 1, List.of()));
     assertThat(broken()).isEmpty();
@@ -148,9 +148,9 @@ class VerdictTest {
   @Test
   void aNodesFaultMayCostInputOnlyCloseToAWindowsEnd() {
     set(window(20_000, MISSING));
-    strikes.add(kill(17_500, 25_000));
+    injectedFaults.add(kill(17_500, 25_000));
     assertThat(broken(PerformanceGoal.NODE_FAULTS_ON_TIME)).isEmpty();
-    strikes.set(0, kill(17_000, 25_000));
+    injectedFaults.set(0, kill(17_000, 25_000));
     assertThat(broken(PerformanceGoal.NODE_FAULTS_ON_TIME))
         .singleElement()
         .asString()
@@ -160,7 +160,7 @@ class VerdictTest {
   @Test
   void aResultThatReachesTheClientLateCountsAsLateThoughItIsNotMarked() {
     set(window(20_000, new WindowArrival("pacing", 0, 2001, false, List.of(), false)));
-    strikes.add(kill(20_100, 25_000));
+    injectedFaults.add(kill(20_100, 25_000));
     assertThat(broken(PerformanceGoal.NODE_FAULTS_ON_TIME))
         .singleElement()
         .asString()
@@ -169,7 +169,7 @@ class VerdictTest {
 
   @Test
   void aStruckCloseMayNotMissInputNorBeMuchWiderThanItsNeighbours() {
-    strikes.add(kill(19_500, 45_000));
+    injectedFaults.add(kill(19_500, 45_000));
     assertThat(broken(PerformanceGoal.NODE_FAULTS_COST_NO_ANSWER)).isEmpty();
     set(
         new WindowOutcome(
@@ -179,7 +179,7 @@ class VerdictTest {
 
   @Test
   void anOpenBoundInAnyWindowCountsAgainstRescue() {
-    strikes.add(kill(19_500, 25_000));
+    injectedFaults.add(kill(19_500, 25_000));
     set(
         window(
             50_000, new WindowArrival("pacing", 0, 1400, false, List.of("missing_input"), true)));
@@ -191,7 +191,7 @@ class VerdictTest {
 
   @Test
   void aBrokersFaultMayCostOneWindowButNotTwo() {
-    strikes.add(kill(19_000, 35_000));
+    injectedFaults.add(kill(19_000, 35_000));
     set(window(20_000, LATE));
     assertThat(broken(PerformanceGoal.BROKER_FAULTS_COST_ONE_WINDOW)).isEmpty();
     set(window(30_000, MISSING));
@@ -271,7 +271,7 @@ class VerdictTest {
         new RunLog(
             setup,
             0,
-            strikes,
+            injectedFaults,
             windows,
             violations,
             List.of(),

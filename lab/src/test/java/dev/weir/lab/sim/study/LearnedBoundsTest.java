@@ -188,17 +188,17 @@ class LearnedBoundsTest {
    * Reads with a reader of its own, in ranges of four blocks. A keep of 0 leaves the rest unread.
    */
   private void read(int partition, Events events, IntToDoubleFunction keep) {
-    List<PackedBatch> blocks = new ArrayList<>();
+    List<PackedBatch> batches = new ArrayList<>();
     for (int block = 0; block < BLOCKS; block++) {
       int number = block;
       long[] packed = new long[BLOCK_EVENTS];
       Arrays.setAll(packed, event -> events.next(number));
-      blocks.add(new PackedBatch((long) block * BLOCK_EVENTS, windowMs + block, packed, false));
+      batches.add(new PackedBatch((long) block * BLOCK_EVENTS, windowMs + block, packed, false));
     }
     var setup =
         new BatchScanner.Setup(
             layout, new PackedDecoder(layout.job()), windowMs, 1, (p, o, why) -> {});
-    var window = new WindowPopulation(windowMs, Collections.nCopies(partition + 1, blocks), null);
+    var window = new WindowPopulation(windowMs, Collections.nCopies(partition + 1, batches), null);
     SamplingPipeline.Budgets budgets =
         (p, ms) ->
             new ReadBudget(keep.applyAsDouble((int) (ms - windowMs)), Double.POSITIVE_INFINITY);

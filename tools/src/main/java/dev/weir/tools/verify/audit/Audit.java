@@ -104,12 +104,12 @@ public final class Audit {
    *     since the census
    */
   public AuditReport report(InputCensus census, WindowRange owed, OptionalLong recountsFromMs) {
-    BreachTally findings = new BreachTally();
+    BreachTally breaches = new BreachTally();
     BoundCoverage coverage = new BoundCoverage();
     List<AuditReport.Window> windows = new ArrayList<>();
     int expired = 0;
     int unplaced = 0;
-    answers.malformed().forEach(problem -> findings.add(ContractBreach.MALFORMED, problem));
+    answers.malformed().forEach(problem -> breaches.add(ContractBreach.MALFORMED, problem));
     for (long start : owed.windows(job.windowLengthMs())) {
       if (scope == Scope.VALUES && !answers.isComplete(start)) {
         continue;
@@ -121,34 +121,34 @@ public final class Audit {
         if (scope == Scope.VALUES && !answer.isComplete()) {
           continue;
         }
-        checkAlone(answer, findings);
+        checkAlone(answer, breaches);
         QueryTruth truth = new QueryTruth(job, answer.query(), census);
         if (truth.isIntact(answer.endMs())) {
-          windows.add(checkAgainst(truth, answer, findings, coverage));
+          windows.add(checkAgainst(truth, answer, breaches, coverage));
         } else if (scope == Scope.EVERYTHING) {
-          new ShardChecks(answer, findings)
+          new ShardChecks(answer, breaches)
               .checkAcknowledged(truth.counts(answer.endMs()).acknowledged());
         }
         if (scope == Scope.EVERYTHING
             && answer.query().composition().isEmpty()
             && owed.contains(pane.admitByMs())) {
-          checkAdmitted(answer, pane.admitByMs(), findings);
+          checkAdmitted(answer, pane.admitByMs(), breaches);
         }
       }
     }
     if (windows.isEmpty()) {
-      findings.add(
+      breaches.add(
           ContractBreach.NOTHING_CHECKED,
           expired > 0 ? "the log no longer holds their input" : "none is both due and published");
     }
     if (census.acks().lost() > 0) {
-      findings.add(
+      breaches.add(
           ContractBreach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
     }
-    AuditReport.Recounts recounted = recountAudit.check(census, owed, recountsFromMs, findings);
-    AuditReport.Totals totalled = checkTotals(census, owed, findings);
-    List<AuditReport.Slice> slices = coverage.judge(findings);
-    List<AuditReport.Violation> violations = findings.violations();
+    AuditReport.Recounts recounted = recountAudit.check(census, owed, recountsFromMs, breaches);
+    AuditReport.Totals totalled = checkTotals(census, owed, breaches);
+    List<AuditReport.Slice> slices = coverage.judge(breaches);
+    List<AuditReport.Violation> violations = breaches.violations();
     List<AuditReport.Summary> queries =
         job.queries().stream().map(query -> AuditReport.Summary.of(query.name(), windows)).toList();
     return new AuditReport(
@@ -167,8 +167,8 @@ public final class Audit {
 
   /** Over each run of windows that have both a result and a known truth. */
   private AuditReport.Totals checkTotals(
-      InputCensus census, WindowRange owed, BreachTally findings) {
-    TotalsAudit audit = new TotalsAudit(job, census, findings);
+      InputCensus census, WindowRange owed, BreachTally breaches) {
+    TotalsAudit audit = new TotalsAudit(job, census, breaches);
     long stepMs = job.windowLengthMs();
     long fromMs = Math.max(owed.fromMs(), owed.toMs() - MOST_TOTALLED_WINDOWS * stepMs);
     for (long start = fromMs; start <= owed.toMs(); start += stepMs) {
@@ -188,8 +188,8 @@ public final class Audit {
     return audit.report();
   }
 
-  private void checkAlone(PublishedWindow answer, BreachTally findings) {
-    ShardChecks checks = new ShardChecks(answer, findings);
+  private void checkAlone(PublishedWindow answer, BreachTally breaches) {
+    ShardChecks checks = new ShardChecks(answer, breaches);
     checks.checkShape(shards);
     checks.checkFlags();
     if (scope == Scope.EVERYTHING) {
@@ -198,17 +198,17 @@ public final class Audit {
   }
 
   private AuditReport.Window checkAgainst(
-      QueryTruth truth, PublishedWindow answer, BreachTally findings, BoundCoverage coverage) {
+      QueryTruth truth, PublishedWindow answer, BreachTally breaches, BoundCoverage coverage) {
     Query query = answer.query();
     WindowTruth counts = truth.counts(answer.endMs());
     ExactAnswer exact = truth.answer(answer.endMs());
     // Otherwise nobody can know the truth, and the answer says so.
     if (!counts.mayHoldUnplaced() || !answer.admitsMissingInput()) {
-      MissingInputCheck.check(job, answer, findings);
+      MissingInputCheck.check(job, answer, breaches);
       boolean unsampled =
           query.isSelective() && answers.showsExact(query, truth.arrivals(answer.endMs()));
-      new ValueChecks(answer, findings, coverage).check(exact, unsampled);
-      ShardChecks checks = new ShardChecks(answer, findings);
+      new ValueChecks(answer, breaches, coverage).check(exact, unsampled);
+      ShardChecks checks = new ShardChecks(answer, breaches);
       if (scope == Scope.EVERYTHING) {
         checks.checkCounts(counts);
       }
@@ -222,12 +222,12 @@ public final class Audit {
   }
 
   /** Records with no broker's stamp were appended in some window from the first to the last. */
-  private void checkAdmitted(PublishedWindow first, long lastMs, BreachTally findings) {
+  private void checkAdmitted(PublishedWindow first, long lastMs, BreachTally breaches) {
     if (answers.byWindow().subMap(first.startMs(), true, lastMs, true).values().stream()
         .flatMap(List::stream)
         .filter(answer -> answer.query().equals(first.query()))
         .noneMatch(PublishedWindow::admitsMissingInput)) {
-      findings.add(
+      breaches.add(
           ContractBreach.UNFLAGGED_STAMPS, first.at("they were appended by window " + lastMs));
     }
   }

@@ -46,14 +46,14 @@ final class BoundCoverage {
     rate(window.query(), "selection", kind).add(window.trial(), missed, false);
   }
 
-  List<AuditReport.Slice> judge(BreachTally findings) {
+  List<AuditReport.Slice> judge(BreachTally breaches) {
     List<AuditReport.Slice> all = new ArrayList<>();
     slices.forEach(
         (slice, rate) -> all.add(rate.report(slice.query(), slice.measure(), slice.answers())));
     all.sort(Comparator.comparing(AuditReport.Slice::name));
     for (AuditReport.Slice slice : all) {
       if (slice.pValue() < FALSE_ALARM / all.size()) {
-        findings.add(ContractBreach.COVERAGE, slice.shortfall());
+        breaches.add(ContractBreach.COVERAGE, slice.shortfall());
       }
     }
     return all;

@@ -27,10 +27,10 @@ public final class CutMarkAudit {
   }
 
   public AuditReport addTo(AuditReport report, RecordedCuts cuts) {
-    BreachTally findings = new BreachTally();
+    BreachTally breaches = new BreachTally();
     unmarkedEdgesMs.stream()
         .filter(edgeMs -> edgeMs >= cuts.intactFromMs() && cuts.isApproximate(edgeMs))
-        .forEach(ms -> findings.add(ContractBreach.UNMARKED_CUT, "at " + Instant.ofEpochMilli(ms)));
-    return report.with(report.bills(), findings.violations());
+        .forEach(ms -> breaches.add(ContractBreach.UNMARKED_CUT, "at " + Instant.ofEpochMilli(ms)));
+    return report.with(report.bills(), breaches.violations());
   }
 }

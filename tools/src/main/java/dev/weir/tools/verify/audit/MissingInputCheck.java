@@ -19,7 +19,7 @@ final class MissingInputCheck {
 
   private MissingInputCheck() {}
 
-  static void check(Job job, PublishedWindow answer, BreachTally findings) {
+  static void check(Job job, PublishedWindow answer, BreachTally breaches) {
     List<ResultColumn> columns = answer.query().columns();
     for (PublishedWindow.Shard shard : answer.shards()) {
       double missing =
@@ -33,7 +33,7 @@ final class MissingInputCheck {
               && !(bound.high() - bound.low()
                   >= (1 - TOLERANCE) * missing * cap(job, measure.measure().orElseThrow()))) {
             String what = "%s of %s is %s".formatted(measure.name(), row.group(), bound);
-            findings.add(ContractBreach.TIGHT_OVER_MISSING, answer.at(what));
+            breaches.add(ContractBreach.TIGHT_OVER_MISSING, answer.at(what));
           }
         }
       }

@@ -79,20 +79,20 @@ final class RecountAudit {
    *     before this may be unrecountable although the census has its input
    */
   AuditReport.Recounts check(
-      InputCensus census, WindowRange span, OptionalLong demandedFromMs, BreachTally findings) {
-    recounts.malformed().forEach(problem -> findings.add(ContractBreach.MALFORMED, problem));
+      InputCensus census, WindowRange span, OptionalLong demandedFromMs, BreachTally breaches) {
+    recounts.malformed().forEach(problem -> breaches.add(ContractBreach.MALFORMED, problem));
     int exact = 0;
     Map<String, Integer> unrecountable = new TreeMap<>();
     for (long start : span.windows(job.windowLengthMs())) {
       if (demandedFromMs.isPresent() && isAwaited(start)) {
-        findings.add(
+        breaches.add(
             ContractBreach.LOST_RECOUNT, firstAwaited(start).orElseThrow().at("none has come"));
       }
       if (!recounts.has(start)) {
         continue;
       }
       List<PublishedWindow> written = written(start);
-      written.forEach(recount -> check(recount, census, findings));
+      written.forEach(recount -> check(recount, census, breaches));
       Optional<String> cause = causeOf(written);
       cause.ifPresent(why -> unrecountable.merge(why, 1, Integer::sum));
       exact += cause.isEmpty() ? 1 : 0;
@@ -100,7 +100,7 @@ final class RecountAudit {
           && start >= demandedFromMs.orElse(Long.MAX_VALUE)
           && !isPlausible(cause.get(), start, census)) {
         String claim = "it says " + cause.get() + ", but the log has its input";
-        findings.add(ContractBreach.LOST_RECOUNT, written.get(0).at(claim));
+        breaches.add(ContractBreach.LOST_RECOUNT, written.get(0).at(claim));
       }
     }
     return new AuditReport.Recounts(exact, awaited(span), unrecountable);
@@ -136,7 +136,7 @@ final class RecountAudit {
   }
 
   /** The checks of a result apply, and whatever they find makes the recount wrong. */
-  private void check(PublishedWindow recount, InputCensus census, BreachTally findings) {
+  private void check(PublishedWindow recount, InputCensus census, BreachTally breaches) {
     BreachTally found = new BreachTally();
     ShardChecks checks = new ShardChecks(recount, found);
     checks.checkShape(shards);
@@ -162,7 +162,7 @@ final class RecountAudit {
     }
     for (AuditReport.Violation violation : found.violations()) {
       boolean repeated = violation.breach() == ContractBreach.REPEATED_RESULT;
-      findings.add(
+      breaches.add(
           repeated ? ContractBreach.REPEATED_RECOUNT : ContractBreach.WRONG_RECOUNT,
           violation.breach() + " " + violation.examples().get(0));
     }

@@ -38,15 +38,15 @@ public final class RecountCommandAudit {
 
   /** Adds to a report the verdicts on bills for the windows that it has checked. */
   public AuditReport addTo(AuditReport report) {
-    BreachTally findings = new BreachTally();
+    BreachTally breaches = new BreachTally();
     List<AuditReport.Bill> bills = new ArrayList<>();
     for (Query query : job.queries()) {
       List<AuditReport.Window> run = lastRun(query, report);
       if (!run.isEmpty() && query.composition().isEmpty()) {
-        bills.add(judge(query, run, findings));
+        bills.add(judge(query, run, breaches));
       }
     }
-    return report.with(bills, findings.violations());
+    return report.with(bills, breaches.violations());
   }
 
   /** The last unbroken run of checked windows whose truth is known. */
@@ -65,7 +65,7 @@ public final class RecountCommandAudit {
     return run;
   }
 
-  private AuditReport.Bill judge(Query query, List<AuditReport.Window> run, BreachTally findings) {
+  private AuditReport.Bill judge(Query query, List<AuditReport.Window> run, BreachTally breaches) {
     long fromMs = run.get(0).windowStart();
     WindowRange span = new WindowRange(fromMs, fromMs + run.size() * job.windowLengthMs());
     Printed printed = command.apply(query, span);
@@ -74,7 +74,7 @@ public final class RecountCommandAudit {
           run.stream().anyMatch(window -> window.reasons().contains(DegradedReasons.MISSING_INPUT))
               || EXCUSES.stream().anyMatch(printed.complaint()::contains);
       if (!excused) {
-        findings.add(ContractBreach.REFUSED_BILL, query.name() + ": " + printed.complaint());
+        breaches.add(ContractBreach.REFUSED_BILL, query.name() + ": " + printed.complaint());
       }
       return new AuditReport.Bill(query.name(), run.size(), 0, printed.complaint());
     }
@@ -88,7 +88,7 @@ public final class RecountCommandAudit {
     surplus.values().removeIf(count -> count == 0);
     surplus.forEach(
         (line, count) ->
-            findings.add(
+            breaches.add(
                 ContractBreach.WRONG_BILL,
                 query.name() + (count > 0 ? " has " : " lacks ") + line));
     return new AuditReport.Bill(query.name(), run.size(), truth.size(), null);

@@ -14,11 +14,11 @@ import java.util.function.Predicate;
 final class ShardChecks {
 
   private final PublishedWindow answer;
-  private final BreachTally findings;
+  private final BreachTally breaches;
 
-  ShardChecks(PublishedWindow answer, BreachTally findings) {
+  ShardChecks(PublishedWindow answer, BreachTally breaches) {
     this.answer = answer;
-    this.findings = findings;
+    this.breaches = breaches;
   }
 
   /** There is exactly one final result, and it has the rows that it says. */
@@ -26,7 +26,7 @@ final class ShardChecks {
     int shards = answer.query().resultShards(agreedShards.orElse(answer.shardCount()));
     if (!answer.isComplete()) {
       List<Integer> closed = answer.closings().stream().map(c -> c.heading().shard()).toList();
-      findings.add(
+      breaches.add(
           ContractBreach.NO_RESULT, answer.at("closed shards are " + closed + " of " + shards));
     }
     for (Shard shard : answer.shards()) {
@@ -126,7 +126,7 @@ final class ShardChecks {
         && !missesInput
         && decoded == truth.mostOffsets()
         && invalid < truth.invalid()) {
-      findings.add(
+      breaches.add(
           ContractBreach.EVENT_COUNT,
           answer.at(
               "every event was decoded, yet %d of %d invalid ones were counted"
@@ -149,7 +149,7 @@ final class ShardChecks {
     if (answer.isComplete()
         && events < acknowledged
         && closings.stream().allMatch(closing -> closing.eventsMissing().isPresent())) {
-      findings.add(
+      breaches.add(
           ContractBreach.UNFLAGGED_LOSS,
           answer.at("events is " + events + ", and " + acknowledged + " were acknowledged"));
     }
@@ -158,7 +158,7 @@ final class ShardChecks {
   private void checkCount(String name, long stated, long least, long most) {
     if (stated < least || stated > most) {
       String allowed = least == most ? Long.toString(most) : least + " to " + most;
-      findings.add(
+      breaches.add(
           ContractBreach.EVENT_COUNT,
           answer.at(name + " is " + stated + ", and should be " + allowed));
     }
@@ -170,6 +170,6 @@ final class ShardChecks {
   }
 
   private void report(ContractBreach breach, Shard shard, String what) {
-    findings.add(breach, answer.at("shard " + shard.number + ": " + what));
+    breaches.add(breach, answer.at("shard " + shard.number + ": " + what));
   }
 }

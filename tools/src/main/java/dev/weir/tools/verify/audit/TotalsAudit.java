@@ -40,14 +40,14 @@ final class TotalsAudit {
 
   private final Job job;
   private final InputCensus census;
-  private final BreachTally findings;
+  private final BreachTally breaches;
   private final Map<Slice, MissRateCheck> slices = new HashMap<>();
   private long exact;
 
-  TotalsAudit(Job job, InputCensus census, BreachTally findings) {
+  TotalsAudit(Job job, InputCensus census, BreachTally breaches) {
     this.job = job;
     this.census = census;
-    this.findings = findings;
+    this.breaches = breaches;
   }
 
   /** Judges one source over some consecutive windows, whose truth is known. */
@@ -129,7 +129,7 @@ final class TotalsAudit {
       exact++;
       boolean isNull = Double.isNaN(bound.estimate());
       if (isNull ? !Double.isNaN(value) : !held || Double.isNaN(truth)) {
-        findings.add(
+        breaches.add(
             ContractBreach.WRONG_TOTAL,
             "%s from %d, %s: %s of %s is %s, given as %s"
                 .formatted(
@@ -185,7 +185,7 @@ final class TotalsAudit {
     all.sort(Comparator.comparing(AuditReport.Slice::name));
     all.stream()
         .filter(slice -> slice.pValue() < FALSE_ALARM / all.size())
-        .forEach(slice -> findings.add(ContractBreach.TOTALS_COVERAGE, slice.shortfall()));
+        .forEach(slice -> breaches.add(ContractBreach.TOTALS_COVERAGE, slice.shortfall()));
     return new AuditReport.Totals(exact, all);
   }
 }

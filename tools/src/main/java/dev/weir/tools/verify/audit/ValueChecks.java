@@ -19,15 +19,15 @@ final class ValueChecks {
   private final PublishedWindow answer;
   private final Query query;
   private final List<ResultColumn> columns;
-  private final BreachTally findings;
+  private final BreachTally breaches;
   private final BoundCoverage coverage;
   private final Set<List<String>> listed = new HashSet<>();
 
-  ValueChecks(PublishedWindow answer, BreachTally findings, BoundCoverage coverage) {
+  ValueChecks(PublishedWindow answer, BreachTally breaches, BoundCoverage coverage) {
     this.answer = answer;
     this.query = answer.query();
     this.columns = query.columns();
-    this.findings = findings;
+    this.breaches = breaches;
     this.coverage = coverage;
   }
 
@@ -61,7 +61,7 @@ final class ValueChecks {
         checkFlags(row);
         checkBounds(row, truth);
       } else {
-        findings.add(ContractBreach.REPEATED_GROUP, answer.at(row.group().toString()));
+        breaches.add(ContractBreach.REPEATED_GROUP, answer.at(row.group().toString()));
       }
     }
     if (!answer.isComplete()) {
@@ -79,14 +79,14 @@ final class ValueChecks {
 
   private void checkFlags(Row row) {
     if (!meetsTarget(row, columns) && !row.heading().reasons().contains(DegradedReasons.ACCURACY)) {
-      findings.add(
+      breaches.add(
           ContractBreach.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
     }
     if (row.basis() == Basis.EXACT && !row.measures().stream().allMatch(Bound::isExact)) {
-      findings.add(ContractBreach.BASIS, answer.at(row.group() + " has " + row.measures()));
+      breaches.add(ContractBreach.BASIS, answer.at(row.group() + " has " + row.measures()));
     }
     if (row.uncertain() && !query.isSelective()) {
-      findings.add(
+      breaches.add(
           ContractBreach.MALFORMED,
           answer.at(row.group() + " is uncertain, and nothing selects rows"));
     }
@@ -163,7 +163,7 @@ final class ValueChecks {
   }
 
   private void wrongSelection(String what) {
-    findings.add(ContractBreach.WRONG_SELECTION, answer.at(what));
+    breaches.add(ContractBreach.WRONG_SELECTION, answer.at(what));
   }
 
   /** A group that was never seen may lack a row, if it is as small as the window says. */
@@ -204,7 +204,7 @@ final class ValueChecks {
   private void report(
       ContractBreach breach, List<String> group, int measure, Bound bound, double truth) {
     String name = columns.get(measure).name();
-    findings.add(
+    breaches.add(
         breach, answer.at("%s of %s is %s, given as %s".formatted(name, group, truth, bound)));
   }
 }
