@@ -2,6 +2,7 @@ package dev.weir.engine;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JsonRecords;
@@ -61,6 +62,16 @@ public record JobManifest(
   /** The first version of a new job. */
   public JobManifest(String jobFile, long firstWindowMs, long seed, int shards, String inputId) {
     this(jobFile, firstWindowMs, seed, shards, inputId, FORMAT, null, 1, false);
+  }
+
+  /**
+   * Whether a pane is read only to make the first composed windows whole, so that no plain query is
+   * owed a result for it.
+   *
+   * @param job this version's
+   */
+  public boolean isLeadIn(Job job, long paneMs) {
+    return jobVersion == 1 && job.composes() && paneMs < firstWindowMs + Composition.leadInMs(job);
   }
 
   public boolean byArrival() {

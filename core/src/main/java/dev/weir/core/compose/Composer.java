@@ -122,6 +122,11 @@ public final class Composer {
     return closed;
   }
 
+  /** Does what it can of the next closes now, so that they are quicker. */
+  void prepare() {
+    queries.values().forEach(QueryComposer::prepare);
+  }
+
   void write(WireWriter out) {
     out.number(version.firstMs()).number(nextPaneMs);
     queries.values().forEach(query -> query.write(out));

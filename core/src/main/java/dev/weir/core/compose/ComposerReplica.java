@@ -97,6 +97,9 @@ public final class ComposerReplica {
     } else if (leads && isSnapshotDue()) {
       saveSnapshot();
     } else if (!inHand.isEmpty() || !addNextPane()) {
+      if (inHand.isEmpty() && !setup.ofRecounts()) {
+        composer.prepare();
+      }
       inbox.throttle(log);
       log.poll(POLL_MS, records);
     }
@@ -165,8 +168,10 @@ public final class ComposerReplica {
     panesSinceSnapshot++;
     bytesUntilSnapshot -= inbox.bytesOfNext();
     inHandClosedMs = composer.nextPaneMs() + composer.version().layout().job().windowLengthMs();
+    long beganMs = log.nowMs();
     inHand = composer.add(next.get(), this::isWanted);
-    waitingSinceMs = log.nowMs();
+    // What took this replica long takes the leader long too, and so does writing it.
+    waitingSinceMs = 2 * log.nowMs() - beganMs;
     return true;
   }
 

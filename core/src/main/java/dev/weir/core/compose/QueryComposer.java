@@ -38,6 +38,9 @@ final class QueryComposer {
 
   private long nextEndMs;
 
+  /** The next window's slices before its last slide, added up ahead of its close; or null. */
+  private Slice olderPart;
+
   QueryComposer(PaneShape shape, int shards, long mostBytes, long sinceMs, long startedMs) {
     this.startedMs = startedMs;
     this.shape = shape;
@@ -76,6 +79,7 @@ final class QueryComposer {
   /** Passes over the windows that close by a time. */
   void skipTo(long paneMs) {
     if (paneMs > sinceMs) {
+      olderPart = null;
       nextEndMs = Math.max(nextEndMs, windows.endAfter(paneMs - composition.closeMs(0)));
     }
   }
@@ -162,8 +166,30 @@ final class QueryComposer {
     return found;
   }
 
+  /** For changing it. */
   private Slice slice(long startMs) {
+    if (startMs < nextEndMs - windows.slideMs()) {
+      olderPart = null;
+    }
     return slices.computeIfAbsent(startMs, ms -> new Slice(shape, shards, bytesPerSlice));
+  }
+
+  /** Does what it can of the next close now. It changes no digit. */
+  void prepare() {
+    if (olderPart == null && windows.kind() == Windows.Kind.HOP) {
+      var older = slices.subMap(windows.startOf(nextEndMs), nextEndMs - windows.slideMs());
+      olderPart = Slice.sum(shape, shards, List.copyOf(older.values()));
+    }
+  }
+
+  /** The totals of the next window. Unless it hops, they are all in its first slice by now. */
+  private Slice totals() {
+    if (windows.kind() != Windows.Kind.HOP) {
+      return slice(windows.startOf(nextEndMs));
+    }
+    prepare();
+    slices.subMap(nextEndMs - windows.slideMs(), nextEndMs).values().forEach(olderPart::add);
+    return olderPart;
   }
 
   /** Closes the windows that take no more events once a pane has ended. */
@@ -188,6 +214,7 @@ final class QueryComposer {
         endMs > startedMs ? window(startMs, endMs, isWanted) : Optional.empty();
     slices.headMap(windows.startOf(endMs + windows.slideMs())).clear();
     history.closed(endMs);
+    olderPart = null;
     return window;
   }
 
@@ -203,7 +230,7 @@ final class QueryComposer {
     return Optional.of(
         builder.build(
             endMs,
-            Slice.sum(shape, shards, List.copyOf(slices.subMap(startMs, endMs).values())),
+            totals(),
             drawnOn,
             history.between(startMs, endMs),
             history.between(closeMs - windows.slideMs(), closeMs)));

@@ -191,10 +191,8 @@ final class Slice {
    * visits every group of both sides.
    */
   static Slice sum(PaneShape shape, int shards, List<Slice> slices) {
-    if (slices.size() == 1) {
-      return slices.get(0);
-    }
-    if (slices.size() <= 3) {
+
+    if (slices.size() <= 8) {
       Slice sum = new Slice(shape, shards, Long.MAX_VALUE);
       slices.forEach(sum::add);
       return sum;

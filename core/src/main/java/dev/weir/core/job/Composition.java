@@ -141,7 +141,7 @@ public record Composition(
 
   /**
    * How long before the pane in which it is started a job's first pane is, so that the windows
-   * which are open at its start are whole. It owes a composed query the windows that end after that
+   * which are open at its start are whole. It owes every query the windows that end after that
    * start. Those that opened before the first pane even so are flagged as missing input.
    */
   public static long leadInMs(Job job) {

@@ -20,7 +20,11 @@ public record ResultSchedule(Windows windows, long latenessMs, long deadlineMs, 
                     Composition.leadInMs(job)))
         .orElseGet(
             () ->
-                new ResultSchedule(Windows.tumble(job.windowLengthMs()), 0, query.deadlineMs(), 0));
+                new ResultSchedule(
+                    Windows.tumble(job.windowLengthMs()),
+                    0,
+                    query.deadlineMs(),
+                    Composition.leadInMs(job)));
   }
 
   /** The time from one window's end to the next. */

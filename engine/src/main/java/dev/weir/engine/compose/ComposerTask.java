@@ -3,6 +3,7 @@ package dev.weir.engine.compose;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerReplica;
+import dev.weir.core.job.Job;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import io.micrometer.core.instrument.Counter;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,13 +59,15 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
     if (replica == null) {
       start();
     }
-    if (!replica.hasWork()) {
+    if (!replica.hasWork() || (topics.ofRecounts() && isClosing())) {
       WorkerThread.rest(IDLE_MS);
       return;
     }
     try {
       replica.step(shouldLead.getAsBoolean());
 
+    } catch (InterruptException stopping) {
+      LOG.debug("The node is stopping");
     } catch (AuthorizationException e) {
       throw e;
     } catch (KafkaException e) {
@@ -75,6 +79,13 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
       log.reconnect();
       WorkerThread.rest(REST_AFTER_FAILURE_MS);
     }
+  }
+
+  /** Whether live windows want the node's CPU. */
+  private boolean isClosing() {
+    long nowMs = log.nowMs();
+    Job job = context.history().get().jobAt(nowMs);
+    return nowMs - job.windowOf(nowMs) < Math.min(job.deadlineMs(), job.windowLengthMs() / 2);
   }
 
   private void start() {

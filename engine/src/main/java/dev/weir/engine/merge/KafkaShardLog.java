@@ -65,6 +65,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     heartbeatSaved.set(true);
   }
 
+  boolean isLeadIn(long paneMs) {
+    return context.manifest().isLeadIn(context.layout().job(), paneMs);
+  }
+
   /** The broker that leads the shard's topics. */
   int brokerId() {
     return broker == null ? WindowCloseReport.NO_BROKER : broker.id();
@@ -216,7 +220,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
           new Rendered(
               decision,
               cut,
-              ResultJson.records(job, shards, marked, decision.late()),
+              isLeadIn(windowMs)
+                  ? List.of()
+                  : ResultJson.records(job, shards, marked, decision.late()),
               job.composes()
                   ? Optional.of(PaneMessage.of(context.manifest().firstWindowMs(), marked))
                   : Optional.empty());

@@ -92,6 +92,10 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
 
   @Override
   public void published(Result result, MergeDecision decision) {
+    if (log.isLeadIn(result.windowMs())) { // It ended before the job began, and so had no deadline.
+      enteredMs.clear();
+      return;
+    }
     long endMs = result.windowMs() + windowMs;
     long delayMs = log.nowMs() - endMs;
     metrics.published(result, decision, delayMs);

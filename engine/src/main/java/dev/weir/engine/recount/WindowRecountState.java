@@ -149,7 +149,7 @@ final class WindowRecountState {
         records.addAll(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
       }
     }
-    return Optional.of(new ShardRecount(records, recordsOf(Pane.ofRecount(result))));
+    return Optional.of(shardRecount(records, Pane.ofRecount(result)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
@@ -188,17 +188,19 @@ final class WindowRecountState {
   }
 
   private ShardRecount unrecountable(int shard, UnrecountableReason why) {
-    return new ShardRecount(
+    return shardRecount(
         layout.job().queries().stream()
             .flatMap(query -> unrecountable(shard, query, why).stream())
             .toList(),
-        recordsOf(Pane.unrecountable(windowMs, shard, why)));
+        Pane.unrecountable(windowMs, shard, why));
   }
 
-  private List<byte[]> recordsOf(Pane pane) {
-    return layout.job().composes()
-        ? PaneMessage.ofRecount(version.firstWindowMs(), pane).toRecords()
-        : List.of();
+  private ShardRecount shardRecount(List<byte[]> ofPlainQueries, Pane pane) {
+    return new ShardRecount(
+        version.isLeadIn(layout.job(), windowMs) ? List.of() : ofPlainQueries,
+        layout.job().composes()
+            ? PaneMessage.ofRecount(version.firstWindowMs(), pane).toRecords()
+            : List.of());
   }
 
   /** Nothing for a composed query, whose windows the composer speaks for. */

@@ -163,7 +163,9 @@ public final class Replay implements AutoCloseable {
       results.add(result);
       List<byte[]> records =
           ResultJson.records(layout.job(), manifest.shards(), result, decision.late());
-      if (composed.isAskedFor(windowMs) && !records.isEmpty()) {
+      if (composed.isAskedFor(windowMs)
+          && !records.isEmpty()
+          && !manifest.isLeadIn(layout.job(), windowMs)) {
         listener.replayed(windowMs, decision.shard(), records);
       }
     }
