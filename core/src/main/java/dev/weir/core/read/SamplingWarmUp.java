@@ -23,6 +23,7 @@ final class SamplingWarmUp {
   private BatchScanner scanner;
   private long seen;
   private long rehearsed;
+  private long sized;
 
   SamplingWarmUp(BatchScanner.Setup real) {
     BatchScanner.Rejects ignored = (partition, offset, reason) -> {};
@@ -36,7 +37,8 @@ final class SamplingWarmUp {
         rehearsed,
         ROOM,
         (reservoir, stratum, shard, channel, keyed) ->
-            reservoir.resize(CAPACITY, Float.POSITIVE_INFINITY));
+            // With a plan, the threshold follows either the sizes seen or those expected.
+            reservoir.resize(CAPACITY, sized++ % 3 == 0 ? 1 : Float.POSITIVE_INFINITY));
   }
 
   /** Is shown every batch that is read in full. */

@@ -42,6 +42,7 @@ class SheddingTest {
   private double nowMs = (double) window(0);
   private long pauseAtMs = Long.MAX_VALUE;
   private long pauseMs;
+  private long halfSpeedUntilMs;
   private long fetchedOffsets;
   private long ids;
   private Predicate<EventBatch> decodable = batch -> true;
@@ -79,6 +80,15 @@ class SheddingTest {
     play(new Random(1), 0, 2);
 
     assertThat(partials()).allMatch(partial -> partial.ranges().isEmpty());
+  }
+
+  @Test
+  void aSlowStartToAWindowCostsNoSampleIfThereIsTimeToCatchUp() {
+    halfSpeedUntilMs = window(0) + 3000;
+    play(new Random(1), 0, 1.35);
+
+    assertThat(partials()).allMatch(partial -> partial.ranges().isEmpty());
+    assertOnTime();
   }
 
   @Test
@@ -208,6 +218,7 @@ class SheddingTest {
       reader.schedule((long) nowMs);
       for (PartitionCursor cursor : live.ready()) {
         double tookMs = (double) fetch(reader, live, cursor) / (speed * EVENTS_PER_MS);
+        tookMs *= nowMs < halfSpeedUntilMs ? 2 : 1;
         busyMs += tookMs;
         nowMs += tookMs;
         if (nowMs >= pauseAtMs) {

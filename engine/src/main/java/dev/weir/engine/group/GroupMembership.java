@@ -340,12 +340,13 @@ public final class GroupMembership implements WorkerThread.Task {
     return offsets;
   }
 
+  /**
+   * Asks until it has joined as a warm node, since Kafka's client forgets a request that is made
+   * while a rebalance is under way.
+   */
   private void askForWorkOnceWarm() {
-    if (joinedCold && warmUp.isWarm()) {
-      joinedCold = false;
-      if (share.partitions().isEmpty()) {
-        consumer.enforceRebalance("this node is now warm");
-      }
+    if (joinedCold && warmUp.isWarm() && share.partitions().isEmpty()) {
+      consumer.enforceRebalance("this node is now warm");
     }
   }
 

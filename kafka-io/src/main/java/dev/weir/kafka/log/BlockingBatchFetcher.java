@@ -24,6 +24,10 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   private boolean atEnd;
   private long endReachedNs;
 
+  // Of all that it has fetched, from a guess to begin with.
+  private double bytesSeen = 1000;
+  private double offsetsSeen = 1;
+
   public BlockingBatchFetcher(KafkaSettings kafka, String topic) {
     brokers = new BrokerClient(kafka, topic);
     fetcher = new Fetcher(brokers);
@@ -73,9 +77,11 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   private void ask(
       int partition, BrokerClient.Leader leader, long to, Consumer<FetchedBatch> each) {
     asking = true;
+    // A replay asks for many short ranges. A broker always sends one batch, however large it is.
+    int bytes = (int) (1.25 * (double) (to - position) * bytesSeen / offsetsSeen + 1);
     fetcher.fetch(
         leader.node(),
-        List.of(new Want(partition, leader.epoch(), position, Optional.empty())),
+        List.of(new Want(partition, leader.epoch(), position, Optional.empty()).upTo(bytes)),
         answers -> {
           asking = false;
           Fetched<FetchedBatch> fetched = answers.get(partition);
@@ -92,6 +98,8 @@ public final class BlockingBatchFetcher implements AutoCloseable {
               each.accept(batch);
             }
             position = batch.nextOffset();
+            bytesSeen += batch.bytes();
+            offsetsSeen += (double) (batch.nextOffset() - batch.baseOffset());
           }
         });
   }

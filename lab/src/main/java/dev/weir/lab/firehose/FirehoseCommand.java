@@ -46,8 +46,17 @@ public final class FirehoseCommand {
     @Mixin private KafkaOptions kafka = new KafkaOptions();
     @Mixin private LoadOptions load = new LoadOptions();
 
+    @Option(
+        names = "--balance",
+        description = "Give the brokers equal loads, and not equal numbers of partitions.")
+    private boolean balance;
+
     @Override
     public Integer call() throws InterruptedException {
+      if (balance) {
+        load.check();
+        load.input().ensure(kafka.connect(), load.partitionLoads());
+      }
       ensureTopics(kafka, load);
       return 0;
     }

@@ -2,10 +2,12 @@ package dev.weir.lab.firehose;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.tools.generate.InputTopicSpec;
+import dev.weir.tools.traffic.AdEvent;
 import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
+import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.stream.DoubleStream;
@@ -134,6 +136,19 @@ final class LoadOptions {
   InputTopicSpec input() {
     return new InputTopicSpec(
         topic, partitions, 1000 * keepSeconds, (keepMb << 20) * partitions, replicas);
+  }
+
+  /** How many of a sample of the events go to each partition. */
+  long[] partitionLoads() {
+    long[] loads = new long[partitions];
+    Arrays.fill(loads, 1);
+    Traffic traffic = traffic();
+    AdEvent event = new AdEvent();
+    for (long number = 0; keys == KeyPartitioning.HASHED && number < 1_000_000; number++) {
+      traffic.describe(number, number, 0, event);
+      loads[event.partition()]++;
+    }
+    return loads;
   }
 
   InputTopicSpec truth() {

@@ -5,13 +5,16 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.TopicExistsException;
@@ -44,9 +47,18 @@ public record InputTopicSpec(
    * @return how many partitions it really has
    */
   public int ensure(KafkaSettings kafka) throws InterruptedException {
+    return ensure(kafka, new long[0]);
+  }
+
+  /**
+   * The same, with the partitions placed so that the brokers lead about equal loads.
+   *
+   * @param loads each partition's, in any unit; empty to let Kafka place them
+   */
+  public int ensure(KafkaSettings kafka, long[] loads) throws InterruptedException {
     try (Admin admin = kafka.admin()) {
       if (!await(admin.listTopics().names()).contains(name)) {
-        create(admin);
+        create(admin, loads);
       }
       return awaitLeaders(admin);
     } catch (ApiException e) {
@@ -72,14 +84,38 @@ public record InputTopicSpec(
     }
   }
 
-  private void create(Admin admin) {
-    int replicas = Math.min(this.replicas, await(admin.describeCluster().nodes()).size());
-    NewTopic topic = new NewTopic(name, partitions, (short) replicas).configs(settings(replicas));
+  private void create(Admin admin, long[] loads) {
+    List<Integer> brokers = await(admin.describeCluster().nodes()).stream().map(Node::id).toList();
+    int replicas = Math.min(this.replicas, brokers.size());
+    NewTopic topic =
+        loads.length == 0
+            ? new NewTopic(name, partitions, (short) replicas)
+            : new NewTopic(name, balanced(loads, brokers, replicas));
     try {
-      await(admin.createTopics(List.of(topic)).all());
+      await(admin.createTopics(List.of(topic.configs(settings(replicas)))).all());
     } catch (TopicExistsException e) {
       // Another part got there first.
     }
+  }
+
+  /** Gives each partition, heaviest first, to the leader that has the least so far. */
+  static Map<Integer, List<Integer>> balanced(long[] loads, List<Integer> brokers, int replicas) {
+    Map<Integer, List<Integer>> assignment = new HashMap<>();
+    long[] led = new long[brokers.size()];
+    for (int partition : ascending(loads.length, each -> -loads[each])) {
+      int leader = ascending(led.length, each -> led[each]).get(0);
+      led[leader] += loads[partition];
+      assignment.put(
+          partition,
+          IntStream.range(leader, leader + replicas)
+              .mapToObj(each -> brokers.get(each % brokers.size()))
+              .toList());
+    }
+    return assignment;
+  }
+
+  private static List<Integer> ascending(int count, ToLongFunction<Integer> key) {
+    return IntStream.range(0, count).boxed().sorted(Comparator.comparingLong(key)).toList();
   }
 
   private Map<String, String> settings(int replicas) {
