@@ -192,6 +192,7 @@ public final class CursorGroup {
             : Optional.of(stream(cursor, ahead, offsets, nowMs));
       } else if (ahead == null && drainingSinceMs == NEVER) {
         cursor.beginArc(turn.range(), turn.length());
+        cursor.pace.skip(cursor.windowMs(), turn.range() - turn.length());
       }
     }
     CircularSample arc = cursor.arc();

@@ -41,6 +41,12 @@ final class LoadShedder {
   /** Above this keep probability, fetching a range in pieces costs what skipping it saves. */
   private static final double WORTH_SKIPPING = 0.9;
 
+  /** Below this keep probability, a cursor skips at once, without waiting to be proved right. */
+  private static final double SURELY_SHORT = 0.55;
+
+  /** A lag of this share of the time left in a window may still be made good by its close. */
+  private static final double RECOVERABLE_LAG = 0.2;
+
   /** However idle a partition has been, it gets this much of an equal share. */
   private static final double LEAST_SHARE = 0.1;
 
@@ -85,8 +91,11 @@ final class LoadShedder {
     return nowMs - skippedMs < 5 * schedule.roundMs();
   }
 
+  /** A cursor that skipped only a little of the last window tries to read the next in full. */
   private boolean isSkipping(PartitionCursor cursor, long nowMs) {
-    return nowMs - cursor.pace.skippedMs < 10 * schedule.roundMs();
+    double perWindow = cursor.eventsPerSecond() * (double) schedule.windowLengthMs() / 1e3;
+    return nowMs - cursor.pace.skippedMs < 10 * schedule.roundMs()
+        && cursor.pace.hasSkipped(cursor.windowMs(), (1 - WORTH_SKIPPING) * perWindow);
   }
 
   /** How long a round of turns should take now. Rounds shorten as a window comes due. */
@@ -193,12 +202,7 @@ final class LoadShedder {
       return new Turn(1 + (long) quota, 1 + (long) quota);
     }
     double keep = keep(cursor, quota, nowMs);
-    // A small shortfall may yet be made good, so it must show as a longer lag than a large one.
-    double doubt =
-        fixedDueMs != null || isSkipping(cursor, nowMs)
-            ? 0
-            : 1 - 2 * lagMs(cursor, nowMs) / (double) schedule.deadlineMs();
-    boolean skips = keep < WORTH_SKIPPING * (1 - Math.max(0, doubt) / 4);
+    boolean skips = keep < skipsBelow(cursor, nowMs);
     long passable = cursor.passable();
     double range = quota / keep;
     if (skips && (double) passable < range / 2 && mayAwaitMorePassable(cursor, nowMs)) {
@@ -212,6 +216,21 @@ final class LoadShedder {
     long chosen = 1.5 * range < (double) passable ? (long) range : passable;
     double length = Math.max(keep * (double) chosen, cursor.arrivals.blockOffsets());
     return new Turn(chosen, Math.min(chosen, 1 + (long) length));
+  }
+
+  /**
+   * The keep probability below which a cursor skips. The first skip of a window costs every group
+   * its exact counts, while lag costs nothing until the close. So a forecast is not enough: the
+   * smaller the shortfall, the more of the lag that could be made good must have built up first.
+   */
+  private double skipsBelow(PartitionCursor cursor, long nowMs) {
+    if (fixedDueMs != null || isSkipping(cursor, nowMs)) {
+      return WORTH_SKIPPING;
+    }
+    double recoverableMs =
+        Math.min(schedule.deadlineMs() / 2.0, slackMs() + RECOVERABLE_LAG * leftMs(cursor, nowMs));
+    double evidence = Math.min(1, lagMs(cursor, nowMs) / recoverableMs);
+    return SURELY_SHORT + (WORTH_SKIPPING - SURELY_SHORT) * evidence * evidence;
   }
 
   /**

@@ -29,6 +29,10 @@ final class TurnHistory {
   /** When it last began to fetch part of an arc. */
   long skippedMs = Long.MIN_VALUE / 2;
 
+  // The last window in which it skipped, and how many offsets.
+  private long skippedWindowMs;
+  private long skippedInWindow;
+
   // In recent turns: the offsets that it read, and those that its share should have given it.
   private double read;
   private double expected;
@@ -43,6 +47,16 @@ final class TurnHistory {
 
   void read(long offsets) {
     readInTurn += offsets;
+  }
+
+  void skip(long windowMs, long offsets) {
+    skippedInWindow = offsets + (windowMs == skippedWindowMs ? skippedInWindow : 0);
+    skippedWindowMs = windowMs;
+  }
+
+  /** Whether it has skipped in a window, or more than so many offsets in an earlier one. */
+  boolean hasSkipped(long windowMs, double offsetsOfEarlier) {
+    return windowMs == skippedWindowMs || (double) skippedInWindow > offsetsOfEarlier;
   }
 
   long turnMs() {

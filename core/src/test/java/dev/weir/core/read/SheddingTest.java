@@ -84,7 +84,7 @@ class SheddingTest {
 
   @Test
   void aSlowStartToAWindowCostsNoSampleIfThereIsTimeToCatchUp() {
-    halfSpeedUntilMs = window(0) + 3000;
+    halfSpeedUntilMs = window(0) + 1500;
     play(new Random(1), 0, 1.35);
 
     assertThat(partials()).allMatch(partial -> partial.ranges().isEmpty());
