@@ -96,6 +96,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [The demo's size and its JIT](demo.md)
 - [Removing the tap](tap-removed.md)
 - [Names that a newcomer can guess](names.md)
+- [Three hand-written parsers against their libraries](hand-written.md)
 
 ## Superseded
 

@@ -289,7 +289,7 @@ On `14293f0` every promise held, but it failed by finding 30. On `ccd0884` it pa
 | 27 | After the input was created again, `events` counted the distance between two logs' offsets: 1,167,784 for at most 151,680 | Fixed in `bf9d138` |
 | 28 | The harness took two totals that differed only in `stale_ms` for a disagreement | Fixed |
 | 29 | With every node's link at 7 Mbit/s and seconds of queueing, no window was on time for two minutes | **Open**, and listed among [the limits](../docs/faults.md#limits) |
-| 30 | After the input lost its tail, a broker refused one batch of the harness's idempotent producer 1,219 times, until it expired. The run then cannot be sure of its truth, and fails | **Open**. It is the harness's, and does not happen in every run |
+| 30 | After the input lost its tail, a broker refused one batch of the harness's idempotent producer 1,219 times, until it expired. The run then cannot be sure of its truth, and fails | It is the harness's, and did not happen in every run. [Probably fixed](operator-faults.md#a-batch-that-was-refused-for-ever) |
 
 ### Changed tests
 

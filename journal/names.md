@@ -11,7 +11,7 @@ statistical methods, and packages of `engine`, `query` and `lab` were in cycles.
 |---|---|
 | A glossary alone | Not enough. A reader would have to look up most names in every file |
 | Rename classes, and keep the short words that the formulas define | Chosen: 355 classes, in commit 524e7220. Arm, phantom, reach, rank and arc stay, and are in [the glossary](../docs/glossary.md) |
-| Also split the modules anew, with one for Kafka's non-public classes and one for `generate` and `verify` | Not done. A test holds those classes to [one package](fetch-client.md) instead |
+| Also split the modules anew, with one for Kafka's non-public classes and one for `generate` and `verify` | Done in the second round: `kafka-io` and `tools` |
 | Call `Reservoir` a threshold, since it stores nothing | Not done. Plans and docs all speak of reservoirs, so it is `PpsReservoir`, and the glossary says how it differs from the textbook's |
 
 Names of topics, record keys, metrics, JSON fields and flags did not change. Loggers are named after
@@ -49,8 +49,21 @@ The changes were located by reading, and not made.
 | Read MessagePack | `Encoding`, `EncodingSettings`, `RecordReaders` | 6 | Four interfaces have similar names, and a new format would be taken for Protobuf. The package comment of `query` now explains both. The README said that input must be JSON, and was corrected |
 | Add a field to `window` records | `ResultJson.window`, `Result`, `ResultBuilder` | 6 | Nothing said why only shard 0 has some counts, or whether `MergeDecision.METHOD` must rise. Comments now do |
 
-The five classes keep their names, and the trial was not repeated. Four of the five names were new, so
-a longer name is not always a clearer one. `ResultFollower` does too much for any one name.
+Four of the five names were new, so a longer name is not always a clearer one.
+
+## The second round
+
+Renaming only the five would have taught to the test, so every class's name was read again beside the
+first sentence of its comment, and 184 were changed. The misses had three causes, which became the rules:
+
+- **A bare noun that the package had to explain**, such as `Trial`, `Rows` or `Summary`. These now say what of.
+- **A word with a second meaning in this field.** A *tail* was both the end of a log and that of a
+  distribution, a *cursor* both a position and a parser, and an *event* both an input record and a Server-Sent Event.
+- **A name for half of what the class does**, such as `ResultFollower`.
+
+Many variables still bore the names that their classes had before the first round, such as `pace` for a
+`LoadShedder` and `founding` for a `JobBootstrap`. Those were renamed too, and about 500 comments were
+rewritten. Words that the formulas define, such as arm, reach and phantom, stay in the glossary.
 
 ## Old names
 
@@ -80,3 +93,57 @@ Earlier entries may use these. A *lane* was a reader thread, a *trail* a samplin
 | `engine.replay` | Ledgers → `LedgerReader` |
 | `engine.rescue` | RescuePlanning → `RescuePlannerTask` |
 | `engine.warm` | VectorPractice → `VectorWarmUp`, WarmUp → `JitWarmUp` |
+
+The second round moved `engine.kafka` to `kafka` and `engine.log` to `kafka.log`, and renamed these:
+
+| Package | Renamed |
+|---|---|
+| `cli` | ClassList → `ClassDataSharingList`, JobOptions → `RunningJobOptions`, WarningCapture → `WarningForwardingStream` |
+| `cli.doctor` | Diagnosis → `ClusterSettingsRules` |
+| `cli.export` | FlatRows → `ResultFlattener`, Exporter → `FlatRowExporter` |
+| `cli.local` | Broker → `BrokerProcess`, OnExitCommand → `CleanupOnExit` |
+| `cli.watch` | Result → `ResultRecord`, TopicFeed → `CommittedRecordReader` |
+| `core.control` | SamplePlans → `LatestSamplePlans` |
+| `core.estimate` | TailRateEstimator → `LargeEventRateEstimator` |
+| `core.merge` | GroupMappingCache → `StratumToGroupCache`, RunningSums → `IncrementalWindowSums`, TailAllowance → `LargeEventAllowance`, TailMemory → `LargeEventHistory` |
+| `core.read` | PartitionArrivals → `PartitionGrowthTracker` |
+| `core.recount` | ExactJob → `UnsampledJob`, ExactScan → `ExactPartitionScan`, RecountWorkList → `NodeRecountQueue`, PublishedExtents → `PublishedOffsetRanges`, RecountReport → `PartitionRecountReport` |
+| `core.sample` | BlockSums → `SkippedBlockSums`, UnweightedEvents → `EventsAwaitingWeights`, RowSampler → `BreakdownRowSampler`, RowReservoir → `BreakdownRowReservoir` |
+| `core.signed` | SignedAnswer → `SignedSumAnswer` |
+| `engine` | WindowCloseTimes → `WindowCloseTimeRecorder` |
+| `engine.merge` | DecisionLog → `DecisionsTopicReader`, MergeMeters → `MergerMetrics` |
+| `engine.node` | TopicPlacement → `TopicReplicaPlacement` |
+| `engine.read` | BusyMeter → `ReaderDutyCycle`, CapacityProbe → `DecodeCapacityProbe`, KafkaOutbox → `KafkaReaderOutbox` |
+| `engine.recount` | RangeRecount → `TimeRangeRecount`, TopicReader → `JobTopicRangeReader`, WindowRecount → `WindowRecountState` |
+| `kafka.log` | TopicMetadata → `RecreationAwareMetadata` |
+| `gateway` | AuditMeters → `CoverageAuditMetrics` |
+| `gateway.auth` | Access → `AccessRights` |
+| `gateway.health` | Health → `JobHealth`, HealthMeters → `HealthMetrics`, Triage → `TroubleDetector`, NodeTriage → `NodeTroubleDetector`, InputProbe → `InputTopicProbe`, KafkaProbe → `BrokerLivenessProbe`, RepeatedMessages → `DistinctMessageLog` |
+| `gateway.http` | Api → `ApiRoutes`, Exchange → `ResponseChannel`, DashboardView → `DashboardSelection`, DemoControl → `DemoButtonProxy`, EventId → `SseEventId`, EventStreams → `SseStreams`, StreamThread → `SseThread`, Subscriber → `SseSubscriber`, RenderedEventCache → `RenderedSseEventCache`, JobAndClusterViews → `JobAndClusterResponses` |
+| `gateway.log` | JsonCursor → `JsonRecordScanner`, KafkaArchive → `KafkaRowArchive`, ResultFollower → `ResultAndStatusFollower`, StoreFollower → `FollowerSupervisor`, SumsTopic → `SnapshotTopic`, HealthFollower → `BrokerAndDeadLetterWatcher`, SourceTopicIds → `ResultTopicIds` |
+| `gateway.store` | BoundChecks → `BoundMissCounts`, PrefixTotalsCache → `RepeatedTotalsCache`, RangeAddends → `RangeContributions`, ShardAddend → `ShardContribution`, RunningTotals → `TotalsAccumulator`, Unanswerable → `UnanswerableException`, Snapshot → `DaySumsSnapshot`, ShardSums → `ShardQuarterHourSums`, Total → `GroupTotal`, Rows → `ShardRows`, WindowCounts → `WindowCountsByCertainty` |
+| `lab.flink` | Group → `GroupKey`, QuietTime → `IdleWatermarkOperator`, Publisher → `TransactionalResultSink`, Variant → `JobVariant`, Totals → `GroupTotals`, EventSchema → `EventDeserializer`, JacksonSchema → `JacksonDeserializer`, WeirDecoderSchema → `WeirDecoderDeserializer` |
+| `lab.alternatives` | PeekEvents → `PeekBenchEvents` |
+| `lab.alternatives.merger` | MergersCommand → `FailoverBenchCommand`, ShardProcessor → `StreamsMergerProcessor` |
+| `lab.bench` | Bench → `BenchRunner`, FreshBroker → `TrialBroker`, Scorer → `TrialScorer`, Trial → `BurstTrial`, LoadCurves → `LoadCurvePlot`, OverloadCurves → `OverloadCurvePlot`, UpstreamCpu → `ProducerAndBrokerCpu`, Measurement → `ContenderMeasurement`, ShareCommand → `OneReaderCostCommand` |
+| `lab.bench.uniform` | UniformCommand → `UniformShedderCommand`, UniformWindow → `UniformSampleWindow` |
+| `lab.faults` | Trial → `FaultTrial`, TotalsCheck → `GatewayTotalsCheck` |
+| `lab.faults.judge` | Finding → `CheckedClaim`, Goal → `PerformanceGoal` |
+| `lab.faults.rig` | Host → `FaultableHost`, CpuMeter → `NodeCpuQuotaMeter` |
+| `lab.faults.slowness` | Cluster → `OverloadedCluster`, CoreTime → `CpuCoreTicks`, Disturbances → `DisturbanceInjector`, EpisodeCost → `DisturbanceCost`, Experiment → `ExperimentKind`, Verdict → `SlownessVerdict` |
+| `lab.firehose` | Judge → `ResultJudge`, Summary → `WindowReportSummary`, KeyDistribution → `KeyPartitioning`, BatchPool → `PrebuiltBatchPool`, AckedTruth → `AckedWindowSums` |
+| `tools.generate` | Batcher → `RecordBatchBuilder`, Sink → `EventSink`, BatchSink → `BatchProducerSink`, InputTopic → `InputTopicSpec`, LoadOptions → `LoadOverrideOptions`, Stopwatch → `TrafficClock` |
+| `lab.sim.cluster` | Replica → `SimulatedMergerReplica`, Shard → `SimulatedShardTopics`, Rescuer → `SimulatedRescuer`, Membership → `PartitionHandover`, Partition → `SimulatedPartition`, Producer → `SimulatedProducer`, Broker → `SimulatedBroker`, Cluster → `SimulatedCluster`, Node → `SimulatedNode`, Fault → `SimulatedFault` |
+| `lab.sim.model` | Producers → `PackedBatchGenerator`, Truth → `ExactWindowAnswers` |
+| `lab.sim.network` | Channel → `LinkDirection`, Flow → `ConnectionDirection`, Hardware → `LinkSpec` |
+| `lab.sim.study` | BurstResponse → `BurstResponseTrace`, ChangingTraffic → `UnreadInputStudyTraffic`, SkippedTraffic → `SkippingStudyTraffic`, ControllerStudy → `LoadShedderStudy`, FeedbackStudy → `FeedbackLoopsStudy`, Population → `WindowPopulation`, ProcessStudy → `RealNodeBurstStudy`, ScaleModel → `ScaledDownCluster`, ScaleStudy → `FullScaleStudy`, TailsStudy → `HeavyTailsStudy`, UnreadStudy → `UnreadInputStudy`, ThresholdStudy → `FlatThresholdStudy`, StarvationStudy → `SmallGroupStarvationStudy`, Mutation → `SourceMutation`, FaultRun → `SeededFaultRun` |
+| `lab.subscribers` | PublishedSpend → `ExpectedSpendTotals`, GatewayStartCommand → `GatewayStartupBenchCommand`, SubscribersCommand → `SubscribersBenchCommand` |
+| `tools.traffic` | Bursts → `BurstSchedule`, Keys → `StratumKeys`, Load → `BaseLoad` |
+| `tools.verify` | InputLog → `InputTopicReader`, ResultLog → `ResultTopicReader` |
+| `tools.verify.audit` | Answer → `PublishedWindow`, Answers → `PublishedWindows`, Coverage → `BoundCoverage`, Findings → `BreachTally`, Reasons → `DegradedReasons`, Result → `ResultRecord`, Report → `AuditReport`, BillAudit → `RecountCommandAudit` |
+| `tools.verify.truth` | AckTally → `AckOutcomeCounts`, Acknowledgements → `AckedEventsByWindow`, Totals → `ExactGroupTotals`, BinaryEvents → `BinaryEventParser`, Schemas → `JobSchemas` |
+| `query` | FullDecoder → `PeeklessDecoder`, ComputingDecoder → `ComputedFieldsDecoder`, EncodingSettings → `EncodingSettingsParser`, FieldSettings → `FieldSettingsParser` |
+| `query.expression` | CalciteFlagWorkaround → `CalciteKeywordArgumentFix`, UnitConversions → `FieldToCalciteValues` |
+| `query.format` | ValueReader → `FullEventReader` |
+| `query.json` | Escapes → `JsonEscapes`, IllegalValue → `IllegalValueLocation`, LongWords → `SwarBytes`, NameFourGrams → `MemberNameFourGrams` |
+| `query.sql` | Schema → `SqlTableSchema`, Grouping → `GroupByFields` |

@@ -83,3 +83,20 @@ seeds were 6, 7, 8, 24, 25 and 26, with `--duration 0 --nodes 3 --partitions 6`.
 
 In the last six, 44,818 of 44,883 bounds held, and 376 of 466 windows replayed byte for byte; replay
 refused the other 90, whose input was gone. Two results were delayed inside their commit with no mark.
+
+## A batch that was refused for ever
+
+In [the audit](audit.md), after the input lost its tail, a broker refused one batch of the harness's
+producer 1,219 times, and the run failed because it could not be sure of its truth. The first guess was
+that the producer's sequence numbers had outlived the log. They had not: the harness already made a new
+producer after each such action.
+
+The likely cause is the new producer itself. A broker takes any first sequence number from a producer
+that it does not know. With five requests in flight to a broker that has just restarted, the second batch
+can be accepted after the first was refused, and the first is then out of order for good (KAFKA-14359).
+The harness now keeps one request in flight.
+
+This is by reading. Two attempts to provoke the failure, by changing `min.insync.replicas` under new
+producers, did not: one had no failure in eight tries, and the other stalled the cluster for every
+producer. Since the change, one run with `--only INPUT_TAIL_LOST --duration 420 --seed 6` has passed,
+with eight losses. The failure was never in every run, so that is no proof.
