@@ -99,8 +99,7 @@ final class RunCommand implements Callable<Integer> {
       if (roles.contains(Node.Role.GATEWAY)) {
         gateway.serve(
             settings,
-            node.job(),
-            node.manifest(),
+            node.history(),
             node::nowMs,
             roles.stream().allMatch(Node.Role.GATEWAY::equals));
       } else {

@@ -51,12 +51,10 @@ public final class JobHistory {
     versions = Stream.iterate(1, byNumber::containsKey, n -> n + 1).map(byNumber::get).toList();
   }
 
-  /** A history of these versions, the first among them. */
-  public static JobHistory of(JobManifest... versions) {
-    JobHistory history = empty();
-    for (JobManifest version : versions) {
-      history = history.plus(version);
-    }
+  /** The history of a job that has never changed. */
+  public static JobHistory of(JobManifest only, Job job) {
+    JobHistory history = empty().plus(only);
+    history.jobs.put(only.jobFile(), job);
     return history;
   }
 

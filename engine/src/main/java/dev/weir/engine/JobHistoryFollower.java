@@ -50,11 +50,12 @@ public final class JobHistoryFollower implements WorkerThread.Task, Supplier<Job
 
   /** A history that has the version under which a record was written. For any thread. */
   public JobHistory covering(ConsumerRecord<byte[], byte[]> record) {
-    int version = JobVersionHeader.of(record);
-    if (version > history.versions().size() && version > refresh().versions().size()) {
-      LOG.debug("A record of {} names version {}, which does not exist", record.topic(), version);
-    }
-    return history;
+    return covering(JobVersionHeader.of(record));
+  }
+
+  /** A history that has a version, if there is such a one. For any thread. */
+  public JobHistory covering(int version) {
+    return version > history.versions().size() ? refresh() : history;
   }
 
   /** Reads the job topic to its end, and blocks until it has. For any thread. */

@@ -12,12 +12,12 @@ import dev.weir.gateway.store.WindowResult;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
-import io.micrometer.core.instrument.binder.MeterBinder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -27,7 +27,7 @@ import java.util.function.Supplier;
  * are gauges, read from the day's sums, so a restart does not reset them and every gateway has the
  * same.
  */
-final class CoverageAuditMetrics implements MeterBinder {
+final class CoverageAuditMetrics {
 
   private static final Map<String, Long> RANGES_MS = Map.of("1h", 3_600_000L, "24h", 86_400_000L);
 
@@ -42,17 +42,27 @@ final class CoverageAuditMetrics implements MeterBinder {
   private record Scope(Query query, long rangeMs) {}
 
   private final ResultStore store;
+  private final MeterRegistry meters;
+  private final AtomicInteger boundJobVersion = new AtomicInteger();
 
   // One scrape reads each audit many times.
   private final Map<Scope, Optional<CoverageAudit>> audits = new HashMap<>();
   private long version = -1;
 
-  CoverageAuditMetrics(ResultStore store) {
+  CoverageAuditMetrics(ResultStore store, MeterRegistry meters) {
+    this.meters = meters;
     this.store = store;
   }
 
-  @Override
-  public void bindTo(MeterRegistry meters) {
+  /** Registers gauges for the job's queries as they are now, unless it has already. */
+  void followJob() {
+    int jobVersion = store.jobVersion();
+    if (boundJobVersion.getAndSet(jobVersion) == jobVersion) {
+      return;
+    }
+    meters.getMeters().stream()
+        .filter(meter -> meter.getId().getName().startsWith("weir.audit."))
+        .forEach(meters::remove);
     for (Query query : store.job().queries()) {
       RANGES_MS.forEach(
           (range, ms) -> {

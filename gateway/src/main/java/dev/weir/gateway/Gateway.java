@@ -2,6 +2,8 @@ package dev.weir.gateway;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.health.ClusterState;
@@ -85,6 +87,7 @@ public final class Gateway implements AutoCloseable {
   private volatile HttpListener monitoring;
   private final String urlHost;
   private volatile FollowerSupervisor follower;
+  private volatile CoverageAuditMetrics auditMetrics;
   private volatile BrokerAndDeadLetterWatcher healthFollower;
 
   private Gateway(Options options, InetAddress address, PrometheusMeterRegistry meters) {
@@ -134,12 +137,20 @@ public final class Gateway implements AutoCloseable {
    * @param alone whether the process has no other role, and so may use all its CPU to catch up
    */
   public void serve(
-      KafkaSettings kafka, Job job, JobManifest manifest, LongSupplier clock, boolean alone) {
+      KafkaSettings kafka, JobHistoryFollower history, LongSupplier clock, boolean alone) {
+    JobHistory known = history.get();
+    JobManifest manifest = known.first();
+    Job job = known.job(manifest);
     ResultStore store =
         new ResultStore(job, manifest.shards(), manifest.firstWindowMs(), options.historyBytes());
+    known
+        .versions()
+        .forEach(
+            each -> store.addJobVersion(each.jobVersion(), known.job(each), each.firstWindowMs()));
+    store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
-    follower = new FollowerSupervisor(kafka, store, cluster, cpus, router::wake);
+    follower = new FollowerSupervisor(kafka, store, history, cluster, cpus, this::wake);
     serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
     healthFollower =
@@ -155,13 +166,15 @@ public final class Gateway implements AutoCloseable {
     Gauge.builder("weir.gateway.ready", () -> store.ready() ? 1 : 0)
         .description("1 once the gateway can total the whole of the last day")
         .register(meters);
-    new CoverageAuditMetrics(store).bindTo(meters);
+    auditMetrics = new CoverageAuditMetrics(store, meters);
+    auditMetrics.followJob();
     Gauge.builder("weir.gateway.current", () -> source.current().getAsBoolean() ? 1 : 0)
         .register(meters);
   }
 
   void wake() {
     router.wake();
+    auditMetrics.followJob();
   }
 
   /** Gives the reason with which /readyz and the API refuse until the node has started. */

@@ -26,11 +26,18 @@ public final class JobVersionHeader {
   }
 
   public static int of(ConsumerRecord<byte[], byte[]> record) {
-    Header header = record.headers().lastHeader(NAME);
+    return of(record.headers());
+  }
+
+  public static int of(Iterable<Header> headers) {
+    Header header = null;
+    for (Header each : headers) {
+      header = each.key().equals(NAME) ? each : header;
+    }
     if (header == null || header.value() == null) {
       return 1;
     }
     String digits = new String(header.value(), US_ASCII);
-    return digits.matches("\\d{1,9}") ? Integer.parseInt(digits) : 1;
+    return digits.matches("[1-9]\\d{0,8}") ? Integer.parseInt(digits) : 1;
   }
 }

@@ -144,6 +144,13 @@ public final class BoundAccumulator {
     }
   }
 
+  /** Adds one measure of some sums to one of others. */
+  public static void addMeasure(double[] sums, int measure, double[] more, int measureOfMore) {
+    for (int i = 0; i < WIDTH; i++) {
+      sums[WIDTH * measure + i] += more[WIDTH * measureOfMore + i];
+    }
+  }
+
   /** Adds one group's sums over time to those of other groups. */
   public static void addGroup(double[] sums, double[] group) {
     for (int i = 0; i < sums.length; i++) {

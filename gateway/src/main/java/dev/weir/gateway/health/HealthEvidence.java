@@ -6,7 +6,7 @@ import java.util.Map;
 /**
  * All that {@link TroubleDetector} goes by.
  *
- * @param firstWindowMs the start of the job's first window
+ * @param firstWindowMs the start of the first window of the job as it is now
  * @param current whether the observer has been able to read the job's topics lately
  * @param windows the recent ones of the job's most frequent query, oldest first
  * @param composedEndsMs for each composed query, the end of its latest window if it has one

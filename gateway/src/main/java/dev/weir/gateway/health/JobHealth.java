@@ -51,7 +51,7 @@ public final class JobHealth {
         schedule.latenessMs() + 2 * Math.max(0, schedule.slideMs() - store.job().windowLengthMs());
     return new HealthEvidence(
         nowMs,
-        store.firstWindowMs(),
+        store.jobChangedMs(),
         current.getAsBoolean(),
         cluster.kafka(),
         cluster.members(nowMs),

@@ -1,5 +1,6 @@
 package dev.weir.gateway.http;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.ResultStore;
@@ -48,10 +49,11 @@ record ApiRoutes(
   }
 
   private Reply results(String queryName, String question, Request request, AccessRights access) {
-    Query query = query(queryName);
     QueryParameters params = new QueryParameters(request);
+    Job job = job(params);
+    Query query = query(job, queryName);
     ResultStore store = store();
-    ResultsApi results = new ResultsApi(store, params, access, source.clock().getAsLong());
+    ResultsApi results = new ResultsApi(store, job, params, access, source.clock().getAsLong());
     return switch (question) {
       case "latest" -> Reply.of(results.latest(query));
       case "history" -> Reply.of(results.history(query));
@@ -60,18 +62,29 @@ record ApiRoutes(
       case "audit" -> Reply.of(results.audit(query));
       case "breakdown" -> Reply.of(results.breakdown(query).owningItemsOf(TOTAL_BYTES));
       case "dashboard" -> {
-        DashboardSelection view = DashboardSelection.take(store.job(), query, params, access);
+        DashboardSelection view = DashboardSelection.take(job, query, params, access);
         yield exchange -> streams.subscribe(view, exchange);
       }
       default -> {
-        GroupSelection selection = GroupSelection.take(store.job(), query, params, access);
+        GroupSelection selection = GroupSelection.take(job, query, params, access);
         yield exchange -> streams.subscribe(selection, exchange);
       }
     };
   }
 
-  private Query query(String name) {
-    var queries = source.store().job().queries();
+  /** The job as it is now, unless an earlier version is asked for. */
+  private Job job(QueryParameters params) {
+    ResultStore store = source.store();
+    int current = store.jobVersion();
+    String asked = params.one("job_version").orElse(Integer.toString(current));
+    if (!asked.matches("[1-9][0-9]{0,8}") || Integer.parseInt(asked) > current) {
+      throw ApiError.badRequest("Make 'job_version' a number from 1 to " + current + ".");
+    }
+    return store.job(Integer.parseInt(asked)).orElseThrow();
+  }
+
+  private static Query query(Job job, String name) {
+    var queries = job.queries();
     return queries.stream()
         .filter(query -> query.name().equals(name))
         .findFirst()

@@ -9,6 +9,7 @@ import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ResultStore;
 import java.util.Collections;
 import java.util.Optional;
+import java.util.function.LongFunction;
 
 /**
  * What one tab of the dashboard shows: a value of the query's first group field, among all those
@@ -61,16 +62,18 @@ record DashboardSelection(GroupSelection covered, GroupValues pick, WindowRange.
 
   /** The period, begun on a quarter of an hour, so that its start seldom moves and is shared. */
   WindowRange range(ResultStore store, long toMs) {
-    ResultSchedule schedule = store.schedule(covered.query());
+    LongFunction<ResultSchedule> scheduleAt = timeMs -> store.scheduleAt(covered.query(), timeMs);
     long firstWindowMs = store.firstPositionMs(covered.query());
-    WindowRange asked = period.within(firstWindowMs, toMs, schedule);
+    WindowRange asked = period.within(firstWindowMs, toMs, scheduleAt);
     if (asked.clipped()) {
       return asked;
     }
     // A window that straddles a quarter of an hour belongs to the one in which it starts.
-    long quarters = (asked.fromMs() - schedule.slideMs()) / QUARTER_HOUR_MS + 1;
-    long lastQuarters = (toMs - schedule.slideMs()) / QUARTER_HOUR_MS;
+    long quarters =
+        (asked.fromMs() - store.schedule(covered.query()).slideMs()) / QUARTER_HOUR_MS + 1;
+    long lastQuarters = (toMs - store.schedule(covered.query()).slideMs()) / QUARTER_HOUR_MS;
     long startMs = Math.min(quarters, lastQuarters) * QUARTER_HOUR_MS;
-    return new WindowRange(Math.max(firstWindowMs, schedule.roundUp(startMs)), toMs, false);
+    return new WindowRange(
+        Math.max(firstWindowMs, scheduleAt.apply(startMs).roundUp(startMs)), toMs, false);
   }
 }

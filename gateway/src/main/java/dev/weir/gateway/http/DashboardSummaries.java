@@ -61,7 +61,7 @@ final class DashboardSummaries {
   private Optional<Start> startOf(DashboardSelection view, long toMs) {
     WindowRange range = view.range(store, toMs);
     Query query = view.covered().query();
-    Key key = new Key(query.name(), view.otherLimits(), range.fromMs(), range.clipped());
+    Key key = new Key(store.keyOf(query), view.otherLimits(), range.fromMs(), range.clipped());
     if (!byKey.containsKey(key) && keys.offer(view.covered().access().caller(), key)) {
       byKey.put(key, new Start(key, query));
     }

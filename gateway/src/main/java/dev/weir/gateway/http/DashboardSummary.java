@@ -60,7 +60,7 @@ interface DashboardSummary {
         WindowRange range,
         TotalsAccumulator running,
         CoverageAudit audit) {
-      Job job = store.job();
+      Job job = store.jobOf(query);
       by = GroupSelection.fields(job, query).stream().limit(1).toList();
       measures = new TotalsRules(job, query).measures();
       counts = running.counts();

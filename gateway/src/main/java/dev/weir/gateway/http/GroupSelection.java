@@ -79,4 +79,9 @@ record GroupSelection(Query query, List<Field> fields, GroupFilter filter, Acces
   static List<String> names(Job job, Query query) {
     return fields(job, query).stream().map(Field::name).toList();
   }
+
+  /** The same groups, in another version of the query. */
+  GroupSelection of(Query other) {
+    return new GroupSelection(other, fields, filter, access);
+  }
 }

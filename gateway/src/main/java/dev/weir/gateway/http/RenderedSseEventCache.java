@@ -66,7 +66,7 @@ final class RenderedSseEventCache {
   /** As {@link ResultStore#next} answered since the last {@link #forget}. */
   Optional<Event> after(ResultsCursor cursor, GroupSelection selection) {
     Map<ResultsCursor, Optional<Event>> known =
-        byQuery.computeIfAbsent(selection.query().name(), name -> new HashMap<>());
+        byQuery.computeIfAbsent(store.keyOf(selection.query()), name -> new HashMap<>());
     return known.computeIfAbsent(
         cursor,
         from ->

@@ -40,10 +40,10 @@ final class ResultsApi {
   private final AccessRights access;
   private final long nowMs;
 
-  ResultsApi(ResultStore store, QueryParameters params, AccessRights access, long nowMs) {
+  ResultsApi(ResultStore store, Job job, QueryParameters params, AccessRights access, long nowMs) {
     this.nowMs = nowMs;
     this.store = store;
-    this.job = store.job();
+    this.job = job;
     this.params = params;
     this.access = access;
   }
@@ -53,7 +53,7 @@ final class ResultsApi {
     GroupSelection selection = GroupSelection.take(job, query, params, access);
     WindowResult window = latestWindow(query);
     return csv
-        ? CsvFormat.windows(List.of(window), selection)
+        ? CsvFormat.windows(List.of(window), selection.of(window.query()))
         : JsonFormat.window(new ChunkedBody(ChunkedBody.JSON), window, selection);
   }
 
@@ -62,6 +62,10 @@ final class ResultsApi {
     WindowRange.Asked asked = WindowRange.Asked.take(params);
     GroupSelection selection = GroupSelection.take(job, query, params, access);
     WindowRange range = resolve(asked, query);
+    if (csv && !isUniform(query, range)) {
+      throw ApiError.badRequest(
+          "The query's measures were changed within this range, and CSV has one header. Shorten the range, or ask for JSON.");
+    }
     List<WindowResult> windows = store.windows(query, range.fromMs(), range.toMs());
     long rows = 0;
     for (WindowResult window : windows) {
@@ -209,7 +213,11 @@ final class ResultsApi {
     Query query = selection.query();
     for (Query whole : job.queries()) {
       Optional<BreakdownTotals> breakdown = BreakdownTotals.of(job, whole, query);
-      if (breakdown.isPresent() && by.length > 0) {
+      if (breakdown.isPresent()
+          && by.length > 0
+          && isUniform(whole, range)
+          && isUniform(query, range)
+          && store.firstPositionMs(whole) <= range.fromMs()) {
         List<BreakdownTotals.Pair> pairs =
             BreakdownTotals.Pair.match(
                 store.recountedWindows(whole, range.fromMs(), range.toMs()),
@@ -222,6 +230,10 @@ final class ResultsApi {
     }
     var sums = store.totals(query, range.fromMs(), range.toMs(), selection.filter(), by);
     return new Sum(sums.totals(), sums.counts());
+  }
+
+  private boolean isUniform(Query query, WindowRange range) {
+    return store.isUniform(query, range.fromMs(), range.toMs());
   }
 
   private static double size(GroupTotal total) {
@@ -276,11 +288,13 @@ final class ResultsApi {
 
   private WindowRange resolve(WindowRange.Asked asked, Query query) {
     return asked.within(
-        store.firstPositionMs(query), latestWindow(query).endMs(), store.schedule(query));
+        store.firstPositionMs(query),
+        latestWindow(query).endMs(),
+        timeMs -> store.scheduleAt(query, timeMs));
   }
 
   private long windowsIn(WindowRange range, Query query) {
-    return (range.toMs() - range.fromMs()) / store.schedule(query).slideMs();
+    return store.windowsIn(query, range.fromMs(), range.toMs());
   }
 
   private WindowResult latestWindow(Query query) {

@@ -56,7 +56,9 @@ final class SseStreams implements AutoCloseable {
   /** The same, with summaries if the query has totals. */
   void subscribe(DashboardSelection view, ResponseChannel exchange) {
     boolean totalled =
-        !new TotalsRules(source.store().job(), view.covered().query()).measures().isEmpty();
+        !new TotalsRules(source.store().jobOf(view.covered().query()), view.covered().query())
+            .measures()
+            .isEmpty();
     var dashboard = Optional.of(new SseSubscriber.Dashboard(view, summaries));
     subscribe(view.picked(), dashboard.filter(any -> totalled), exchange);
   }

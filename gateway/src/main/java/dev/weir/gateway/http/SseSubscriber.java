@@ -27,6 +27,7 @@ final class SseSubscriber {
   private final ResponseChannel exchange;
   private final SseThread streamThread;
   private final Callback afterWrite;
+  private final int jobVersionAtStart;
 
   private final Optional<Dashboard> dashboard;
 
@@ -53,6 +54,7 @@ final class SseSubscriber {
     this.dashboard = dashboard;
     this.store = store;
     this.selection = selection;
+    jobVersionAtStart = store.jobVersion();
     this.exchange = exchange;
     this.streamThread = streamThread;
     // A subscriber goes to the back of its thread's queue after each chunk, so that large ones take
@@ -88,7 +90,20 @@ final class SseSubscriber {
       end(new ApiError(401, "unauthorized", "Your token has expired. Resume with a new one."));
       return;
     }
-    if (sendNext() || sendSummary() || nowMs - eventSinceMs < PING_MS) {
+    // Looked at first, so that the query's last window is sure to be sent before the end.
+    boolean isOutdated =
+        store.isOver(selection.query())
+            || (dashboard.isPresent() && store.jobVersion() != jobVersionAtStart);
+    if (sendNext() || sendSummary()) {
+      return;
+    }
+    if (isOutdated) {
+      end(
+          new ApiError(
+              410, "job_changed", "The job has changed. See /api/job, and subscribe again."));
+      return;
+    }
+    if (nowMs - eventSinceMs < PING_MS) {
       return;
     }
     if (store.isBehind(cursor)) {

@@ -7,6 +7,7 @@ import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -56,13 +57,14 @@ record WindowRange(long fromMs, long toMs, boolean clipped) {
     }
 
     /** Cuts the range to what the job has run for. With no start, it is one window long. */
-    WindowRange within(long firstMs, long latestEndMs, ResultSchedule schedule) {
-      long end = Math.min(schedule.roundUp(toMs.orElse(latestEndMs)), latestEndMs);
+    WindowRange within(long firstMs, long latestEndMs, LongFunction<ResultSchedule> scheduleAt) {
+      long askedEnd = toMs.orElse(latestEndMs);
+      long end = Math.min(scheduleAt.apply(askedEnd).roundUp(askedEnd), latestEndMs);
       long asked =
           fromMs
               .or(() -> last.map(text -> startOfLast(text, end)))
-              .orElse(end - schedule.slideMs());
-      long start = Math.max(schedule.roundUp(asked), firstMs);
+              .orElse(end - scheduleAt.apply(end - 1).slideMs());
+      long start = Math.max(scheduleAt.apply(asked).roundUp(asked), firstMs);
       return new WindowRange(start, Math.max(start, end), asked < firstMs);
     }
 

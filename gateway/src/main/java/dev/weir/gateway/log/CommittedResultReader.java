@@ -1,6 +1,5 @@
 package dev.weir.gateway.log;
 
-import dev.weir.core.job.Job;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
@@ -28,9 +27,9 @@ final class CommittedResultReader {
 
   private static final long WARN_EVERY_MS = 60_000;
 
-  private final Job job;
+  private final ResultReaders readers;
   private final boolean recounts;
-  private final GroupInterner groups;
+
   private final Consumer<List<ShardResult>> onCommit;
 
   /** For each shard, its open transactions by producer. */
@@ -40,14 +39,13 @@ final class CommittedResultReader {
   private long warnAtMs;
 
   CommittedResultReader(
-      Job job,
+      ResultReaders readers,
       boolean recounts,
-      GroupInterner groups,
       long[] starts,
       Consumer<List<ShardResult>> onCommit) {
-    this.job = job;
+    this.readers = readers;
     this.recounts = recounts;
-    this.groups = groups;
+
     this.onCommit = onCommit;
     wholeAfter = Arrays.stream(starts).map(start -> start - 1).toArray();
     Arrays.stream(starts).forEach(start -> open.add(new HashMap<>()));
@@ -75,7 +73,11 @@ final class CommittedResultReader {
     ResultParser parser =
         open.get(shard)
             .computeIfAbsent(
-                batch.producerId(), id -> new ResultParser(job, recounts, shard, groups));
+                batch.producerId(), id -> readers.parserFor(batch, recounts, shard).orElse(null));
+    if (parser == null) {
+      warn(batch.baseOffset(), shard, "names no version of the job");
+      return;
+    }
     for (EventBatch.Events at = batch.open(); at.next(); ) {
       try {
         if (wanted.test(at.offset())) {
@@ -91,7 +93,7 @@ final class CommittedResultReader {
   private void warn(long offset, int shard, String trouble) {
     if (TopicTailer.nowMs() >= warnAtMs) {
       warnAtMs = TopicTailer.nowMs() + WARN_EVERY_MS;
-      TopicNames topics = new TopicNames(job.namespace());
+      TopicNames topics = readers.topics();
       LOG.warn(
           "Skipping offset {} of {}-{}, which {}. Let only Weir's nodes write to that topic.",
           offset,

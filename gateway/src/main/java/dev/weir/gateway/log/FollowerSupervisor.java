@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
@@ -34,13 +35,16 @@ public final class FollowerSupervisor implements AutoCloseable {
   public FollowerSupervisor(
       KafkaSettings kafka,
       ResultStore store,
+      JobHistoryFollower history,
       ClusterState cluster,
       DoubleSupplier rebuildCpus,
       Runnable onWindow) {
     this.kafka = kafka;
     this.store = store;
     starting =
-        found -> new ResultAndStatusFollower(kafka, found, store, cluster, rebuildCpus, onWindow);
+        found ->
+            new ResultAndStatusFollower(
+                kafka, found, store, history, cluster, rebuildCpus, onWindow);
   }
 
   public void start() {

@@ -30,7 +30,7 @@ final class HistoryBackfill implements RetryingThread.Work {
 
   private final KafkaSettings kafka;
   private final ResultStore store;
-  private final GroupInterner groups;
+  private final ResultReaders readers;
   private final DoubleSupplier cpus;
   private final String topic;
   private final long startMs;
@@ -46,13 +46,13 @@ final class HistoryBackfill implements RetryingThread.Work {
   HistoryBackfill(
       KafkaSettings kafka,
       ResultStore store,
-      GroupInterner groups,
+      ResultReaders readers,
       DoubleSupplier cpus,
       long[] from,
       long fromMs) {
     this.kafka = kafka;
     this.store = store;
-    this.groups = groups;
+    this.readers = readers;
     this.cpus = cpus;
     this.topic = new TopicNames(store.job().namespace()).results();
     this.startMs = fromMs;
@@ -75,9 +75,7 @@ final class HistoryBackfill implements RetryingThread.Work {
         long reachMs = summed ? store.resultHorizonMs() : store.horizonMs();
         boolean last = fromMs < startMs - reachMs || Arrays.equals(from, earliest);
         System.arraycopy(from, 0, positions, 0, from.length);
-        loader =
-            new CommittedResultReader(
-                store.job(), false, groups, from, results -> results.forEach(store::add));
+        loader = readers.open(false, from, results -> results.forEach(store::add));
         while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
           RetryingThread.stopIfClosed();
           tail.poll(this::unfinished, TopicTailer.WAIT_MS);

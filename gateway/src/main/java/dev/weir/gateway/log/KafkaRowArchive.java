@@ -1,6 +1,5 @@
 package dev.weir.gateway.log;
 
-import dev.weir.core.job.Job;
 import dev.weir.gateway.store.ResultLocation;
 import dev.weir.gateway.store.RowArchive;
 import dev.weir.gateway.store.ShardResult;
@@ -18,7 +17,7 @@ import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads single results and recounts again, at their offsets in their topics. */
-record KafkaRowArchive(KafkaSettings kafka, Job job, int shards, GroupInterner groups)
+record KafkaRowArchive(KafkaSettings kafka, int shards, ResultReaders readers)
     implements RowArchive {
 
   private static final long PATIENCE_MS = 10_000;
@@ -50,13 +49,11 @@ record KafkaRowArchive(KafkaSettings kafka, Job job, int shards, GroupInterner g
       this.recounts = recounts;
       IntStream.range(0, shards).forEach(shard -> wanted.add(new TreeMap<>()));
       locations.forEach(each -> wanted.get(each.shard()).put(each.lastOffset(), each));
-      loader =
-          new CommittedResultReader(
-              job, recounts, groups, positions, results -> results.forEach(found));
+      loader = readers.open(recounts, positions, results -> results.forEach(found));
     }
 
     void run() {
-      TopicNames topics = new TopicNames(job.namespace());
+      TopicNames topics = readers.topics();
       String topic = recounts ? topics.recounts() : topics.results();
       try (TopicTailer tail = new TopicTailer(kafka, topic, positions, this::take)) {
         while (IntStream.range(0, shards).anyMatch(this::unfinished)) {

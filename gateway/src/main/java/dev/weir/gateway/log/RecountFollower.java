@@ -39,7 +39,7 @@ final class RecountFollower implements RetryingThread.Work {
 
   private final KafkaSettings kafka;
   private final ResultStore store;
-  private final GroupInterner groups;
+  private final ResultReaders readers;
   private final LongSupplier resultsCompleteAsOfMs;
   private final String topic;
 
@@ -53,11 +53,11 @@ final class RecountFollower implements RetryingThread.Work {
   RecountFollower(
       KafkaSettings kafka,
       ResultStore store,
-      GroupInterner groups,
+      ResultReaders readers,
       LongSupplier resultsCompleteAsOfMs) {
     this.kafka = kafka;
     this.store = store;
-    this.groups = groups;
+    this.readers = readers;
     this.resultsCompleteAsOfMs = resultsCompleteAsOfMs;
     this.topic = new TopicNames(store.job().namespace()).recounts();
     IntStream.range(0, store.shards()).forEach(shard -> waiting.add(new ArrayDeque<>()));
@@ -79,9 +79,7 @@ final class RecountFollower implements RetryingThread.Work {
   private void follow() throws InterruptedException {
     if (loader == null) {
       positions = start();
-      loader =
-          new CommittedResultReader(
-              store.job(), true, groups, positions, all -> all.forEach(this::queue));
+      loader = readers.open(true, positions, all -> all.forEach(this::queue));
     }
     try (TopicTailer tail = new TopicTailer(kafka, topic, positions, loader::take)) {
       while (true) {

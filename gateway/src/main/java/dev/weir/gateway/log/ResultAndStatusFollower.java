@@ -1,6 +1,7 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.sample.EventBatch;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
@@ -46,7 +47,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   private final ClusterState cluster;
   private final DoubleSupplier rebuildCpus;
   private final Runnable onWindow;
-  private final GroupInterner groups = new GroupInterner();
+  private final ResultReaders readers;
   private final RetryingThread following = new RetryingThread("weir-results", this::follow);
 
   private final List<RetryingThread> others = new CopyOnWriteArrayList<>();
@@ -87,6 +88,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
       KafkaSettings kafka,
       ResultTopicIds origin,
       ResultStore store,
+      JobHistoryFollower history,
       ClusterState cluster,
       DoubleSupplier rebuildCpus,
       Runnable onWindow) {
@@ -94,6 +96,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
     this.origin = origin;
     this.topics = new TopicNames(store.job().namespace());
     this.store = store;
+    readers = new ResultReaders(store, history);
     this.cluster = cluster;
     this.rebuildCpus = rebuildCpus;
     this.onWindow = onWindow;
@@ -101,7 +104,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
 
   void start() {
     store.expectRecounts(true);
-    store.readOldRowsFrom(new KafkaRowArchive(kafka, store.job(), store.shards(), groups));
+    store.readOldRowsFrom(new KafkaRowArchive(kafka, store.shards(), readers));
     following.start();
   }
 
@@ -118,6 +121,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   private void follow() throws InterruptedException {
     long[] statusPosition;
     try (Admin admin = kafka.admin()) {
+      readers.catchUp();
       if (sums == null) {
         restore(admin);
       }
@@ -125,7 +129,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
         start =
             new Start(new OffsetsByTime(admin, topics.results(), store.shards()), store, restored);
         positions = start.offsets.clone();
-        loader = new CommittedResultReader(store.job(), false, groups, positions, this::add);
+        loader = readers.open(false, positions, this::add);
       }
       long sinceMs = System.currentTimeMillis() - ClusterState.TIMELINE_MS;
       statusPosition = new OffsetsByTime(admin, topics.status(), 1).at(sinceMs);
@@ -143,6 +147,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
           completeAsOfMs = results.completeAsOfMs();
         }
         pollStatuses(statuses);
+        readers.catchUp();
         if (TopicTailer.nowMs() - lastWindowAtMs > DELIVERY_MS) {
           store.tidy();
         }
@@ -160,7 +165,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
 
   private void restore(Admin admin) {
     long beganMs = TopicTailer.nowMs();
-    SnapshotTopic topic = new SnapshotTopic(kafka, origin, store, groups);
+    SnapshotTopic topic = new SnapshotTopic(kafka, origin, store, readers.groups());
     Optional<DaySumsSnapshot> snapshot = topic.load(admin);
     snapshot.ifPresent(store::restore);
     restored = snapshot.isPresent();
@@ -192,10 +197,10 @@ final class ResultAndStatusFollower implements AutoCloseable {
     if (start.hasPast) {
       run(
           "weir-rebuild",
-          new HistoryBackfill(kafka, store, groups, rebuildCpus, start.offsets, start.timeMs));
+          new HistoryBackfill(kafka, store, readers, rebuildCpus, start.offsets, start.timeMs));
     }
     recounts =
-        run("weir-recounts", new RecountFollower(kafka, store, groups, () -> completeAsOfMs));
+        run("weir-recounts", new RecountFollower(kafka, store, readers, () -> completeAsOfMs));
     run("weir-saver", new SnapshotSaver(store, sums));
   }
 

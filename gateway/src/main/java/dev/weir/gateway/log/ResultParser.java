@@ -69,6 +69,7 @@ public final class ResultParser {
   private record Begun(long firstOffset, ShardRows.Builder rows) {}
 
   private final Job job;
+  private final int jobVersion;
   private final boolean recounts;
   private final int shard;
   private final GroupInterner groups;
@@ -88,6 +89,12 @@ public final class ResultParser {
 
   /** For the results topic or, since it has the same records, the recounts topic. */
   public ResultParser(Job job, boolean recounts, int shard, GroupInterner groups) {
+    this(job, 1, recounts, shard, groups);
+  }
+
+  /** The same for any version of a job. */
+  public ResultParser(Job job, int jobVersion, boolean recounts, int shard, GroupInterner groups) {
+    this.jobVersion = jobVersion;
     this.job = job;
     this.recounts = recounts;
     this.shard = shard;
@@ -169,7 +176,8 @@ public final class ResultParser {
         uncommitted.stream()
             .map(
                 result ->
-                    new ShardResult(result.summary, result.rows, result.location, committedMs))
+                    new ShardResult(
+                        result.summary, result.rows, result.location, committedMs, jobVersion))
             .toList();
     uncommitted.clear();
     return results;

@@ -116,7 +116,7 @@ final class SnapshotTopic {
         PARTS,
         offsets,
         (offset, bytes) ->
-            ShardQuarterHourSums.parse(bytes, store.job(), groups::intern)
+            ShardQuarterHourSums.parse(bytes, store::rulesOfSaved, groups::intern)
                 .filter(
                     s ->
                         new SnapshotIndex.Part(s.edition(), offset)

@@ -1,7 +1,6 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Query;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -25,8 +24,8 @@ final class DaySums {
   private final NavigableMap<Long, QuarterHourSums> byStart = new TreeMap<>();
   private long bytes;
 
-  DaySums(Job job, Query query, int shards) {
-    this.totalling = new TotalsRules(job, query);
+  DaySums(Job job, TotalsRules totalling, int shards) {
+    this.totalling = totalling;
     this.shards = shards;
     this.windowMs = totalling.schedule().slideMs();
     this.horizonMs = Horizons.ofTotalsMs(job);
@@ -80,6 +79,11 @@ final class DaySums {
     return oldest.isPresent();
   }
 
+  void clear() {
+    byStart.clear();
+    bytes = 0;
+  }
+
   long bytes() {
     return bytes;
   }
@@ -94,7 +98,9 @@ final class DaySums {
   }
 
   private Collection<QuarterHourSums> periods(long fromMs, long toMs) {
-    return byStart.subMap(QuarterHourSums.startOf(fromMs), toMs).values();
+    return fromMs == toMs
+        ? List.of()
+        : byStart.subMap(QuarterHourSums.startOf(fromMs), toMs).values();
   }
 
   WindowCountsByCertainty counts(long fromMs, long toMs) {
@@ -150,16 +156,15 @@ final class DaySums {
     return spans;
   }
 
-  CoverageAudit audit(long fromMs, long toMs) {
-    List<BoundMissCounts> checks =
-        windows(fromMs, toMs).stream()
-            .filter(window -> window.stream().anyMatch(WindowIndexEntry::isRecounted))
-            .map(
-                window ->
-                    window.stream()
-                        .map(WindowIndexEntry::checks)
-                        .reduce(BoundMissCounts.NONE, BoundMissCounts::plus))
-            .toList();
-    return CoverageAudit.of(checks, totalling.query());
+  /** How the bounds of each recounted window in a range held. */
+  List<BoundMissCounts> checks(long fromMs, long toMs) {
+    return windows(fromMs, toMs).stream()
+        .filter(window -> window.stream().anyMatch(WindowIndexEntry::isRecounted))
+        .map(
+            window ->
+                window.stream()
+                    .map(WindowIndexEntry::checks)
+                    .reduce(BoundMissCounts.NONE, BoundMissCounts::plus))
+        .toList();
   }
 }

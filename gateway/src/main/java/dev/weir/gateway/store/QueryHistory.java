@@ -1,7 +1,9 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.ResultSchedule;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,12 +17,18 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * One query's results: every row of the last hour's commits, and a day of {@link DaySums}. Guarded
- * by the {@link ResultStore}; what it hands out is immutable.
+ * One query's results under one version of the job: every row of the last hour's commits, and a day
+ * of {@link DaySums}. Guarded by the {@link ResultStore}; what it hands out is immutable.
  */
 final class QueryHistory {
 
+  private final Job job;
+  private final int jobVersion;
   private final Query query;
+  private final QueryMeaning meaning;
+  private final TotalsRules rules;
+  private final long firstPositionMs;
+  private long endPositionMs = Long.MAX_VALUE;
   private final int shards;
   private final ResultSchedule schedule;
   private final long horizonMs;
@@ -37,16 +45,90 @@ final class QueryHistory {
   private ResultsCursor forgotten;
   private long resultsFromMs;
 
-  QueryHistory(Job job, Query query, int jobShards) {
+  QueryHistory(Job job, Query query, int jobShards, int jobVersion, long firstWindowMs) {
+    this.job = job;
+    this.jobVersion = jobVersion;
+    this.rules = new TotalsRules(job, query, jobVersion);
     this.query = query;
     this.shards = query.resultShards(jobShards);
-    this.periods = new DaySums(job, query, shards);
+    this.periods = new DaySums(job, rules, shards);
     this.schedule = ResultSchedule.of(job, query);
     this.horizonMs = Horizons.ofRowsMs(job, query);
     this.forgotten = ResultsCursor.start(jobShards);
     for (int shard = 0; shard < shards; shard++) {
       byOffset.add(new TreeMap<>());
     }
+    List<Measure> given =
+        query.columns().stream().flatMap(each -> each.measure().stream()).toList();
+    meaning = QueryMeaning.of(job, query.stated().withMeasures(given));
+    firstPositionMs =
+        jobVersion == 1
+            ? schedule.firstEndMs(firstWindowMs) - schedule.slideMs()
+            : positionAt(firstWindowMs);
+  }
+
+  /** The position of the first window that closes after a time. */
+  private long positionAt(long timeMs) {
+    return schedule.windows().endAfter(timeMs - schedule.latenessMs()) - schedule.slideMs();
+  }
+
+  /** Notes where the job's next version begins. */
+  void endAt(long timeMs) {
+    endPositionMs = positionAt(timeMs);
+  }
+
+  Job job() {
+    return job;
+  }
+
+  int jobVersion() {
+    return jobVersion;
+  }
+
+  Query query() {
+    return query;
+  }
+
+  QueryMeaning meaning() {
+    return meaning;
+  }
+
+  TotalsRules rules() {
+    return rules;
+  }
+
+  ResultSchedule schedule() {
+    return schedule;
+  }
+
+  long firstPositionMs() {
+    return firstPositionMs;
+  }
+
+  long endPositionMs() {
+    return endPositionMs;
+  }
+
+  /** An earlier version gets no more results, and so must be told when its own have grown old. */
+  void forgetIfLongOver(long nowMs) {
+    if (latest != null && nowMs - horizonMs > Math.max(endPositionMs, newestCommitMs)) {
+      byOffset.stream()
+          .flatMap(results -> results.values().stream())
+          .toList()
+          .forEach(this::forget);
+      latest = null;
+    }
+    if (nowMs - Horizons.ofTotalsMs(job) - QuarterHourSums.LENGTH_MS > endPositionMs) {
+      periods().clear();
+    }
+  }
+
+  /** Where the recount of a result is, or else the result itself. */
+  ResultLocation best(ShardResult result) {
+    return periods()
+        .entry(result.positionMs(), result.shard())
+        .map(WindowIndexEntry::best)
+        .orElse(result.location());
   }
 
   /**
@@ -193,32 +275,15 @@ final class QueryHistory {
     }
   }
 
-  /**
-   * The first window after a cursor. The cursor moves over one result at a time, so each move
-   * completes at most one window, and the cursor that comes with a window covers no other new one.
-   *
-   * @param loadedFromMs results of earlier windows may be in the log and not yet in this history
-   */
-  Optional<ResultStore.Step> next(ResultsCursor cursor, long loadedFromMs) {
-    requireResumable(cursor);
-    for (ShardResult result = after(cursor); result != null; result = after(cursor)) {
-      cursor = cursor.with(result.shard(), result.offset());
-      ShardResult[] parts = byWindow.get(result.positionMs());
-      Optional<WindowResult> window = whole(parts);
-      if (window.isEmpty()) {
-        for (int shard = 0; shard < shards; shard++) {
-          if (parts[shard] == null && wasForgotten(result.positionMs(), shard)) {
-            throw cannotResume();
-          }
-        }
-        if (result.positionMs() < loadedFromMs) {
-          break;
-        }
-      } else if (Arrays.stream(parts).allMatch(cursor::covers)) {
-        return Optional.of(new ResultStore.Step(window.get(), cursor));
+  /** The window that a result is part of, unless some shard's has yet to come. */
+  Optional<WindowResult> windowOf(ShardResult result) {
+    ShardResult[] parts = byWindow.get(result.positionMs());
+    for (int shard = 0; shard < shards; shard++) {
+      if (parts[shard] == null && wasForgotten(result.positionMs(), shard)) {
+        throw cannotResume();
       }
     }
-    return Optional.empty();
+    return whole(parts);
   }
 
   private boolean wasForgotten(long positionMs, int shard) {
@@ -241,16 +306,10 @@ final class QueryHistory {
             + " Last-Event-ID, and use totals for the gap.");
   }
 
-  private ShardResult after(ResultsCursor cursor) {
-    ShardResult first = null;
-    for (int shard = 0; shard < shards; shard++) {
-      var entry = byOffset.get(shard).higherEntry(cursor.offset(shard));
-      if (entry != null
-          && (first == null || entry.getValue().committedMs() < first.committedMs())) {
-        first = entry.getValue();
-      }
-    }
-    return first;
+  /** A shard's first result after an offset, or null. */
+  ShardResult after(int shard, long offset) {
+    var entry = shard < shards ? byOffset.get(shard).higherEntry(offset) : null;
+    return entry == null ? null : entry.getValue();
   }
 
   private Optional<WindowResult> whole(ShardResult[] parts) {

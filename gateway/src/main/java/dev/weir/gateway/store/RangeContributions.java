@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * The pieces that together cover a range of windows, each window at most once. They are gathered
@@ -32,6 +33,13 @@ public final class RangeContributions {
   void addAll(RangeContributions other) {
     stretches.addAll(other.stretches);
     count(other.counts);
+  }
+
+  /** Adds another range, whose pieces may have to be converted. */
+  void addAll(RangeContributions other, UnaryOperator<ShardContribution> convert) {
+    other.stretches.forEach(shards -> stretches.add(shards.stream().map(convert).toList()));
+    count(other.counts);
+    edition = Math.max(edition, other.edition);
   }
 
   void drawsOn(QuarterHourSums period) {

@@ -12,7 +12,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,13 +31,12 @@ public final class ResultStore {
   /** Where a new subscriber begins. */
   public record Head(Optional<WindowResult> latest, ResultsCursor cursor) {}
 
-  private final Job job;
   private final int shards;
   private final long firstWindowMs;
   private final long budgetBytes;
   private final RepeatedTotalsCache early = new RepeatedTotalsCache();
   private final RecountRate recountPace = new RecountRate();
-  private final Map<String, QueryHistory> histories = new HashMap<>();
+  private final QueryCatalog catalog;
   private RowCache cache;
 
   // Every result after the tail and up to the head has been added.
@@ -55,8 +53,9 @@ public final class ResultStore {
   private long version;
   private long recounts;
 
+  /** For the first version of a job. */
   public ResultStore(Job job, int shards, long firstWindowMs, long budgetBytes) {
-    this.job = job;
+    catalog = new QueryCatalog(job, shards, firstWindowMs);
     this.shards = shards;
     this.firstWindowMs = firstWindowMs;
     this.budgetBytes = budgetBytes;
@@ -73,15 +72,60 @@ public final class ResultStore {
     summed = false;
     version++;
     recounts++;
-    long windowsHeld = Horizons.ofRowsMs(job) / job.windowLengthMs();
+    long windowsHeld = Horizons.ofRowsMs(job()) / job().windowLengthMs();
     cache = new RowCache(budgetBytes / 4, Math.toIntExact(windowsHeld * shards));
-    for (Query query : job.queries()) {
-      histories.put(query.name(), new QueryHistory(job, query, shards));
+    catalog.clear();
+  }
+
+  /** Adds the job's next version, unless it is here already. */
+  public synchronized void addJobVersion(int number, Job job, long fromMs) {
+    if (number == catalog.versions() + 1) {
+      catalog.add(job, fromMs);
     }
   }
 
-  public Job job() {
-    return job;
+  /** Tells it a time that the log's clock has reached. Results tell it too. */
+  public synchronized void advanceTo(long timeMs) {
+    catalog.advanceTo(timeMs);
+  }
+
+  /** How many versions of the job it knows of. The last may not have begun. */
+  public synchronized int jobVersions() {
+    return catalog.versions();
+  }
+
+  /** The number of the version that holds now. */
+  public synchronized int jobVersion() {
+    return catalog.current();
+  }
+
+  /** The job as it is now. */
+  public synchronized Job job() {
+    return catalog.job(catalog.current());
+  }
+
+  public synchronized Optional<Job> job(int version) {
+    return version <= catalog.versions() ? Optional.of(catalog.job(version)) : Optional.empty();
+  }
+
+  /** The version of the job that a query was taken from. */
+  public synchronized Job jobOf(Query query) {
+    return catalog.history(query).job();
+  }
+
+  /** Tells a query apart from those of the same name in other versions. */
+  public synchronized String keyOf(Query query) {
+    return catalog.key(query);
+  }
+
+  /** The rules for saved sums with a key, or null if no version has such a query. */
+  public synchronized TotalsRules rulesOfSaved(String key) {
+    return catalog.history(key).map(QueryHistory::rules).orElse(null);
+  }
+
+  /** The start of the first window of the version that holds now. */
+  public synchronized long jobChangedMs() {
+    return catalog.firstWindowMs(catalog.current());
   }
 
   public int shards() {
@@ -92,23 +136,42 @@ public final class ResultStore {
     return firstWindowMs;
   }
 
-  public ResultSchedule schedule(Query query) {
-    return ResultSchedule.of(job, query);
+  public synchronized ResultSchedule schedule(Query query) {
+    return catalog.history(query).schedule();
+  }
+
+  /** The schedule that the query had at a time. */
+  public synchronized ResultSchedule scheduleAt(Query query, long timeMs) {
+    return catalog.lineage(query).scheduleAt(timeMs);
   }
 
   /** Where the ranges of a query begin at the earliest: the position of its first window. */
-  public long firstPositionMs(Query query) {
-    return schedule(query).firstEndMs(firstWindowMs) - schedule(query).slideMs();
+  public synchronized long firstPositionMs(Query query) {
+    return catalog.lineage(query).firstPositionMs();
+  }
+
+  public synchronized long windowsIn(Query query, long fromMs, long toMs) {
+    return catalog.lineage(query).windowsIn(fromMs, toMs);
+  }
+
+  /** Whether every window in a range has this query's measures, and no others. */
+  public synchronized boolean isUniform(Query query, long fromMs, long toMs) {
+    return catalog.lineage(query).isUniform(catalog.history(query), fromMs, toMs);
+  }
+
+  /** Whether a query was removed or replaced, and its last window has come. */
+  public synchronized boolean isOver(Query query) {
+    return catalog.lineage(query).isOver();
   }
 
   /** How far back in the log there is anything worth adding. */
   public long horizonMs() {
-    return Horizons.ofTotalsMs(job);
+    return Horizons.ofTotalsMs(job());
   }
 
   /** How far back single windows are kept. */
   public long resultHorizonMs() {
-    return Horizons.ofRowsMs(job);
+    return Horizons.ofRowsMs(job());
   }
 
   /** Lets totals and recounts use rows that are no longer in memory. */
@@ -118,7 +181,8 @@ public final class ResultStore {
 
   /** Adds a result unless it is here already, and says whether it completed a window. */
   public synchronized boolean add(ShardResult result) {
-    boolean completed = histories.get(result.summary().query()).add(result);
+    boolean completed = catalog.history(result).add(result);
+    catalog.advanceTo(result.committedMs());
     head = head.with(result.shard(), Math.max(head.offset(result.shard()), result.offset()));
     version++;
     fitBudget();
@@ -126,7 +190,9 @@ public final class ResultStore {
   }
 
   public synchronized boolean hasResultOf(ShardResult recount) {
-    return periods(recount.summary().query())
+    return catalog
+        .history(recount)
+        .periods()
         .entry(recount.positionMs(), recount.shard())
         .isPresent();
   }
@@ -139,7 +205,7 @@ public final class ResultStore {
    * @throws UnanswerableException if old rows must be read first
    */
   public void addRecount(ShardResult... shardsOfWindow) {
-    String query = shardsOfWindow[0].summary().query();
+    QueryHistory history = historyOf(shardsOfWindow[0]);
     Map<ShardResult, ShardQuarterHourSums> changes = new HashMap<>();
     do {
       changes.clear();
@@ -149,13 +215,17 @@ public final class ResultStore {
       List<ResultLocation> needed = new ArrayList<>();
       before.forEach((recount, sums) -> needed.addAll(sums.neededFor(recount)));
       Map<ResultLocation, ShardResult> rows = new HashMap<>();
-      rows(query, needed).forEach(result -> rows.put(result.location(), result));
+      rows(history, needed).forEach(result -> rows.put(result.location(), result));
       before.forEach((recount, sums) -> changes.put(recount, sums.recounted(recount, rows)));
     } while (!finishRecount(shardsOfWindow, changes));
   }
 
+  private synchronized QueryHistory historyOf(ShardResult result) {
+    return catalog.history(result);
+  }
+
   private synchronized ShardQuarterHourSums sumsOf(ShardResult recount) {
-    return periods(recount.summary().query()).sums(recount);
+    return catalog.history(recount).periods().sums(recount);
   }
 
   /** False if results were added to the sums while the new ones were being worked out. */
@@ -166,7 +236,7 @@ public final class ResultStore {
     }
     changes.values().forEach(sums -> periods(sums.key().query()).put(sums));
     changes.keySet().forEach(cache::put);
-    if (all[0].summary().query().equals(job.mostFrequentQuery().name())) {
+    if (all[0].summary().query().equals(job().mostFrequentQuery().name())) {
       recountPace.add(all[0].committedMs());
     }
     version += changes.size();
@@ -180,8 +250,7 @@ public final class ResultStore {
   }
 
   /** The rows at some places in the log, in order. */
-  private synchronized List<ShardResult> rows(String query, List<ResultLocation> wanted) {
-    QueryHistory history = histories.get(query);
+  private synchronized List<ShardResult> rows(QueryHistory history, List<ResultLocation> wanted) {
     Iterator<ShardResult> others =
         cache.get(wanted.stream().filter(each -> history.rows(each).isEmpty()).toList()).iterator();
     return wanted.stream().map(each -> history.rows(each).orElseGet(others::next)).toList();
@@ -210,7 +279,7 @@ public final class ResultStore {
    */
   public synchronized DaySumsSnapshot snapshot() {
     List<ShardQuarterHourSums> all =
-        job.queries().stream().flatMap(q -> periods(q.name()).all()).toList();
+        catalog.all().stream().flatMap(history -> history.periods().all()).toList();
     return new DaySumsSnapshot(head, recounted, all);
   }
 
@@ -227,8 +296,8 @@ public final class ResultStore {
   public synchronized long[] firstOffsets(long fromMs) {
     long[] offsets = new long[shards];
     Arrays.setAll(offsets, shard -> (summed ? head : restored).offset(shard) + 1);
-    for (Query query : job.queries()) {
-      for (List<WindowIndexEntry> window : periods(query.name()).windows(fromMs, Long.MAX_VALUE)) {
+    for (QueryHistory history : catalog.all()) {
+      for (List<WindowIndexEntry> window : history.periods().windows(fromMs, Long.MAX_VALUE)) {
         for (ResultLocation at : window.stream().map(WindowIndexEntry::result).toList()) {
           offsets[at.shard()] = Math.min(offsets[at.shard()], at.firstOffset());
         }
@@ -239,11 +308,11 @@ public final class ResultStore {
 
   /** The start of the newest window that the sums have from every shard, or 0. */
   public synchronized long newestSummedMs() {
-    return job.queries().stream()
+    return catalog.all().stream()
         .flatMap(
-            query ->
-                periods(query.name()).windows(0, Long.MAX_VALUE).stream()
-                    .filter(window -> window.size() == query.resultShards(shards)))
+            history ->
+                history.periods().windows(0, Long.MAX_VALUE).stream()
+                    .filter(window -> window.size() == history.query().resultShards(shards)))
         .mapToLong(window -> window.get(0).positionMs())
         .max()
         .orElse(0);
@@ -251,7 +320,7 @@ public final class ResultStore {
 
   /** Does the work that {@link #add} put off. Call it when nobody is waiting. */
   public synchronized void tidy() {
-    histories.values().forEach(QueryHistory::periods);
+    catalog.all().forEach(QueryHistory::periods);
     fitBudget();
   }
 
@@ -259,14 +328,14 @@ public final class ResultStore {
     boolean shrunk = true;
     while (shrunk && bytes() > budgetBytes) {
       shrunk =
-          job.queries().stream()
-              .sorted(Comparator.comparingLong(this::weight).reversed())
-              .anyMatch(query -> history(query).shrink());
+          catalog.all().stream()
+              .sorted(Comparator.comparingLong(ResultStore::weight).reversed())
+              .anyMatch(QueryHistory::shrink);
     }
   }
 
-  private long weight(Query query) {
-    return history(query).bytes() * (job.isBreakdown(query) ? BREAKDOWN_WEIGHT : 1);
+  private static long weight(QueryHistory history) {
+    return history.bytes() * (history.job().isBreakdown(history.query()) ? BREAKDOWN_WEIGHT : 1);
   }
 
   /**
@@ -284,7 +353,7 @@ public final class ResultStore {
     }
     summed = fromMs == 0 || (restored != null && restored.covers(after));
     if (fromMs == 0) {
-      histories.values().forEach(QueryHistory::forgetUnread);
+      catalog.all().forEach(QueryHistory::forgetUnread);
     }
   }
 
@@ -310,12 +379,12 @@ public final class ResultStore {
   }
 
   public synchronized long bytes() {
-    return histories.values().stream().mapToLong(QueryHistory::bytes).sum();
+    return catalog.all().stream().mapToLong(QueryHistory::bytes).sum();
   }
 
   /** The newest window that every shard has published. */
   public synchronized Optional<WindowResult> latest(Query query) {
-    Optional<WindowResult> latest = history(query).latest();
+    Optional<WindowResult> latest = catalog.lineage(query).latest();
     // A newer one could be hiding in what has not been read.
     requireLoaded(latest.map(WindowResult::endMs).orElse(firstWindowMs));
     return latest;
@@ -324,37 +393,20 @@ public final class ResultStore {
   /** The complete windows that start in a range, oldest first. */
   public synchronized List<WindowResult> windows(Query query, long fromMs, long toMs) {
     requireLoaded(fromMs);
-    List<WindowResult> windows = history(query).windows(fromMs, toMs);
+    List<WindowResult> windows = catalog.lineage(query).windows(fromMs, toMs);
     requireWithinHorizon(query, fromMs);
     return windows;
   }
 
   /** Whichever complete windows are held from some time on; for display, as some may be absent. */
   public synchronized List<WindowResult> held(Query query, long fromMs) {
-    return history(query).held(fromMs, Long.MAX_VALUE);
+    return catalog.lineage(query).held(fromMs);
   }
 
   /** The same windows, with the recount in place of each result that has one. */
   public synchronized List<WindowResult> recountedWindows(Query query, long fromMs, long toMs) {
-    List<WindowResult> windows = windows(query, fromMs, toMs);
-    DaySums periods = totalled(query, fromMs);
-    List<ResultLocation> best =
-        windows.stream()
-            .flatMap(window -> window.shards().stream())
-            .map(
-                r ->
-                    periods
-                        .entry(r.positionMs(), r.shard())
-                        .map(WindowIndexEntry::best)
-                        .orElse(r.location()))
-            .toList();
-    List<ShardResult> rows = rows(query.name(), best);
-    int each = query.resultShards(shards);
-    return IntStream.range(0, windows.size())
-        .mapToObj(
-            nth ->
-                WindowResult.of(query, schedule(query), rows.subList(nth * each, (nth + 1) * each)))
-        .toList();
+    requireLoaded(fromMs);
+    return totalled(query, fromMs).recountedWindows(fromMs, toMs, this::rows);
   }
 
   public synchronized WindowCountsByCertainty counts(Query query, long fromMs, long toMs) {
@@ -369,12 +421,12 @@ public final class ResultStore {
   /** The totals of that span. It is quicker for a long range that is asked about again. */
   public TotalsAccumulator totals(
       Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
-    long cutMs = schedule(query).roundUp(RepeatedTotalsCache.cutMs(fromMs, toMs, filter));
+    long cutMs = roundUp(query, RepeatedTotalsCache.cutMs(fromMs, toMs, filter));
     if (cutMs == fromMs || cutMs >= toMs) {
       return span(query, fromMs, toMs).running(filter, by);
     }
     List<RangeContributions> parts = spans(query, List.of(fromMs, cutMs, toMs));
-    TotalsAccumulator totals = early.running(query.name(), fromMs, cutMs, parts.get(0), filter, by);
+    TotalsAccumulator totals = early.running(keyOf(query), fromMs, cutMs, parts.get(0), filter, by);
     totals.add(parts.get(1));
     return totals;
   }
@@ -385,35 +437,40 @@ public final class ResultStore {
     long atMs = fromMs;
     do {
       long nextStepMs = (atMs / stepMs + 1) * stepMs;
-      atMs = Math.min(toMs, schedule(query).roundUp(nextStepMs));
+      atMs = Math.min(toMs, roundUp(query, nextStepMs));
       boundsMs.add(atMs);
     } while (atMs < toMs);
     return new CumulativeSeries(
-        new TotalsRules(job, query), boundsMs.subList(1, boundsMs.size()), spans(query, boundsMs));
+        rulesOfSaved(keyOf(query)), boundsMs.subList(1, boundsMs.size()), spans(query, boundsMs));
+  }
+
+  private long roundUp(Query query, long timeMs) {
+    return scheduleAt(query, timeMs).roundUp(timeMs);
   }
 
   private synchronized List<RangeContributions> spans(Query query, List<Long> boundsMs) {
-    return totalled(query, boundsMs.get(0)).spans(boundsMs, wanted -> rows(query.name(), wanted));
+    return totalled(query, boundsMs.get(0)).spans(catalog.history(query), boundsMs, this::rows);
   }
 
   /** How the bounds of the windows that start in a range have held, as far as recounts show. */
   public synchronized CoverageAudit audit(Query query, long fromMs, long toMs) {
-    return totalled(query, fromMs).audit(fromMs, toMs);
+    return totalled(query, fromMs).audit(catalog.history(query), fromMs, toMs);
   }
 
-  /** A query's periods, if they have all that there is from a time on. */
-  private DaySums totalled(Query query, long fromMs) {
+  /** A query's lineage, if its sums have all that there is from a time on. */
+  private QueryLineage totalled(Query query, long fromMs) {
     if (!summed) {
       requireLoaded(fromMs);
     } else if (expectingRecounts) {
       throw stillRebuilding();
     }
     requireWithinHorizon(query, fromMs);
-    return periods(query.name());
+    return catalog.lineage(query);
   }
 
   private void requireWithinHorizon(Query query, long fromMs) {
-    long oldestMs = history(query).latest().map(WindowResult::endMs).orElse(0L) - horizonMs();
+    long oldestMs =
+        catalog.lineage(query).latest().map(WindowResult::endMs).orElse(0L) - horizonMs();
     if (fromMs < oldestMs) {
       throw new UnanswerableException(
           UnanswerableException.Why.FORGOTTEN,
@@ -423,15 +480,15 @@ public final class ResultStore {
   }
 
   public synchronized Head head(Query query) {
-    return new Head(latest(query), history(query).head(tail));
+    return new Head(latest(query), catalog.lineage(query).head(tail));
   }
 
   /** Throws unless every window after a cursor can still be sent. */
   public synchronized void requireResumable(Query query, ResultsCursor cursor) {
-    if (!history(query).hasReached(cursor, tail)) {
+    if (!catalog.history(query).hasReached(cursor, tail)) {
       throw rebuilding() ? stillRebuilding() : QueryHistory.cannotResume();
     }
-    history(query).requireResumable(cursor);
+    catalog.lineage(query).requireResumable(cursor);
   }
 
   /** Whether a cursor comes from a gateway that has read further than this one. */
@@ -441,7 +498,9 @@ public final class ResultStore {
 
   /** The first window after a resumable cursor, if there is one yet. */
   public synchronized Optional<Step> next(Query query, ResultsCursor cursor) {
-    return isBehind(cursor) ? Optional.empty() : history(query).next(cursor, loadedFromMs);
+    return isBehind(cursor)
+        ? Optional.empty()
+        : catalog.lineage(query).next(cursor, shards, loadedFromMs);
   }
 
   private void requireLoaded(long fromMs) {
@@ -456,11 +515,7 @@ public final class ResultStore {
         "This gateway is still reading that far back. Try again soon, or ask another gateway.");
   }
 
-  private DaySums periods(String query) {
-    return histories.get(query).periods();
-  }
-
-  private QueryHistory history(Query query) {
-    return histories.get(query.name());
+  private DaySums periods(String key) {
+    return catalog.history(key).orElseThrow().periods();
   }
 }

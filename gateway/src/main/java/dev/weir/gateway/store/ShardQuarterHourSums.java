@@ -1,7 +1,5 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.job.Job;
-import dev.weir.core.job.Query;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -11,6 +9,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
@@ -47,7 +46,7 @@ public final class ShardQuarterHourSums {
   ShardQuarterHourSums(TotalsRules totalling, int shard, long periodMs) {
     this(
         totalling,
-        new Key(totalling.query().name(), shard, periodMs),
+        new Key(totalling.key(), shard, periodMs),
         List.of(),
         new EnumMap<>(Certainty.class));
     for (Certainty certainty : Certainty.values()) {
@@ -178,19 +177,21 @@ public final class ShardQuarterHourSums {
   /**
    * Empty unless the bytes are whole, of this version, and about a query of this job.
    *
+   * @param rules gives those of a {@link Key}'s query, or null if the job has no such query
    * @param sharing gives the object that is already in use for a group
    */
   public static Optional<ShardQuarterHourSums> parse(
-      byte[] bytes, Job job, UnaryOperator<GroupValues> sharing) {
-    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in, job, sharing) : null);
+      byte[] bytes, Function<String, TotalsRules> rules, UnaryOperator<GroupValues> sharing) {
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in, rules, sharing) : null);
   }
 
   private static ShardQuarterHourSums read(
-      WireReader in, Job job, UnaryOperator<GroupValues> sharing) {
-    String name = in.text();
-    Query query = job.queries().stream().filter(q -> q.name().equals(name)).findAny().orElseThrow();
-    ShardQuarterHourSums empty =
-        new ShardQuarterHourSums(new TotalsRules(job, query), in.integer(), in.number());
+      WireReader in, Function<String, TotalsRules> rules, UnaryOperator<GroupValues> sharing) {
+    TotalsRules totalling = rules.apply(in.text());
+    if (totalling == null) {
+      return null;
+    }
+    ShardQuarterHourSums empty = new ShardQuarterHourSums(totalling, in.integer(), in.number());
     List<WindowIndexEntry> entries = new ArrayList<>();
     long previousMs = -1;
     for (int left = in.count(); left > 0; left--) {

@@ -7,9 +7,14 @@ import dev.weir.core.merge.Result.Basis;
  * One shard's committed result, or recount, for one query and window.
  *
  * @param committedMs the log's time for the commit marker of its transaction
+ * @param jobVersion the version of the job under which it was published
  */
 public record ShardResult(
-    WindowRecord summary, ShardRows rows, ResultLocation location, long committedMs) {
+    WindowRecord summary,
+    ShardRows rows,
+    ResultLocation location,
+    long committedMs,
+    int jobVersion) {
 
   public int shard() {
     return summary.shard();

@@ -31,6 +31,7 @@ public final class TotalsRules {
   static final String MISSING_INPUT = "missing_input";
   private static final String ACCURACY = "accuracy";
 
+  private final String key;
   private final Query query;
   private final ResultSchedule schedule;
   private final List<ResultColumn> columns;
@@ -40,6 +41,11 @@ public final class TotalsRules {
   private final List<Measure> totalled;
 
   public TotalsRules(Job job, Query query) {
+    this(job, query, 1);
+  }
+
+  TotalsRules(Job job, Query query, int jobVersion) {
+    key = QueryCatalog.key(query.name(), jobVersion);
     this.query = query;
     schedule = ResultSchedule.of(job, query);
     columns = query.columns();
@@ -78,6 +84,15 @@ public final class TotalsRules {
 
   Query query() {
     return query;
+  }
+
+  /** What the query is called in saved sums. */
+  String key() {
+    return key;
+  }
+
+  List<String> slotNames() {
+    return IntStream.range(0, slots()).mapToObj(slot -> measure(slot).name()).toList();
   }
 
   ResultSchedule schedule() {

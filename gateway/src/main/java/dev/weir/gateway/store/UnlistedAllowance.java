@@ -6,6 +6,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.function.DoubleBinaryOperator;
 import java.util.function.IntToDoubleFunction;
+import java.util.stream.IntStream;
 
 /**
  * What a total must allow for the groups that have no row, in each slot. Immutable.
@@ -42,6 +43,15 @@ final class UnlistedAllowance {
     UnlistedAllowance unlisted = none(slots);
     Arrays.setAll(unlisted.cells, cell);
     return unlisted;
+  }
+
+  /** The same in other slots, each taken from one of these. A negative one has no ceiling. */
+  UnlistedAllowance inSlots(int[] sources) {
+    return of(
+        IntStream.of(sources)
+            .mapToDouble(s -> s < 0 ? Double.POSITIVE_INFINITY : cells[s])
+            .toArray(),
+        IntStream.of(sources).mapToDouble(s -> s < 0 ? 0 : cells[slots() + s]).toArray());
   }
 
   private int slots() {

@@ -56,6 +56,7 @@ export async function follow(path, params, signal, { onOpen, onEvent, onTrouble 
       throw unreachable();
     } catch (error) {
       if (signal.aborted) return;
+      if (error.code === 'job_changed') return void dispatchEvent(new Event('jobchange'));
       if (error.code === 'too_old') lastId = '';
       // A stream ends with its token, and the next attempt renews that.
       if (error.code !== 'unauthorized') onTrouble(error instanceof Problem ? error : unreachable());

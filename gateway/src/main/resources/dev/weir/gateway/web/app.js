@@ -100,5 +100,6 @@ document.getElementById('theme').addEventListener('click', () => {
 document.getElementById('sign-out').addEventListener('click', () => signOut().catch(({ message }) => toast(message)));
 prefersDark.addEventListener('change', show);
 addEventListener('hashchange', show);
+addEventListener('jobchange', show);
 addEventListener('unauthorized', event => askForToken(event.detail));
 finishSignIn().then(refusal => (refusal ? askForToken(refusal) : show()));

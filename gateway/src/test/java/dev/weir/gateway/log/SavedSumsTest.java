@@ -104,7 +104,8 @@ class SavedSumsTest {
   }
 
   private static Optional<ShardQuarterHourSums> parse(byte[] bytes) {
-    return ShardQuarterHourSums.parse(bytes, Log.JOB, UnaryOperator.identity());
+    return ShardQuarterHourSums.parse(
+        bytes, new ResultStore(Log.JOB, 1, 0, 0)::rulesOfSaved, UnaryOperator.identity());
   }
 
   private byte[] damage(byte[] bytes) {

@@ -167,7 +167,10 @@ class RecountTest {
         taken.sums().stream()
             .map(
                 sums ->
-                    ShardQuarterHourSums.parse(sums.toBytes(), Log.JOB, UnaryOperator.identity())
+                    ShardQuarterHourSums.parse(
+                            sums.toBytes(),
+                            new ResultStore(Log.JOB, 1, 0, 0)::rulesOfSaved,
+                            UnaryOperator.identity())
                         .get())
             .toList();
     publish(first, 2 * HOUR + 40, 2 * HOUR + 50);

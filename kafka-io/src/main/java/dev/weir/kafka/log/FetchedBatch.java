@@ -1,6 +1,7 @@
 package dev.weir.kafka.log;
 
 import dev.weir.core.sample.EventBatch;
+import dev.weir.kafka.JobVersionHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -10,6 +11,7 @@ import java.util.Set;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /** A Kafka record batch as it came off the wire, still compressed. */
 public final class FetchedBatch implements EventBatch {
@@ -97,6 +99,13 @@ public final class FetchedBatch implements EventBatch {
 
   public boolean isTransactional() {
     return header.isTransactional();
+  }
+
+  /** The {@link JobVersionHeader} of its first record. */
+  public int jobVersion() {
+    try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
+      return JobVersionHeader.of(List.of(all.next().headers()));
+    }
   }
 
   public long producerId() {

@@ -8,6 +8,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.Job;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.Gateway;
 import dev.weir.kafka.JsonRecords;
@@ -319,7 +321,12 @@ class GatewayIT {
   private static Gateway follow(KafkaSettings kafka, Job job, JobManifest manifest) {
     var meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
     Gateway gateway = Gateway.start(Gateway.Options.local(0), meters);
-    gateway.serve(kafka, job, manifest, System::currentTimeMillis, false);
+    gateway.serve(
+        kafka,
+        new JobHistoryFollower(
+            kafka, new TopicNames(job.namespace()), JobHistory.of(manifest, job)),
+        System::currentTimeMillis,
+        false);
     return gateway;
   }
 

@@ -1,0 +1,98 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.estimate.BoundAccumulator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * A part of a total that was published under another version of the job, put in the slots of the
+ * version that was asked about. Nothing is known of a measure that the other version did not have,
+ * so its total gets no upper bound.
+ */
+final class OtherVersionContribution implements ShardContribution {
+
+  private static final int UNKNOWN = -1;
+
+  private final ShardContribution piece;
+  private final TotalsRules own;
+
+  /** For each slot of the version that was asked about, the piece's own. */
+  private final int[] sources;
+
+  private OtherVersionContribution(ShardContribution piece, TotalsRules own, int[] sources) {
+    this.piece = piece;
+    this.own = own;
+    this.sources = sources;
+  }
+
+  /** Turns the pieces of one version into those of another. */
+  static UnaryOperator<ShardContribution> converter(QueryHistory from, QueryHistory to) {
+    Set<String> shared = to.meaning().measuresSharedWith(from.meaning());
+    List<String> names = from.rules().slotNames();
+    boolean isSureEnough = from.query().stated().confidence() >= to.query().stated().confidence();
+    if (isSureEnough && names.equals(to.rules().slotNames()) && shared.containsAll(names)) {
+      return UnaryOperator.identity();
+    }
+    int[] sources =
+        to.rules().slotNames().stream()
+            .mapToInt(name -> shared.contains(name) ? names.indexOf(name) : UNKNOWN)
+            .toArray();
+    int[] none = IntStream.of(sources).map(any -> UNKNOWN).toArray();
+    // A bound at a lower confidence says nothing at a higher one, unless it is exact.
+    return piece ->
+        new OtherVersionContribution(
+            piece,
+            from.rules(),
+            isSureEnough || piece.certainty() == Certainty.EXACT ? sources : none);
+  }
+
+  @Override
+  public void addRow(double[] sums, double[] peaks, int row) {
+    double[] ownSums = own.zero();
+    double[] ownPeaks = own.noCeilings();
+    piece.addRow(ownSums, ownPeaks, row);
+    for (int slot = 0; slot < sources.length; slot++) {
+      if (sources[slot] != UNKNOWN) {
+        BoundAccumulator.addMeasure(sums, slot, ownSums, sources[slot]);
+        peaks[slot] = Math.max(peaks[slot], ownPeaks[sources[slot]]);
+      }
+    }
+  }
+
+  @Override
+  public UnlistedAllowance unlisted() {
+    return piece.unlisted().inSlots(sources);
+  }
+
+  @Override
+  public UnlistedAllowance unlistedBeside(int row) {
+    return piece.unlistedBeside(row).inSlots(sources);
+  }
+
+  @Override
+  public int[] select(GroupFilter filter) {
+    return piece.select(filter);
+  }
+
+  @Override
+  public GroupValues group(int row) {
+    return piece.group(row);
+  }
+
+  @Override
+  public Set<String> reasons() {
+    return piece.reasons();
+  }
+
+  @Override
+  public Certainty certainty() {
+    return piece.certainty();
+  }
+
+  @Override
+  public boolean hasUnseen() {
+    return piece.hasUnseen();
+  }
+}
