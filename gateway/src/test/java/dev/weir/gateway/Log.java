@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  */
 public final class Log {
 
-  public static final Job JOB = example("pacing-breakdown.yaml");
+  public static final Job JOB = JobFile.parse(text("pacing-breakdown.yaml"));
   public static final Query PACING = JOB.queries().get(0);
 
   /** 2027-01-15T08:00:00Z. */
@@ -32,6 +33,8 @@ public final class Log {
 
   public static final long WINDOW = JOB.windowLengthMs();
 
+  private Job job = JOB;
+  private int jobVersion = 1;
   private final long firstMs;
   private final long[] nextOffsets;
   private final GroupInterner groups = new GroupInterner();
@@ -45,9 +48,9 @@ public final class Log {
     this.nextOffsets = new long[shards];
   }
 
-  private static Job example(String name) {
+  private static String text(String name) {
     try {
-      return JobFile.parse(Files.readString(Path.of("..", "examples", name)));
+      return Files.readString(Path.of("..", "examples", name));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -58,6 +61,12 @@ public final class Log {
     ResultStore store = new ResultStore(JOB, nextOffsets.length, firstMs, budgetBytes);
     store.loaded(ResultsCursor.start(nextOffsets.length), 0);
     return store;
+  }
+
+  /** Changes the job from its nth window on, for a store and for the results drafted from now. */
+  public void change(ResultStore store, int nth, UnaryOperator<String> edit) {
+    job = JobFile.parse(edit.apply(text("pacing-breakdown.yaml")));
+    store.addJobVersion(++jobVersion, job, firstMs + nth * WINDOW);
   }
 
   /** Begins a result for the job's nth window. */
@@ -85,6 +94,8 @@ public final class Log {
     private final long startMs;
     private final int shard;
     private String basis = "";
+    private final Job ofJob = job;
+    private final int ofVersion = jobVersion;
 
     private Draft(long startMs, int shard) {
       this.startMs = startMs;
@@ -183,7 +194,7 @@ public final class Log {
     }
 
     private ShardResult commit(boolean recount, long delayMs) {
-      ResultParser parser = new ResultParser(JOB, recount, shard, groups);
+      ResultParser parser = new ResultParser(ofJob, ofVersion, recount, shard, groups);
       try {
         for (byte[] json : records()) {
           parser.read(json, 0, json.length, nextOffsets[shard]++);

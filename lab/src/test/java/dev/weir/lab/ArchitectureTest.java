@@ -127,7 +127,7 @@ class ArchitectureTest {
     Pattern shared =
         Pattern.compile(
             "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event|Decoder|CompiledJob|Stratum)|query\\.(?!JobFile)"
-                + "|engine\\.(?!JobManifest|JobHistory)|kafka\\.(?!(JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
+                + "|engine\\.(?!JobManifest|JobHistory)|kafka\\.(?!(JobVersionHeader|JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
     noClasses()
         .that()
         .resideInAPackage("dev.weir.tools.verify..")

@@ -51,6 +51,20 @@ public record ResultSchedule(Windows windows, long latenessMs, long deadlineMs, 
     return windows.endAfter(firstPaneMs + leadInMs);
   }
 
+  /**
+   * The end of the first window that a query owes under a version of the job that begins at a time.
+   * A composed query takes over the windows that its predecessor of the same name had left open.
+   */
+  public static long firstEndAfterChangeMs(Job before, Job job, Query query, long changedMs) {
+    long openMs =
+        before.queries().stream()
+            .filter(
+                earlier -> query.composition().isPresent() && earlier.name().equals(query.name()))
+            .mapToLong(earlier -> of(before, earlier).latenessMs)
+            .sum();
+    return of(job, query).windows.endAfter(changedMs - openMs);
+  }
+
   /** A result that is committed after this is late. */
   public long dueMs(long endMs) {
     return endMs + latenessMs + deadlineMs;

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -60,7 +61,12 @@ final class QueryCatalog {
       job(number - 1).queries().forEach(query -> history(query).endAt(version.firstWindowMs));
     }
     for (Query query : version.job.queries()) {
-      var history = new QueryHistory(version.job, query, shards, number, version.firstWindowMs);
+      long firstEndMs =
+          number == 1
+              ? ResultSchedule.of(version.job, query).firstEndMs(version.firstWindowMs)
+              : ResultSchedule.firstEndAfterChangeMs(
+                  job(number - 1), version.job, query, version.firstWindowMs);
+      var history = new QueryHistory(version.job, query, shards, number, firstEndMs);
       String key = key(query.name(), number);
       QueryLineage earlier = number == 1 ? null : lineages.get(key(query.name(), number - 1));
       byKey.put(key, history);

@@ -45,7 +45,7 @@ final class QueryHistory {
   private ResultsCursor forgotten;
   private long resultsFromMs;
 
-  QueryHistory(Job job, Query query, int jobShards, int jobVersion, long firstWindowMs) {
+  QueryHistory(Job job, Query query, int jobShards, int jobVersion, long firstEndMs) {
     this.job = job;
     this.jobVersion = jobVersion;
     this.rules = new TotalsRules(job, query, jobVersion);
@@ -61,20 +61,13 @@ final class QueryHistory {
     List<Measure> given =
         query.columns().stream().flatMap(each -> each.measure().stream()).toList();
     meaning = QueryMeaning.of(job, query.stated().withMeasures(given));
-    firstPositionMs =
-        jobVersion == 1
-            ? schedule.firstEndMs(firstWindowMs) - schedule.slideMs()
-            : positionAt(firstWindowMs);
+    firstPositionMs = firstEndMs - schedule.slideMs();
   }
 
-  /** The position of the first window that closes after a time. */
-  private long positionAt(long timeMs) {
-    return schedule.windows().endAfter(timeMs - schedule.latenessMs()) - schedule.slideMs();
-  }
-
-  /** Notes where the job's next version begins. */
+  /** Notes where the job's next version begins, which has the windows that close after that. */
   void endAt(long timeMs) {
-    endPositionMs = positionAt(timeMs);
+    endPositionMs =
+        schedule.windows().endAfter(timeMs - schedule.latenessMs()) - schedule.slideMs();
   }
 
   Job job() {

@@ -185,7 +185,7 @@ final class RollingVerifier {
   private Comparison compare(long fromMs, long toMs) {
     Comparison comparison = new Comparison();
     replayers
-        .submit(() -> Replay.run(kafka, JobHistory.of(manifest), fromMs, toMs, comparison))
+        .submit(() -> Replay.run(kafka, JobHistory.of(manifest, job), fromMs, toMs, comparison))
         .join();
     return comparison;
   }

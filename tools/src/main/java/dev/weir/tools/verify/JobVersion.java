@@ -2,10 +2,17 @@ package dev.weir.tools.verify;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.JsonRecords;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** One version of a job, and the part of the results that it is held to. */
@@ -20,9 +27,56 @@ record JobVersion(JobHistory history, JobManifest manifest) {
     return history.endMs(manifest);
   }
 
+  private Optional<JobManifest> previous() {
+    return Optional.of(history.at(manifest.firstWindowMs() - 1))
+        .filter(each -> !each.equals(manifest));
+  }
+
   /**
-   * Whether a record of the results or recounts is this version's to answer for. That goes by its
-   * window and not by who wrote it, so that a window published under the wrong version is caught.
+   * For each query, the end of the first window that it owes; empty for the job's first version.
+   */
+  Map<String, Long> firstEndsMs() {
+    Map<String, Long> ends = new HashMap<>();
+    for (Query query : job().queries()) {
+      previous()
+          .map(history::job)
+          .map(
+              before ->
+                  ResultSchedule.firstEndAfterChangeMs(
+                      before, job(), query, manifest.firstWindowMs()))
+          .ifPresent(endMs -> ends.put(query.name(), endMs));
+    }
+    return ends;
+  }
+
+  /**
+   * The first pane that its windows can be checked from. Composed windows reach back into the
+   * previous version, whose panes this one's file describes only if both read events alike.
+   */
+  long firstPaneToReadMs() {
+    Job job = job();
+    long reachMs =
+        job.queries().stream()
+                .mapToLong(query -> ResultSchedule.of(job, query).latenessMs())
+                .max()
+                .orElse(0)
+            + Composition.leadInMs(job);
+    return previous()
+        .filter(earlier -> readAlike(history.job(earlier), job))
+        .map(earlier -> Math.max(earlier.firstWindowMs(), manifest.firstWindowMs() - reachMs))
+        .orElse(manifest.firstWindowMs());
+  }
+
+  private static boolean readAlike(Job one, Job other) {
+    return one.windowLengthMs() == other.windowLengthMs()
+        && one.members().equals(other.members())
+        && (one.fields().containsAll(other.fields()) || other.fields().containsAll(one.fields()));
+  }
+
+  /**
+   * Whether a record of the results or recounts is this version's to answer for. For a plain query
+   * that goes by its window and not by who wrote it, so that a window published under the wrong
+   * version is caught. A composed window may close under a later version than it ends in.
    */
   boolean owns(ConsumerRecord<byte[], byte[]> record) {
     if (history.versions().size() == 1) {
@@ -30,6 +84,14 @@ record JobVersion(JobHistory history, JobManifest manifest) {
     }
     JsonNode json =
         JsonRecords.parse(record.value(), JsonNode.class).orElse(MissingNode.getInstance());
-    return history.at(json.path("window_end").asLong() - 1).equals(manifest);
+    int named = Math.min(JobVersionHeader.of(record), history.versions().size());
+    JobManifest writer = history.versions().get(named - 1);
+    boolean isComposed =
+        history.job(writer).queries().stream()
+            .anyMatch(
+                query ->
+                    query.composition().isPresent()
+                        && query.name().equals(json.path("query").asText()));
+    return manifest.equals(isComposed ? writer : history.at(json.path("window_end").asLong() - 1));
   }
 }

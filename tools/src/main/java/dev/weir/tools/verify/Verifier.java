@@ -152,7 +152,13 @@ public final class Verifier {
     long endMs = version.map(JobVersion::endMs).orElse(Long.MAX_VALUE);
     long toMs = job.windowOf(Math.min(endMs, options.toMs().orElse(Math.max(dueMs, inputEndMs))));
     Thread.sleep(Math.max(0, toMs - dueMs));
-    return input.census(new WindowRange(firstWindowMs(toMs), toMs), part, acked, threads, progress);
+    long fromMs = firstWindowMs(toMs);
+    long readFromMs =
+        version
+            .filter(own -> own.manifest().firstWindowMs() == fromMs)
+            .map(JobVersion::firstPaneToReadMs)
+            .orElse(fromMs);
+    return input.census(new WindowRange(readFromMs, toMs), part, acked, threads, progress);
   }
 
   /**
@@ -163,6 +169,7 @@ public final class Verifier {
     OptionalInt shards =
         isChartered() ? OptionalInt.of(manifest.get().shards()) : OptionalInt.empty();
     Audit audit = new Audit(job, shards, options.scope());
+    version.ifPresent(own -> audit.oweFrom(own.firstEndsMs()));
     String topic = options.results().orElse(new TopicNames(job.namespace()).results());
     GatewayTotals totals = new GatewayTotals(job, shards.orElse(0));
     if (isChartered()) {
@@ -254,7 +261,8 @@ public final class Verifier {
   }
 
   private WindowRange owed(InputCensus census, Audit audit, long resultsIntactFromMs) {
-    long fromMs = resultsIntactFromMs;
+    long fromMs =
+        Math.max(resultsIntactFromMs, beginsAtManifest() ? manifest.get().firstWindowMs() : 0);
     if (!isChartered() && options.fromMs().isEmpty()) {
       fromMs = Math.max(fromMs, audit.firstWindowMs().orElse(fromMs));
     }

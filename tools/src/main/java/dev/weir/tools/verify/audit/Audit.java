@@ -56,6 +56,11 @@ public final class Audit {
     answers.add(delivery);
   }
 
+  /** Has it demand each query's windows from some end on, as after a change of the job. */
+  public void oweFrom(Map<String, Long> firstEndsMs) {
+    answers.oweFrom(firstEndsMs);
+  }
+
   /** Takes a record of the recounts topic. */
   public void addRecount(ResultDelivery delivery) {
     recounts.add(delivery);

@@ -22,6 +22,7 @@ final class PublishedWindows {
   private final Map<String, ResultSchedule> schedules = new HashMap<>();
   private final NavigableMap<Long, List<PublishedWindow>> byWindow = new TreeMap<>();
   private final List<String> malformed = new ArrayList<>();
+  private Map<String, Long> firstEndsMs = Map.of();
 
   PublishedWindows(Job job) {
     this.job = job;
@@ -83,8 +84,17 @@ final class PublishedWindows {
   /** Those of them that are published, or are owed by a job that began with some pane. */
   List<PublishedWindow> of(long startMs, long firstPaneMs) {
     return of(startMs).stream()
-        .filter(window -> window.isPublished() || window.isOwed(firstPaneMs))
+        .filter(window -> window.isPublished() || isOwed(window, firstPaneMs))
         .toList();
+  }
+
+  void oweFrom(Map<String, Long> endsMs) {
+    firstEndsMs = endsMs;
+  }
+
+  private boolean isOwed(PublishedWindow window, long firstPaneMs) {
+    Long firstEndMs = firstEndsMs.get(window.query().name());
+    return firstEndMs == null ? window.isOwed(firstPaneMs) : window.endMs() >= firstEndMs;
   }
 
   /** Whether a pane's plain queries, which are published together, have their final results. */

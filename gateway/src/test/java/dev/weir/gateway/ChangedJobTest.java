@@ -1,0 +1,150 @@
+package dev.weir.gateway;
+
+import static dev.weir.gateway.Log.START;
+import static dev.weir.gateway.Log.WINDOW;
+import static dev.weir.gateway.Log.bound;
+import static dev.weir.gateway.Log.exact;
+import static dev.weir.gateway.Served.PACING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ShardResult;
+import dev.weir.kafka.JsonRecords;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ChangedJobTest {
+
+  private static final String TOTALS = PACING + "totals?from=" + START;
+  private static final Map<String, String> GROUP = Map.of("campaign_id", "c1", "region", "east");
+
+  private final Log log = new Log(1);
+  private final ResultStore store = log.store(Long.MAX_VALUE);
+  private final Served served =
+      new Served(Gateway.Options.local(0)).serve(store, Duration.ofMinutes(1));
+
+  @AfterEach
+  void close() {
+    served.close();
+  }
+
+  private Log.Draft window(int nth, long spend) {
+    return log.window(nth, 0).row("c1", "east", spend);
+  }
+
+  private JsonNode total(String path, String measure) throws Exception {
+    return served.get(path).json().at("/rows/0/measures/" + measure);
+  }
+
+  private static JsonNode json(Map<String, Object> bound) {
+    return JsonRecords.read(JsonRecords.write(bound), JsonNode.class);
+  }
+
+  @Test
+  void eachWindowIsLateByTheDeadlineThatItHad() throws Exception {
+    served.add(window(0, 5).commitAfter(3000));
+    log.change(store, 1, file -> file.replace("deadline: 2s", "deadline: 5s"));
+    served.add(window(1, 7).commitAfter(3000));
+
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(exact(12)));
+    assertThat(served.get(TOTALS).json().get("late_windows").asInt()).isOne();
+    assertThat(served.get("/api/job").json().get("job_version").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void aMeasureThatWasAddedHasNoUpperBoundOverTheTimeBeforeIt() throws Exception {
+    served.add(window(0, 5).commit());
+    log.change(store, 1, file -> file.replaceFirst("SUM\\(", "COUNT(*) AS events, SUM("));
+    var none = exact(0);
+    served.add(
+        log.window(1, 0)
+            .with(
+                "unlisted",
+                Map.of("events", none, "spend", none, "impressions", none, "clicks", none))
+            .row(
+                GROUP,
+                Map.of(
+                    "events", exact(3), "spend", exact(7), "impressions", exact(3), "clicks", none))
+            .commit());
+
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(exact(12)));
+    assertThat(total(TOTALS, "events")).isEqualTo(json(bound(3, 3, null)));
+    assertThat(total(TOTALS + "&by=campaign_id&by=region", "events").get("high").isNull()).isTrue();
+    assertThat(total(PACING + "totals", "events")).isEqualTo(json(exact(3)));
+    assertThat(served.get(PACING + "history?format=csv&from=" + START).status()).isEqualTo(400);
+  }
+
+  @Test
+  void aBoundAtALowerConfidenceIsOfNoUseUntilItIsRecounted() throws Exception {
+    served.add(log.window(0, 0).row("c1", "east", bound(5, 4, 6), 1, 0).commit());
+    ShardResult recount = window(0, 6).recount();
+    log.change(store, 1, file -> file.replace("95%", "99%"));
+    served.add(window(1, 7).commit());
+
+    assertThat(total(TOTALS, "spend").get("high").isNull()).isTrue();
+    served.recount(recount);
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(exact(13)));
+  }
+
+  @Test
+  void totalsRunAcrossWindowsOfTwoLengths() throws Exception {
+    served.add(window(0, 5).commit());
+    log.change(store, 1, file -> file.replace("'10' SECOND", "'5' SECOND"));
+    served.add(window(1, 7).with("window_end", START + 15_000).commit());
+    served.add(window(1, 9).with("window_start", START + 15_000).commit());
+
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(exact(21)));
+    assertThat(served.get(TOTALS).json().get("windows").asInt()).isEqualTo(3);
+    assertThat(served.get(PACING + "history?from=" + START).json().get("missing_windows").asInt())
+        .isZero();
+  }
+
+  @Test
+  void aQueryOfOtherEventsBeginsAfreshAndTheOldOneCanStillBeAsked() throws Exception {
+    served.add(window(0, 5).commit());
+    log.change(
+        store,
+        1,
+        file -> file.replace("FROM impressions", "FROM impressions WHERE region = 'east'"));
+    served.add(window(1, 7).commit());
+
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(exact(7)));
+    assertThat(served.get(TOTALS).json().get("clipped").asBoolean()).isTrue();
+    assertThat(total(TOTALS + "&job_version=1", "spend")).isEqualTo(json(exact(5)));
+  }
+
+  @Test
+  void aStreamMissesNoWindowWhenTheOldVersionIsBehindTheNew() throws Exception {
+    served.add(window(0, 1).commit());
+    Log.Draft overdue = window(1, 1);
+    try (var stream = served.subscribe("")) {
+      stream.next();
+      log.change(store, 2, file -> file.replace("target: 1%", "target: 2%"));
+      served.add(window(2, 1).commit(), overdue.commitAfter(15_000), window(3, 1).commit());
+
+      for (int nth : List.of(2, 1, 3)) {
+        assertThat(stream.next().data().get("window_start").asLong())
+            .isEqualTo(START + nth * WINDOW);
+      }
+    }
+  }
+
+  @Test
+  void aStreamOfARemovedQueryEndsAfterItsLastWindow() throws Exception {
+    served.add(window(0, 1).commit());
+    Log.Draft last = window(1, 1);
+    try (var stream = served.subscribe("")) {
+      stream.next();
+      log.change(store, 2, file -> file.replace("  pacing:", "  renamed:"));
+      served.add(last.commit());
+
+      assertThat(stream.next().name()).isEqualTo("window");
+      assertThat(stream.next().data().get("error").asText()).isEqualTo("job_changed");
+      assertThat(served.get(PACING + "latest").status()).isEqualTo(404);
+    }
+  }
+}
