@@ -78,7 +78,8 @@ final class MeasurementTables {
   private static String byWindow(
       ContenderMeasurement m, ToDoubleFunction<ContenderMeasurement.Bounds> share, String format) {
     return m.windows().stream()
-        .map(window -> String.format(Locale.ROOT, format, 100 * share.applyAsDouble(window)))
+        .map(window -> 100 * share.applyAsDouble(window))
+        .map(percent -> percent.isNaN() ? "-" : String.format(Locale.ROOT, format, percent))
         .collect(joining(" "));
   }
 

@@ -78,7 +78,7 @@ final class TrialScorer {
         new Verifier.Options(
             Optional.of(entrant.topics().results()),
             OptionalLong.of(schedule.firstWindowMs()),
-            OptionalLong.of(schedule.burstEndMs()),
+            OptionalLong.of(schedule.burstEndMs() + schedule.latenessMs()),
             Audit.Scope.EVERYTHING,
             Duration.ZERO));
   }
