@@ -58,6 +58,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 
 - [Scalar expressions](expressions.md)
 - [Placing events in event time](event-time.md)
+- [Composing windows of panes](composing.md)
 - [Sums of values that may be negative](signed-sums.md)
 - [Avro, Protobuf and a registry that does not answer](binary-formats.md)
 - [Lookups, MIN and MAX](lookups-and-extremes.md)
