@@ -60,8 +60,11 @@ final class DoctorCommand implements Callable<Integer> {
     String input =
         topic == null && manifest.isPresent() ? manifest.get().job().topic() : likelyInput;
     boolean byArrival = manifest.map(JobManifest::byArrival).orElse(true);
-    List<TopicSpec> own =
-        TopicSpec.all(topics, manifest.map(JobManifest::shards).orElse(1), byArrival);
+    int shards = manifest.map(JobManifest::shards).orElse(1);
+    List<TopicSpec> own = new ArrayList<>(TopicSpec.all(topics, shards, byArrival));
+    if (manifest.isPresent() && manifest.get().job().composes()) {
+      own.addAll(TopicSpec.ofComposers(topics, shards));
+    }
     List<String> names = new ArrayList<>(List.of(input, TopicNames.TRANSACTION_LOG));
     own.forEach(spec -> names.add(spec.name()));
     ClusterFacts facts;

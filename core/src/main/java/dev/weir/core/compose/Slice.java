@@ -24,6 +24,9 @@ import java.util.Set;
  */
 final class Slice {
 
+  /** For any one table, since a window's rows take as much again while they are published. */
+  private static final long LARGEST_BYTES = 64 << 20;
+
   private static final int BYTES_PER_VALUE = 48;
 
   private final PaneShape shape;
@@ -41,7 +44,7 @@ final class Slice {
 
   Slice(PaneShape shape, int shards, long mostBytes) {
     this.shape = shape;
-    this.mostBytes = mostBytes;
+    this.mostBytes = Math.min(mostBytes, LARGEST_BYTES);
     bytesPerTotal = GroupTotal.bytes(shape);
     anyShard = shards;
     otherGroups = new GroupTotal[shards + 1];
@@ -193,7 +196,7 @@ final class Slice {
   static Slice sum(PaneShape shape, int shards, List<Slice> slices) {
 
     if (slices.size() <= 8) {
-      Slice sum = new Slice(shape, shards, Long.MAX_VALUE);
+      Slice sum = new Slice(shape, shards, LARGEST_BYTES);
       slices.forEach(sum::add);
       return sum;
     }

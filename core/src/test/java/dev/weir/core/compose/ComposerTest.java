@@ -71,6 +71,43 @@ class ComposerTest {
         .satisfies(window -> assertThat(window.answer().reasons()).isEmpty());
   }
 
+  @Test
+  void aQueryThatIsTheSameAfterAChangeKeepsItsOpenWindows() {
+    List<ComposedWindow> closed = acrossAChange(Windows.hop(1000, 4000), Windows.hop(1000, 4000));
+
+    assertThat(closed).hasSize(9).allMatch(window -> window.answer().reasons().isEmpty());
+    assertThat(closed)
+        .allMatch(window -> window.answer().rows().get(0).measures().get(0).equals(Bound.exact(4)));
+  }
+
+  @Test
+  void aChangedQueryFlagsTheWindowsThatWereOpenAndLosesNone() {
+    List<ComposedWindow> closed = acrossAChange(Windows.hop(1000, 4000), Windows.hop(1000, 3000));
+
+    assertThat(closed.stream().map(window -> (window.endMs() - FIRST_PANE_MS) / 1000))
+        .containsExactly(4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L);
+    assertThat(closed.stream().filter(window -> window.result().eventsMissing().isEmpty()))
+        .map(window -> (window.endMs() - FIRST_PANE_MS) / 1000)
+        .containsExactly(7L, 8L);
+  }
+
+  /** Six panes of one version, and six of the next. */
+  private static List<ComposedWindow> acrossAChange(Windows before, Windows after) {
+    long changedMs = FIRST_PANE_MS + 6000;
+    CountingJob first = new CountingJob(before);
+    CountingJob second = new CountingJob(after);
+    JobVersions versions =
+        timeMs ->
+            timeMs < changedMs
+                ? new JobVersions.Version(FIRST_PANE_MS, changedMs, first.layout)
+                : new JobVersions.Version(changedMs, Long.MAX_VALUE, second.layout);
+    Composer composer = new Composer(versions, 1);
+    return IntStream.range(0, 12)
+        .mapToObj(pane -> add(pane < 6 ? first : second, composer, List.of("a")))
+        .flatMap(List::stream)
+        .toList();
+  }
+
   private static List<ComposedWindow> add(CountingJob job, Composer composer, List<String> names) {
     Result result = job.result(composer.nextPaneMs(), 0, names, Bound.exact(1));
     return composer.add(List.of(Pane.of(result)));

@@ -18,14 +18,14 @@ import java.util.OptionalLong;
 import java.util.Set;
 
 /** A job that counts events by name in panes of a second, and made-up results for those. */
-final class CountingJob {
+public final class CountingJob {
 
   static final long PANE_MS = 1000;
   static final long FIRST_PANE_MS = 1_728_000_000_000L; // A midnight.
 
-  final CompiledJob layout;
+  public final CompiledJob layout;
 
-  CountingJob(Windows windows) {
+  public CountingJob(Windows windows) {
     Measure count = Measure.of("n", Aggregate.count(Condition.ALWAYS));
     Query stated = new Query("q", List.of(0), Condition.ALWAYS, List.of(count), 0.01, 0.95, 2000);
     layout =
@@ -47,7 +47,7 @@ final class CountingJob {
   }
 
   /** A shard's result, in which each of some groups has the same count. */
-  Result result(long paneMs, int shard, List<String> names, Bound count) {
+  public Result result(long paneMs, int shard, List<String> names, Bound count) {
     List<Result.Row> rows =
         names.stream()
             .map(

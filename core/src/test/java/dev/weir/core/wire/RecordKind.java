@@ -3,17 +3,24 @@ package dev.weir.core.wire;
 import static dev.weir.core.Toy.window;
 
 import dev.weir.core.Toy;
+import dev.weir.core.compose.ComposerLedger;
+import dev.weir.core.compose.CountingJob;
+import dev.weir.core.compose.Pane;
+import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.failover.Claim;
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Stratum;
+import dev.weir.core.job.Windows;
 import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.merge.Result;
 import dev.weir.core.merge.WindowExtent;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.recount.PartitionRecountReport;
@@ -66,7 +73,18 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
     PartitionRecountReport report =
         new PartitionRecountReport(1, 0, 2, Optional.of(UnrecountableReason.INPUT_LOST));
     var largest = new LargestEvents(List.of(new LargestEvents.OfGroup(1, 2, 30, 400, 50)));
+    CountingJob counting = new CountingJob(Windows.tumble(2000));
+    Result pane = counting.result(window(0), 0, List.of("a"), new Bound(2, 1, 3));
+    byte[] fragment = PaneMessage.of(window(0), pane).toRecords().get(0);
     return List.of(
+        new RecordKind(
+            "pane", Pane.of(pane).toBytes(), bytes -> Pane.parse(counting.layout, bytes)),
+        new RecordKind(
+            "pane message", new Fragments().join(fragment, 0).orElseThrow(), PaneMessage::parse),
+        new RecordKind(
+            "composer ledger",
+            new ComposerLedger(window(1), List.of("q")).toBytes(),
+            ComposerLedger::parse),
         new RecordKind(
             "backlog", backlog.toBytes(), bytes -> RecountBacklog.parse(w -> job, 1, "id", bytes)),
         new RecordKind("requests", RecountRequest.toBytes(List.of(request)), RecountRequest::parse),

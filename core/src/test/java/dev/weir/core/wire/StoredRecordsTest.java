@@ -24,7 +24,8 @@ class StoredRecordsTest {
   private static final HexFormat HEX = HexFormat.of();
 
   /** These last as long as the job. The others are sent again, or only serve replay. */
-  private static final Set<String> READ_IN_EVERY_VERSION = Set.of("ledger", "decision", "backlog");
+  private static final Set<String> READ_IN_EVERY_VERSION =
+      Set.of("ledger", "decision", "backlog", "composer ledger", "pane", "pane message");
 
   @Test
   void everyRecordHasAStoredExampleOfItsCurrentVersion() throws IOException {

@@ -9,12 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
+import dev.weir.core.compose.ExactWindows;
 import dev.weir.core.compose.Pane;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.compose.OrderStream.Order;
 import dev.weir.engine.compose.OrderStream.Reading;
 import dev.weir.engine.merge.ResultJson;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -268,6 +270,32 @@ class ComposedWindowsTest {
     }
 
     assertThat(json(stream, replayed.get(replayed.size() - 1))).isEqualTo(json(stream, last));
+  }
+
+  @ParameterizedTest
+  @MethodSource("everyWindow")
+  void aRecountGivesEachWindowThatStartsInItsRangeExactly(String window, boolean keyed) {
+    OrderStream stream =
+        new OrderStream(select(window) + " HAVING COUNT(*) > 9", keyed, 24, 200, 9);
+    long fromMs = FIRST_PANE_MS + 23_000;
+    long toMs = fromMs + 14_000;
+    List<ComposedWindow> windows =
+        stream.run(40, pane -> Reading.EXACT).stream()
+            .filter(each -> fromMs <= each.result().windowMs() && each.result().windowMs() < toMs)
+            .toList();
+
+    List<ExactWindows.Period> periods = stream.recount(fromMs, toMs);
+
+    assertThat(periods).isNotEmpty().hasSameSizeAs(windows);
+    for (int i = 0; i < periods.size(); i++) {
+      assertThat(periods.get(i).toMs()).isEqualTo(windows.get(i).endMs());
+      assertThat(periods.get(i).rows()).hasSameSizeAs(windows.get(i).answer().rows());
+      for (Result.Row row : windows.get(i).answer().rows()) {
+        assertThat(periods.get(i).rows().get(row.group()))
+            .map(BigDecimal::doubleValue)
+            .isEqualTo(row.measures().stream().map(Bound::estimate).toList());
+      }
+    }
   }
 
   private static List<String> json(OrderStream stream, ComposedWindow window) {

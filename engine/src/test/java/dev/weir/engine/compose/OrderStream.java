@@ -2,6 +2,7 @@ package dev.weir.engine.compose;
 
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
+import dev.weir.core.compose.ExactWindows;
 import dev.weir.core.compose.Pane;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
@@ -10,6 +11,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
@@ -54,6 +56,7 @@ final class OrderStream {
   final List<Order> orders = new ArrayList<>();
   final List<List<Pane>> panes = new ArrayList<>();
 
+  private final List<EventBatch> log = new ArrayList<>();
   private final SplittableRandom random;
   private final BatchScanner scanner;
   private final List<Merger> mergers;
@@ -141,6 +144,7 @@ final class OrderStream {
       long offset = orders.size();
       List<String> lines = IntStream.range(0, BATCH_EVENTS).mapToObj(i -> order(paneMs)).toList();
       EventBatch batch = new TextBatch(offset, lines);
+      log.add(batch);
       if (reading == Reading.SKIPPING) {
         long start = offset + random.nextInt(BATCH_EVENTS - SKIPPING_READS);
         scanner.readInRange(0, BatchSlice.of(batch, start, start + SKIPPING_READS), false);
@@ -173,6 +177,16 @@ final class OrderStream {
     return order.shop
         + (" {\"shop\":\"" + order.shop + "\",\"item\":\"" + order.item + "\",\"sold\":" + timeMs)
         + (",\"price\":" + BigDecimal.valueOf(price, 2) + ",\"profit\":" + order.profit + "}");
+  }
+
+  /** What {@code weir recount} makes of the orders so far. */
+  List<ExactWindows.Period> recount(long fromMs, long toMs) {
+    ExactWindows windows = new ExactWindows(composition(), fromMs, toMs);
+    var totals =
+        new ExactTotals(
+            layout, composition().stated(), Decoders.of(job), windows.classifier(composition()));
+    log.forEach(batch -> totals.add(orders.get((int) batch.baseOffset()).paneMs, batch));
+    return windows.periods(job, totals);
   }
 
   boolean isWild(Order order) {
