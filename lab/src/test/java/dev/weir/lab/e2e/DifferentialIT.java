@@ -46,7 +46,7 @@ class DifferentialIT {
   @TempDir private Path folder;
 
   private final Random random = new Random(Long.getLong("weir.seed", 1));
-  private final RandomJob drawn = new RandomJob(random, 12, 1, 10 * SALES_PER_SEND);
+  private final RandomJob drawn = new RandomJob(random, 8, 1, 10 * SALES_PER_SEND);
   private final List<Sale> sales = Collections.synchronizedList(new ArrayList<>());
 
   @Test

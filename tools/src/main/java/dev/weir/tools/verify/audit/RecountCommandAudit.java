@@ -2,9 +2,12 @@ package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.job.Windows;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.tools.verify.truth.ExactGroupTotals;
 import dev.weir.tools.verify.truth.InputCensus;
+import dev.weir.tools.verify.truth.QueryTruth;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -13,9 +16,10 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Judges what {@code weir recount} prints for each query, character for character. */
+/** Judges what {@code weir recount} prints for each query: a plain one character for character. */
 public final class RecountCommandAudit {
 
   /** What the command wrote to its standard output and its standard error. */
@@ -42,7 +46,7 @@ public final class RecountCommandAudit {
     List<AuditReport.Bill> bills = new ArrayList<>();
     for (Query query : job.queries()) {
       List<AuditReport.Window> run = lastRun(query, report);
-      if (!run.isEmpty() && query.composition().isEmpty()) {
+      if (!run.isEmpty()) {
         bills.add(judge(query, run, breaches));
       }
     }
@@ -52,22 +56,32 @@ public final class RecountCommandAudit {
   /** The last unbroken run of checked windows whose truth is known. */
   private List<AuditReport.Window> lastRun(Query query, AuditReport report) {
     List<AuditReport.Window> run = new ArrayList<>();
+    Windows windows = ResultSchedule.of(job, query).windows();
+    QueryTruth truth = new QueryTruth(job, query, census);
     for (AuditReport.Window window : report.windows()) {
-      long startMs = window.windowStart();
-      if (window.query().equals(query.name()) && !census.window(startMs).mayHoldUnplaced()) {
-        if (!run.isEmpty()
-            && run.get(run.size() - 1).windowStart() + job.windowLengthMs() < startMs) {
+      long endMs = window.windowEnd();
+      if (window.query().equals(query.name()) && !truth.counts(endMs).mayHoldUnplaced()) {
+        if (!run.isEmpty() && run.get(run.size() - 1).windowEnd() + windows.slideMs() < endMs) {
           run.clear();
         }
         run.add(window);
       }
     }
-    return run;
+    // Windows are asked for by their start, which cumulative ones share, so it takes all or none.
+    Map<Long, Long> byStart =
+        run.stream()
+            .collect(Collectors.groupingBy(AuditReport.Window::windowStart, Collectors.counting()));
+    long sharing =
+        windows.kind() == Windows.Kind.CUMULATE ? windows.sizeMs() / windows.slideMs() : 1;
+    return run.stream().filter(window -> byStart.get(window.windowStart()) == sharing).toList();
   }
 
   private AuditReport.Bill judge(Query query, List<AuditReport.Window> run, BreachTally breaches) {
     long fromMs = run.get(0).windowStart();
-    WindowRange span = new WindowRange(fromMs, fromMs + run.size() * job.windowLengthMs());
+    WindowRange span =
+        new WindowRange(
+            fromMs,
+            run.get(run.size() - 1).windowStart() + ResultSchedule.of(job, query).slideMs());
     Printed printed = command.apply(query, span);
     if (!printed.succeeded()) {
       boolean excused =
@@ -77,6 +91,12 @@ public final class RecountCommandAudit {
         breaches.add(ContractBreach.REFUSED_BILL, query.name() + ": " + printed.complaint());
       }
       return new AuditReport.Bill(query.name(), run.size(), 0, printed.complaint());
+    }
+    if (query.composition().isPresent()) {
+      List<WindowRange> windows =
+          run.stream().map(each -> new WindowRange(each.windowStart(), each.windowEnd())).toList();
+      int rows = new ComposedBillCheck(job, query, census, breaches).check(windows, printed.csv());
+      return new AuditReport.Bill(query.name(), run.size(), rows, null);
     }
     Map<List<String>, ExactGroupTotals> truth = census.total(query, span);
     Map<String, Integer> surplus = new TreeMap<>();

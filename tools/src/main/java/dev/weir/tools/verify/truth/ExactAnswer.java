@@ -98,9 +98,14 @@ public final class ExactAnswer {
     return passing.containsKey(group) && passing.get(group).first() <= limit;
   }
 
-  /** For a selective query, how many rows every right answer has. */
+  /** The groups that some right answer has a row for. */
+  public List<List<String>> allowed() {
+    return groups.keySet().stream().filter(group -> !query.isSelective() || allows(group)).toList();
+  }
+
+  /** How many rows every right answer has. */
   public int rows() {
-    return rows;
+    return query.isSelective() ? rows : groups.size();
   }
 
   /** Whether a group passes HAVING, and so has a rank. */

@@ -68,8 +68,12 @@ public final class QueryTruth {
   }
 
   public ExactAnswer answer(long endMs) {
-    return ExactAnswer.of(
-        job, query, total(new WindowRange(schedule.windows().startOf(endMs), endMs)));
+    return answer(new WindowRange(schedule.windows().startOf(endMs), endMs));
+  }
+
+  /** The answer for the times that {@link #total} takes. */
+  public ExactAnswer answer(WindowRange times) {
+    return ExactAnswer.of(job, query, total(times));
   }
 
   /** Each group's totals over one window or, if they do not overlap, over consecutive ones. */

@@ -1,18 +1,22 @@
 package dev.weir.tools.verify.audit;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Job;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
+import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.PartitionCensus;
 import dev.weir.tools.verify.truth.WindowRange;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,9 +184,38 @@ class ComposedAuditTest {
         .isEmpty();
   }
 
-  private static AuditReport audit(Consumer<Published> change) {
+  @Test
+  void aBillMustHaveTheRowsThatQualifyAndTheirValues() {
+    InputCensus census = census();
+    AuditReport results = audit(window -> {});
+    String right =
+        results.windows().stream()
+            .map(
+                w ->
+                    Instant.ofEpochMilli(w.windowStart())
+                        + ","
+                        + Instant.ofEpochMilli(w.windowEnd())
+                        + ",\"a\",20,18,10\n")
+            .collect(joining("", "header\n", ""));
+    Function<String, List<ContractBreach>> judge =
+        csv ->
+            new RecountCommandAudit(
+                    JOB, census, (query, span) -> new RecountCommandAudit.Printed(true, csv, ""))
+                .addTo(results)
+                .breaches();
+
+    assertThat(judge.apply(right)).isEmpty();
+    assertThat(judge.apply(right.replaceFirst(",18,", ",19,")))
+        .containsExactly(ContractBreach.WRONG_BILL);
+    assertThat(judge.apply(right.replaceFirst("\"a\"", "\"b\"")))
+        .containsExactly(ContractBreach.WRONG_BILL);
+    assertThat(judge.apply(right.replaceFirst("\n.*", "")))
+        .containsExactly(ContractBreach.WRONG_BILL);
+  }
+
+  private static InputCensus census() {
     PartitionCensus census = new PartitionCensus(JOB, 0, SPAN, 0, List.of());
-    Audit audit = new Audit(JOB, OptionalInt.of(3), Audit.Scope.EVERYTHING);
+
     long offset = 0;
     for (long paneMs : SPAN.windows(2000)) {
       for (String sale :
@@ -193,13 +226,20 @@ class ComposedAuditTest {
               sale("a", 10, null))) {
         census.accept(offset++, paneMs, null, sale.getBytes(UTF_8));
       }
+    }
+    return census.finish(offset);
+  }
+
+  private static AuditReport audit(Consumer<Published> change) {
+    Audit audit = new Audit(JOB, OptionalInt.of(3), Audit.Scope.EVERYTHING);
+    for (long paneMs : SPAN.windows(2000)) {
       Published window = new Published(paneMs);
       change.accept(window);
       if (paneMs > START && !window.lost) {
         publish(window, audit);
       }
     }
-    return audit.report(census.finish(offset), SPAN);
+    return audit.report(census(), SPAN);
   }
 
   private static String sale(String shop, int price, Long soldMs) {
