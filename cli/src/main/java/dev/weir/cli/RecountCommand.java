@@ -10,8 +10,8 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.JobHistory;
-import dev.weir.engine.recount.BilledRange;
-import dev.weir.engine.recount.ComposedBill;
+import dev.weir.engine.recount.ComposedRangeRecount;
+import dev.weir.engine.recount.VersionedRecountRange;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.kafka.KafkaSettings;
 import java.io.BufferedWriter;
@@ -66,12 +66,13 @@ final class RecountCommand implements Callable<Integer> {
             .filter(query -> query.composition().isPresent());
     if (composed.isPresent()) {
       Composition composition = composed.get().composition().orElseThrow();
-      var bill = new ComposedBill(history, job, composed.get(), askedFromMs, askedToMs);
+      var bill = new ComposedRangeRecount(history, job, composed.get(), askedFromMs, askedToMs);
       ExactTotals totals = bill.recount(settings);
       List<String> columns = composition.columns().stream().map(Composition.Column::name).toList();
       return print(job.groupFields(composition.stated()), columns, bill.periods(totals), totals);
     }
-    BilledRange bill = new BilledRange(history, queryName, askedFromMs, askedToMs);
+    VersionedRecountRange bill =
+        new VersionedRecountRange(history, queryName, askedFromMs, askedToMs);
     ExactTotals totals = bill.recount(settings);
     if (!bill.leftOut().isEmpty()) {
       System.err.printf(

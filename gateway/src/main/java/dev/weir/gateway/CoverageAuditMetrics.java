@@ -22,10 +22,10 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * The audit as metrics, over the last few recounts, the last hour and the last day. A day of good
- * bounds would hide a new fault for hours, and an hour may be too short to show a slight one. They
- * are gauges, read from the day's sums, so a restart does not reset them and every gateway has the
- * same.
+ * Exports the coverage audit as metrics, over the last few recounts, the last hour and the last
+ * day. All three are needed: a day of good bounds would hide a new fault for hours, and an hour may
+ * be too short to show a slight one. They are gauges, read from the day's sums, so a restart does
+ * not reset them and all gateways agree.
  */
 final class CoverageAuditMetrics {
 
@@ -45,7 +45,7 @@ final class CoverageAuditMetrics {
   private final MeterRegistry meters;
   private final AtomicInteger boundJobVersion = new AtomicInteger();
 
-  // One scrape reads each audit many times.
+  // Cached, since one scrape reads each audit many times.
   private final Map<Scope, Optional<CoverageAudit>> audits = new HashMap<>();
   private long version = -1;
 

@@ -88,7 +88,7 @@ public final class Gateway implements AutoCloseable {
   private final String urlHost;
   private volatile FollowerSupervisor follower;
   private volatile CoverageAuditMetrics auditMetrics;
-  private volatile BrokerAndDeadLetterWatcher healthFollower;
+  private volatile BrokerAndDeadLetterWatcher brokerWatcher;
 
   private Gateway(Options options, InetAddress address, PrometheusMeterRegistry meters) {
     this.options = options;
@@ -153,9 +153,9 @@ public final class Gateway implements AutoCloseable {
     follower = new FollowerSupervisor(kafka, store, history, cluster, cpus, this::wake);
     serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
-    healthFollower =
+    brokerWatcher =
         new BrokerAndDeadLetterWatcher(kafka, job, manifest.byArrival(), cluster, clock);
-    healthFollower.start();
+    brokerWatcher.start();
   }
 
   void serve(ApiDataSource source, Duration patience) {
@@ -211,8 +211,8 @@ public final class Gateway implements AutoCloseable {
     if (follower != null) {
       follower.close();
     }
-    if (healthFollower != null) {
-      healthFollower.close();
+    if (brokerWatcher != null) {
+      brokerWatcher.close();
     }
   }
 }

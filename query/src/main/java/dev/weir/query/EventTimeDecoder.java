@@ -12,7 +12,7 @@ import dev.weir.core.job.Job;
 final class EventTimeDecoder implements Decoder {
 
   private final Decoder fields;
-  private final SlotFinder[] slots;
+  private final EventTimeSlotFinder[] slots;
 
   // The batch in hand.
   private long paneMs;
@@ -20,12 +20,15 @@ final class EventTimeDecoder implements Decoder {
 
   EventTimeDecoder(Job job, Decoder fields) {
     this.fields = fields;
-    slots = job.slotFields().stream().map(field -> finder(job, field)).toArray(SlotFinder[]::new);
+    slots =
+        job.slotFields().stream()
+            .map(field -> finder(job, field))
+            .toArray(EventTimeSlotFinder[]::new);
   }
 
-  private static SlotFinder finder(Job job, int field) {
+  private static EventTimeSlotFinder finder(Job job, int field) {
     EventTimeSlot slot = EventTimeSlot.of(job.fields().get(field)).orElseThrow();
-    return new SlotFinder(field, slot, job.windowLengthMs());
+    return new EventTimeSlotFinder(field, slot, job.windowLengthMs());
   }
 
   @Override
@@ -33,7 +36,7 @@ final class EventTimeDecoder implements Decoder {
     record = inHand;
     if (paneStartMs != paneMs) {
       paneMs = paneStartMs;
-      for (SlotFinder slot : slots) {
+      for (EventTimeSlotFinder slot : slots) {
         slot.beginPane(paneStartMs);
       }
     }
@@ -73,7 +76,7 @@ final class EventTimeDecoder implements Decoder {
   }
 
   private void place(Event event) {
-    for (SlotFinder slot : slots) {
+    for (EventTimeSlotFinder slot : slots) {
       slot.place(event, record);
     }
   }

@@ -94,7 +94,7 @@ public final class JobFile {
         new SqlTableSchema(
             topic,
             FieldSettingsParser.read(file.require("fields", "{region: {type: text}}")),
-            TableSettings.read(file));
+            TableSettingsParser.read(file));
     Encoding encoding = EncodingSettingsParser.read(file, schema.fields());
 
     QuerySettingsParser.PaneQueries asked = QuerySettingsParser.read(file, schema);

@@ -15,15 +15,15 @@ final class ReferencedFiles {
   /** The job's text, which is unchanged if it names no file. */
   static String inline(String text, Path jobFile) throws IOException {
     if (!text.contains(EncodingSettingsParser.SCHEMA_FILE)
-        && !text.contains(TableSettings.CSV_FILE)) {
+        && !text.contains(TableSettingsParser.CSV_FILE)) {
       return text;
     }
     JobFileSetting file = JobFileSetting.parse(text);
     boolean changed =
         inline(file, EncodingSettingsParser.SCHEMA_FILE, EncodingSettingsParser.SCHEMA, jobFile);
     for (JobFileSetting table :
-        file.find(TableSettings.TABLES).map(JobFileSetting::entries).orElse(List.of())) {
-      changed |= inline(table, TableSettings.CSV_FILE, TableSettings.CSV, jobFile);
+        file.find(TableSettingsParser.TABLES).map(JobFileSetting::entries).orElse(List.of())) {
+      changed |= inline(table, TableSettingsParser.CSV_FILE, TableSettingsParser.CSV, jobFile);
     }
     return changed ? file.yaml() : text;
   }

@@ -8,9 +8,9 @@ import java.util.function.IntToDoubleFunction;
 /**
  * What a group may have had in a pane in which it has no row.
  *
- * <p>If only a draw can have hidden it, it is an <i>allowance</i>. The chance that an amount
- * escapes every draw does not depend on how many panes it is spread over, so a window needs only
- * the largest. Otherwise it is a worst case, and those add up.
+ * <p>If only the sample's chance can have hidden it, the amount is an <i>allowance</i>. The chance
+ * that an amount escapes every draw does not depend on how many panes it is spread over, so a
+ * window needs only the largest. Otherwise it is a worst case, and those add up.
  */
 final class Absence {
 
@@ -25,7 +25,7 @@ final class Absence {
     }
   }
 
-  /** As much as a row's bounds allow. */
+  /** An absence that is as large as a row's upper bounds. */
   static Absence upTo(PaneShape shape, List<Bound> row, boolean isByChance) {
     return new Absence(
         shape, m -> Double.isNaN(row.get(m).low()) ? 0 : row.get(m).high(), isByChance);

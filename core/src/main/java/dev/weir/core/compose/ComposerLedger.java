@@ -7,7 +7,7 @@ import java.util.Optional;
 
 /**
  * What a composer has published. It is written in the same transaction as the windows, and since
- * they are published in the order in which they close, one time says everything.
+ * they are published in the order in which they close, one time identifies them all.
  *
  * @param closedMs every window that closes by this time is published
  * @param lateQueries those whose window that closed at that time was marked late, for replay

@@ -4,8 +4,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * All that a {@link ComposerReplica} asks of the log. Each method blocks until it is done, or
- * throws. It may then have taken effect or not, and the host calls {@link ComposerReplica#failed}.
+ * The operations that a {@link ComposerReplica} needs from the log. Each method blocks until it is
+ * done, or throws. It may then have taken effect or not, and the host calls {@link
+ * ComposerReplica#failed}.
  */
 public interface ComposerLog {
 

@@ -28,13 +28,19 @@ public final class ComposerReplica {
 
   private static final long POLL_MS = 50;
 
-  /** How long a standby gives the leader, at least, to publish what it has in hand itself. */
+  /**
+   * The least time that a standby gives the leader to publish a window that the standby has already
+   * built.
+   */
   private static final long LEADER_PATIENCE_MS = 400;
 
   /** It is more patient while it could still claim and publish by the deadline. */
   private static final long TAKEOVER_MS = 700;
 
-  /** How long it leaves a rival alone, or a leader whose window is late anyway. */
+  /**
+   * How long it waits before claiming after a rival has claimed, or when the leader's window is
+   * late anyway.
+   */
   private static final long BACKOFF_MS = 2000;
 
   /** The most by which a slow log widens the margin before the deadline. */
@@ -154,7 +160,8 @@ public final class ComposerReplica {
   private void saveSnapshot() {
     WireWriter out = new WireWriter().number(SNAPSHOT_VERSION);
     composer.write(out.list(inbox.resumeOffsets(), (offset, to) -> to.number(offset)));
-    panesSinceSnapshot = 0; // Even if it fails, so that it cannot keep windows waiting for ever.
+    // This is reset even if saving fails, so that repeated attempts cannot delay windows for ever.
+    panesSinceSnapshot = 0;
     bytesUntilSnapshot = out.size();
     log.save(out.seal());
   }
@@ -170,7 +177,8 @@ public final class ComposerReplica {
     inHandClosedMs = composer.nextPaneMs() + composer.version().layout().job().windowLengthMs();
     long beganMs = log.nowMs();
     inHand = composer.add(next.get(), this::isWanted);
-    // What took this replica long takes the leader long too, and so does writing it.
+    // The leader needs about as long as this replica did to build the windows, and as long again to
+    // write them.
     waitingSinceMs = 2 * log.nowMs() - beganMs;
     return true;
   }

@@ -109,8 +109,10 @@ public final class ExactWindows {
     List<RowSelector.Candidate> candidates = new ArrayList<>();
     measures.forEach(
         (group, values) -> {
-          List<RowValue> exact =
-              values.stream().map(v -> v == null ? RowValue.NULL : RowValue.of(v)).toList();
+          List<IntervalValue> exact =
+              values.stream()
+                  .map(v -> v == null ? IntervalValue.NULL : IntervalValue.of(v))
+                  .toList();
           var row = new RowEvaluator(job, composition.stated().groupBy(), group, exact);
           candidates.add(new RowSelector.Candidate(row, true));
         });
@@ -120,7 +122,7 @@ public final class ExactWindows {
           selected.row().group(),
           composition.columns().stream()
               .map(selected::value)
-              .map(value -> value.isNull() ? null : RowValue.decimal(value.exact()))
+              .map(value -> value.isNull() ? null : IntervalValue.decimal(value.exact()))
               .toList());
     }
     return rows;

@@ -132,7 +132,7 @@ final class PaneAnswer {
     return Kind.ofRow(shape.breakdown && !skipped, skipped, troubled, !troubled && onTarget);
   }
 
-  /** The wholes of whose absent parts it has more to say than of any group. */
+  /** The wholes for which it has a specific allowance for absent parts. */
   Iterable<List<String>> wholes() {
     return ofParts.keySet();
   }

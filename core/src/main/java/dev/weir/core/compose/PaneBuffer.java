@@ -36,7 +36,7 @@ final class PaneBuffer {
   /** By version of the job: every pane before this that the partition has at all has been met. */
   private final Map<Long, Long> settledBeforeMs = new HashMap<>();
 
-  // The least of those that it has let go of.
+  // The earliest pane that it has dropped for lack of room.
   private long releasedPaneMs = NONE;
   private long releasedOffset = NONE;
 

@@ -28,7 +28,7 @@ final class QueryComposer {
   private final long bytesPerSlice;
   private final WindowBuilder builder;
   private final NavigableMap<Long, Slice> slices = new TreeMap<>();
-  private final ArrivalHistory history;
+  private final PaneInputHistory history;
 
   /** The start of the first pane that it was given. */
   private long sinceMs;
@@ -54,13 +54,13 @@ final class QueryComposer {
         windows.kind() == Windows.Kind.CUMULATE ? 2 * windows.sliceMs() : windows.sizeMs();
     bytesPerSlice = mostBytes / ((heldMs + beyondMs - 1) / windows.sliceMs() + 1);
     builder = new WindowBuilder(shape);
-    history = new ArrivalHistory(shape);
+    history = new PaneInputHistory(shape);
     nextEndMs = windows.endAfter(sinceMs - composition.closeMs(0));
   }
 
   /**
-   * Follows the query of the same name in the version before. Whatever has changed, it owes just
-   * the windows that end later than all which that one closed.
+   * Continues the query of the same name in the previous version. Whatever has changed, it owes
+   * exactly the windows that end after the last one that the previous version closed.
    */
   void succeed(QueryComposer before) {
     if (shape.meansTheSameAs(before.shape)) {
@@ -90,7 +90,7 @@ final class QueryComposer {
 
   /** Takes every shard's result for the next pane. */
   void add(long paneMs, List<Pane> panes) {
-    Arrivals arrivals = Arrivals.of(shape, panes);
+    PaneInputCounts arrivals = PaneInputCounts.of(shape, panes);
     for (Pane pane : panes) {
       pane.answerTo(name())
           .ifPresent(answer -> add(paneMs, new PaneAnswer(shape, pane.result(), answer), arrivals));
@@ -98,7 +98,7 @@ final class QueryComposer {
     history.add(paneMs, arrivals);
   }
 
-  private void add(long paneMs, PaneAnswer answer, Arrivals arrivals) {
+  private void add(long paneMs, PaneAnswer answer, PaneInputCounts arrivals) {
     Map<Long, List<Result.Row>> bySlice =
         composition.eventTime().isEmpty()
             ? Map.of(windows.sliceOf(paneMs), answer.rows())
@@ -116,7 +116,7 @@ final class QueryComposer {
   }
 
   private Map<Long, List<Result.Row>> placeByEventTime(
-      long paneMs, List<Result.Row> rows, Arrivals arrivals) {
+      long paneMs, List<Result.Row> rows, PaneInputCounts arrivals) {
     Map<Long, List<Result.Row>> bySlice = new TreeMap<>();
     for (Result.Row row : rows) {
       String value = row.group().get(row.group().size() - 1);
@@ -174,7 +174,7 @@ final class QueryComposer {
     return slices.computeIfAbsent(startMs, ms -> new Slice(shape, shards, bytesPerSlice));
   }
 
-  /** Does what it can of the next close now. It changes no digit. */
+  /** Does as much of the next close as it can in advance. That does not change the result. */
   void prepare() {
     if (olderPart == null && windows.kind() == Windows.Kind.HOP) {
       var older = slices.subMap(windows.startOf(nextEndMs), nextEndMs - windows.slideMs());
@@ -220,7 +220,7 @@ final class QueryComposer {
 
   private Optional<ComposedWindow> window(long startMs, long endMs, Predicate<Boolean> isWanted) {
     long closeMs = composition.closeMs(endMs);
-    Arrivals drawnOn = history.drawnOnBy(endMs);
+    PaneInputCounts drawnOn = history.drawnOnBy(endMs);
     if (history.firstPaneMs(endMs) < sinceMs) {
       drawnOn.missUncounted();
     }

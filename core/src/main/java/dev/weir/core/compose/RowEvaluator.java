@@ -17,7 +17,8 @@ import java.util.List;
  * @param group null for a row that stands for any group that was never seen
  * @param measures the values of the query's stated measures
  */
-record RowEvaluator(Job job, List<Integer> groupBy, List<String> group, List<RowValue> measures) {
+record RowEvaluator(
+    Job job, List<Integer> groupBy, List<String> group, List<IntervalValue> measures) {
 
   /** What the bounds say of a condition, and what the estimates do. */
   record Verdict(boolean surely, boolean possibly, boolean probably) {
@@ -41,16 +42,16 @@ record RowEvaluator(Job job, List<Integer> groupBy, List<String> group, List<Row
   }
 
   /** The value of an expression, in which {@link RowExpression.Rank} is {@code rank}. */
-  RowValue value(RowExpression expression, RowValue rank) {
+  IntervalValue value(RowExpression expression, IntervalValue rank) {
     if (expression instanceof RowExpression.MeasureValue measure) {
       return measures.get(measure.index());
     } else if (expression instanceof RowExpression.Constant constant) {
-      return RowValue.of(constant.value());
+      return IntervalValue.of(constant.value());
     } else if (expression instanceof RowExpression.GroupValue field) {
       return groupValue(field.field());
     } else if (expression instanceof RowExpression.Arithmetic arithmetic) {
-      RowValue left = value(arithmetic.left(), rank);
-      RowValue right = value(arithmetic.right(), rank);
+      IntervalValue left = value(arithmetic.left(), rank);
+      IntervalValue right = value(arithmetic.right(), rank);
       return switch (arithmetic.operator()) {
         case ADD -> left.plus(right);
         case SUBTRACT -> left.plus(right.negated());
@@ -64,7 +65,7 @@ record RowEvaluator(Job job, List<Integer> groupBy, List<String> group, List<Row
     } else if (expression instanceof RowExpression.Case choice) {
       return choose(choice, rank);
     }
-    return expression instanceof RowExpression.Rank ? rank : RowValue.NULL;
+    return expression instanceof RowExpression.Rank ? rank : IntervalValue.NULL;
   }
 
   /** A group's value as a pane holds it; null if it is null. */
@@ -72,20 +73,21 @@ record RowEvaluator(Job job, List<Integer> groupBy, List<String> group, List<Row
     return group.get(groupBy.indexOf(field));
   }
 
-  private RowValue groupValue(int field) {
+  private IntervalValue groupValue(int field) {
     if (group == null) {
-      return RowValue.UNKNOWN;
+      return IntervalValue.UNKNOWN;
     }
     String units = held(field);
     return units == null
-        ? RowValue.NULL
-        : RowValue.of(BigDecimal.valueOf(Long.parseLong(units), job.fields().get(field).scale()));
+        ? IntervalValue.NULL
+        : IntervalValue.of(
+            BigDecimal.valueOf(Long.parseLong(units), job.fields().get(field).scale()));
   }
 
   /** A choice that rests on bounds is never exact, since a bound can be wrong. */
-  private RowValue choose(RowExpression.Case choice, RowValue rank) {
+  private IntervalValue choose(RowExpression.Case choice, IntervalValue rank) {
     Verdict verdict = test(choice.when(), rank);
-    RowValue chosen = value(verdict.probably() ? choice.then() : choice.otherwise(), rank);
+    IntervalValue chosen = value(verdict.probably() ? choice.then() : choice.otherwise(), rank);
     boolean isDecided = verdict.surely() || !verdict.possibly();
     boolean isRankExact = rank.isExact();
     if (isDecided
@@ -98,7 +100,7 @@ record RowEvaluator(Job job, List<Integer> groupBy, List<String> group, List<Row
         : chosen.or(value(verdict.probably() ? choice.otherwise() : choice.then(), rank));
   }
 
-  Verdict test(RowCondition condition, RowValue rank) {
+  Verdict test(RowCondition condition, IntervalValue rank) {
     if (condition instanceof RowCondition.All all) {
       return all.parts().stream().map(p -> test(p, rank)).reduce(Verdict.of(true), Verdict::and);
     } else if (condition instanceof RowCondition.Any any) {
@@ -107,7 +109,7 @@ record RowEvaluator(Job job, List<Integer> groupBy, List<String> group, List<Row
       return compare(
           value(comparison.left(), rank), comparison.relation(), value(comparison.right(), rank));
     } else if (condition instanceof RowCondition.Present present) {
-      RowValue value = value(present.operand(), rank);
+      IntervalValue value = value(present.operand(), rank);
       Verdict isPresent =
           new Verdict(
               !value.mayBeNull(),
@@ -120,7 +122,8 @@ record RowEvaluator(Job job, List<Integer> groupBy, List<String> group, List<Row
         : Verdict.of(((RowCondition.OnGroup) condition).condition().test(groupAsEvent()));
   }
 
-  private static Verdict compare(RowValue left, RowCondition.Relation relation, RowValue right) {
+  private static Verdict compare(
+      IntervalValue left, RowCondition.Relation relation, IntervalValue right) {
     if (left.isNull() || right.isNull()) {
       return Verdict.of(false);
     }
@@ -138,7 +141,7 @@ record RowEvaluator(Job job, List<Integer> groupBy, List<String> group, List<Row
     return ifPresent.and(new Verdict(!mayBeNull, true, !mayBeNull || !seemsNull));
   }
 
-  private static Verdict isLess(RowValue left, RowValue right) {
+  private static Verdict isLess(IntervalValue left, IntervalValue right) {
     if (left.isExact() && right.isExact()) {
       return Verdict.of(left.exact().compareTo(right.exact()) < 0);
     }

@@ -31,9 +31,9 @@ final class RowSelector {
   record Candidate(RowEvaluator row, boolean exists) {}
 
   /** A row of the result. Its rank is null unless the query has a top-N. */
-  record Selected(RowEvaluator row, RowValue rank, boolean uncertain) {
+  record Selected(RowEvaluator row, IntervalValue rank, boolean uncertain) {
 
-    RowValue value(Composition.Column column) {
+    IntervalValue value(Composition.Column column) {
       return row.value(column.value(), rank);
     }
   }
@@ -57,10 +57,10 @@ final class RowSelector {
         composition.top().isPresent() || !composition.having().equals(RowCondition.ALWAYS);
     List<Selected> passing = new ArrayList<>();
     for (Candidate candidate : candidates) {
-      RowEvaluator.Verdict verdict = candidate.row().test(composition.having(), RowValue.NULL);
+      RowEvaluator.Verdict verdict = candidate.row().test(composition.having(), IntervalValue.NULL);
       if (verdict.possibly()) {
         boolean uncertain = !verdict.surely() || (selects && !candidate.exists());
-        passing.add(new Selected(candidate.row(), RowValue.NULL, uncertain));
+        passing.add(new Selected(candidate.row(), IntervalValue.NULL, uncertain));
       }
     }
     if (composition.top().isEmpty()) {
@@ -76,7 +76,7 @@ final class RowSelector {
                                 .allMatch(m -> c.row().measures().get(m).isExact()));
     Optional<SortPosition> firstUnseen =
         unseen
-            .filter(row -> row.test(composition.having(), RowValue.NULL).possibly())
+            .filter(row -> row.test(composition.having(), IntervalValue.NULL).possibly())
             .map(row -> SortPosition.of(row, sortKeys(), End.FIRST));
     List<Selected> top = new ArrayList<>();
     partitions(passing).forEach(rows -> top.addAll(first(rows, firstUnseen, isExact)));
@@ -135,10 +135,10 @@ final class RowSelector {
           firstUnseen.filter(unseen -> unseen.compareTo(row.last()) <= 0).isPresent()
               ? Double.POSITIVE_INFINITY
               : 1 + countBefore(firsts, row.last()) - itself;
-      RowValue rank =
+      IntervalValue rank =
           isExact
-              ? RowValue.of(BigDecimal.valueOf(best))
-              : new RowValue(null, kept.size() + 1, best, worst, false);
+              ? IntervalValue.of(BigDecimal.valueOf(best))
+              : new IntervalValue(null, kept.size() + 1, best, worst, false);
       kept.add(
           new Selected(row.selected().row(), rank, row.selected().uncertain() || worst > limit));
     }

@@ -66,7 +66,7 @@ record SortPosition(List<Point> points) implements Comparable<SortPosition> {
         return new Point(0, 0, null, text, key.descending());
       }
     }
-    RowValue value = row.value(key.value(), RowValue.NULL);
+    IntervalValue value = row.value(key.value(), IntervalValue.NULL);
     boolean isNull =
         end == End.ESTIMATED
             ? Double.isNaN(value.estimate())

@@ -67,7 +67,11 @@ final class WindowBuilder {
    * @param sinceLast the panes since the window before it closed
    */
   ComposedWindow build(
-      long endMs, Slice totals, Arrivals drawnOn, Arrivals during, Arrivals sinceLast) {
+      long endMs,
+      Slice totals,
+      PaneInputCounts drawnOn,
+      PaneInputCounts during,
+      PaneInputCounts sinceLast) {
     List<Bound> unseen = mostOfAny(totals.others(), drawnOn.missing);
     SignedSumAnswer whole = SignedSumAnswer.of(shape.job, paneAnswer(totals, unseen, drawnOn));
     List<RowSelector.Candidate> candidates = new ArrayList<>();
@@ -105,7 +109,8 @@ final class WindowBuilder {
         drawnOn.obstacle);
   }
 
-  private Result result(long endMs, Result.Answer answer, Arrivals drawnOn, Arrivals during) {
+  private Result result(
+      long endMs, Result.Answer answer, PaneInputCounts drawnOn, PaneInputCounts during) {
     return new Result(
         composition.windows().startOf(endMs),
         0,
@@ -136,7 +141,7 @@ final class WindowBuilder {
   }
 
   /** The window as a merger would give it if it were one pane, with a last row for the unseen. */
-  private Result.Answer paneAnswer(Slice totals, List<Bound> unseen, Arrivals drawnOn) {
+  private Result.Answer paneAnswer(Slice totals, List<Bound> unseen, PaneInputCounts drawnOn) {
     List<Result.Row> rows = new ArrayList<>();
     totals
         .groups()
@@ -157,28 +162,29 @@ final class WindowBuilder {
   }
 
   private RowEvaluator evaluator(Result.Row row) {
-    List<RowValue> values = new ArrayList<>(sources.size());
+    List<IntervalValue> values = new ArrayList<>(sources.size());
     sources.forEach(source -> values.add(value(source, row.measures())));
     return new RowEvaluator(shape.job, stated.groupBy(), row.group(), values);
   }
 
-  private static RowValue value(Source source, List<Bound> bounds) {
+  private static IntervalValue value(Source source, List<Bound> bounds) {
     Bound top = bounds.get(source.top());
     boolean mayBeNull =
         Double.isNaN(top.estimate()) || (source.isNullable() && top.low() <= 0 && top.high() >= 0);
-    RowValue value = RowValue.of(top, mayBeNull);
+    IntervalValue value = IntervalValue.of(top, mayBeNull);
     if (source.bottom() >= 0) {
       Bound bottom = bounds.get(source.bottom());
       Bound ratio = bounds.get(source.ratio());
       value =
           top.isExact() || bottom.isExact() || ratio.isExact()
-              ? value.times(RowValue.of(bottom, false).reciprocal())
-              : RowValue.of(ratio, mayBeNull || bottom.low() == 0);
+              ? value.times(IntervalValue.of(bottom, false).reciprocal())
+              : IntervalValue.of(ratio, mayBeNull || bottom.low() == 0);
     }
     return value.times(source.factor());
   }
 
-  private Result.Row row(RowSelector.Selected selected, Arrivals drawnOn, Set<Reason> offTarget) {
+  private Result.Row row(
+      RowSelector.Selected selected, PaneInputCounts drawnOn, Set<Reason> offTarget) {
     List<Bound> bounds = new ArrayList<>();
     boolean onTarget = true;
     for (Composition.Column column : composition.columns()) {

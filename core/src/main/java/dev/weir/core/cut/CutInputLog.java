@@ -134,20 +134,24 @@ public final class CutInputLog implements InputLog {
       while (at < Math.min(batch.nextOffset(), open.end())) {
         Stretch stretch = cuts.stretchOf(at);
         EventBatch part = BatchSlice.of(batch, at, Math.min(stretch.to(), open.end()));
-        placed.add(new PlacedBatch(part, arrivalMs(at, stretch, open), isSound(part, stretch)));
+        placed.add(
+            new ArrivalTimedBatch(part, arrivalMs(at, stretch, open), isSound(part, stretch)));
         at = part.nextOffset();
         epoch = part.leaderEpoch();
       }
     }
     Stretch next = cuts.stretchOf(at);
     if (next.from() == at && next.windowMs() > 0) {
-      placed.add(new PlacedBatch(new EmptyBatch(at, at, epoch), next.windowMs(), true));
+      placed.add(new ArrivalTimedBatch(new EmptyBatch(at, at, epoch), next.windowMs(), true));
     }
     long corruptUntil = at < open.end() ? fetched.corruptUntil() : -1;
     return new Fetched<>(Outcome.READ, placed, Math.max(at, open.end()), corruptUntil);
   }
 
-  /** Takes a window's offsets to have arrived evenly. Only the load shedder heeds the detail. */
+  /**
+   * Estimates when an offset arrived, assuming that a window's offsets arrived evenly. Only the
+   * load shedder uses the time within the window.
+   */
   private long arrivalMs(long offset, Stretch stretch, Sighting open) {
     boolean isOpen = stretch.to() == Long.MAX_VALUE;
     double offsets = (double) ((isOpen ? open.end() : stretch.to()) - stretch.from());

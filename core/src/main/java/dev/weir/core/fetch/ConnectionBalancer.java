@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.function.IntPredicate;
 
 /**
- * Which of the connections to its leader each partition is fetched on.
+ * Chooses which of the connections to its leader each partition is fetched on.
  *
  * <p>A connection carries one socket buffer for each round trip, and a stock broker's is 100 KB:
  * two million events a second on loopback, and a tenth of that at 3 ms. So a connection that is
@@ -50,7 +50,8 @@ final class ConnectionBalancer {
     if (loads[heaviest] < BUSY_EVENTS || !isIdle.test(heaviest)) {
       return;
     }
-    // The largest that leaves the other way clearly lighter than this one was.
+    // Moves the largest partition that still leaves the other connection clearly lighter than this
+    // one was.
     double room = loads[heaviest] * WORTH_A_MOVE - loads[lightest];
     int from = heaviest;
     int to = lightest;

@@ -1,6 +1,6 @@
 package dev.weir.core.fetch;
 
-/** The exchange that is under way on one connection, and how fast that connection has been. */
+/** The request that is under way on one connection, and how fast that connection has been. */
 final class ConnectionState {
 
   /**
@@ -26,7 +26,7 @@ final class ConnectionState {
   private int slowResponses;
   private long congestedUntilMs;
 
-  /** Notes a response. A quick one shows only that the connection can carry at least so much. */
+  /** Notes a response. A quick one gives only a lower limit on the connection's speed. */
   void measure(double bytes, double roundMs, long nowMs) {
     long tookMs = Math.max(1, nowMs - askedMs);
     double seen = bytes / (double) tookMs;

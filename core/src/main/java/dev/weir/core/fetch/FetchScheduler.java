@@ -24,14 +24,15 @@ import java.util.Set;
 import java.util.WeakHashMap;
 
 /**
- * Keeps one cursor group's cursors supplied from the log: finds their places and fetches for them,
- * with one exchange at a time under way on each connection.
+ * Fetches for one cursor group, and finds its cursors' starting offsets. One request at a time is
+ * under way on each connection.
  *
- * <p>Fetches never wait on the broker. The scheduler paces itself instead, which makes for few and
- * full responses, and leaves the connection free for other questions. When there is more to read,
- * the next fetch goes out before the last is scanned, so that broker and reader work at the same
- * time. No fetch asks for more than its connection has lately carried in about a round, so a slow
- * broker never holds a cursor for long. A congested connection rests while a window is closing.
+ * <p>Fetches never wait on the broker. The scheduler waits between fetches instead, which gives few
+ * and full responses, and leaves the connection free for other questions. When there is more to
+ * read, the next fetch goes out before the last is scanned, so that broker and reader work at the
+ * same time. No fetch asks for more than its connection has lately carried in about a round, so a
+ * slow broker never holds a cursor for long. A congested connection rests while a window is
+ * closing.
  */
 final class FetchScheduler {
 
@@ -61,13 +62,13 @@ final class FetchScheduler {
   private final Reader reader;
   private final CursorGroup cursorGroup;
   private final InputLog log;
-  private final IdleWindowCloser proofs;
+  private final IdleWindowCloser idleCloser;
   private final FetchSizeEstimator sizes;
   private final InputFeed.LossListener losses;
   private final WindowEndLookups windowEnds;
-  private final FetchInterval pace = new FetchInterval();
-  private final ConnectionBalancer routes = new ConnectionBalancer();
-  private final Map<Connection, ConnectionState> lines = new HashMap<>();
+  private final FetchInterval interval = new FetchInterval();
+  private final ConnectionBalancer connectionBalancer = new ConnectionBalancer();
+  private final Map<Connection, ConnectionState> connectionStates = new HashMap<>();
   private final List<Arrival> arrivals = new ArrayList<>();
   private final Map<PartitionCursor, EventBatch> fetchedTo = new HashMap<>();
   private final Set<PartitionCursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
@@ -82,45 +83,46 @@ final class FetchScheduler {
     this.reader = reader;
     this.cursorGroup = cursorGroup;
     this.log = log;
-    proofs = new IdleWindowCloser(reader, cursorGroup, log);
+    idleCloser = new IdleWindowCloser(reader, cursorGroup, log);
     this.sizes = sizes;
     this.losses = losses;
     windowEnds = new WindowEndLookups(log, outOfRange::add);
   }
 
   /**
-   * Asks whatever is due for the cursor group's ready cursors, and says when something next will
-   * be.
+   * Sends the requests that are due for the group's ready cursors, and returns when the next one
+   * will be due.
    */
   long ask(long nowMs) {
     List<PartitionCursor> cursors = cursorGroup.ready();
     if (cursors.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    proofs.attempt(cursors, nowMs);
+    idleCloser.attempt(cursors, nowMs);
     Map<Connection, List<Led>> byConnection = byConnection(byLeader(cursors, nowMs));
-    long pauseMs = pace.pauseMs(cursors, byConnection.size(), cursorGroup.decodesAll(), nowMs);
+    long pauseMs = interval.pauseMs(cursors, byConnection.size(), cursorGroup.decodesAll(), nowMs);
     long nextMs = askWindowEnds(cursors, nowMs);
     for (var entry : byConnection.entrySet()) {
-      ConnectionState line = line(entry.getKey());
-      if (line.busy) {
-        if (nowMs - line.askedMs > SUSPECT_AFTER_MS) {
+      ConnectionState connectionState = line(entry.getKey());
+      if (connectionState.busy) {
+        if (nowMs - connectionState.askedMs > SUSPECT_AFTER_MS) {
           log.doubt(entry.getKey().broker());
         }
         continue;
       }
-      if (line.isCongested(nowMs)) {
+      if (connectionState.isCongested(nowMs)) {
         entry.getValue().removeIf(led -> reader.isOtherWindowClosing(led.cursor(), nowMs));
         if (entry.getValue().isEmpty()) {
           continue;
         }
       }
-      long dueMs = line.moreWaits ? nowMs : Math.min(line.askedMs, nowMs) + pauseMs;
+      long dueMs =
+          connectionState.moreWaits ? nowMs : Math.min(connectionState.askedMs, nowMs) + pauseMs;
       for (Led led : entry.getValue()) {
-        dueMs = Math.min(dueMs, dueAtCloseMs(led.cursor(), line.askedMs));
+        dueMs = Math.min(dueMs, dueAtCloseMs(led.cursor(), connectionState.askedMs));
       }
       if (dueMs <= nowMs) {
-        ask(entry.getKey(), line, entry.getValue(), nowMs);
+        ask(entry.getKey(), connectionState, entry.getValue(), nowMs);
       } else {
         nextMs = Math.min(nextMs, dueMs);
       }
@@ -150,10 +152,11 @@ final class FetchScheduler {
     byLeader.forEach(
         (leader, all) -> {
           if (all.size() > 1) {
-            routes.spread(demands(all), way -> !line(new Connection(leader, way)).busy);
+            connectionBalancer.spread(demands(all), way -> !line(new Connection(leader, way)).busy);
           }
           for (Led each : all) {
-            Connection connection = new Connection(leader, routes.wayOf(each.cursor().partition()));
+            Connection connection =
+                new Connection(leader, connectionBalancer.wayOf(each.cursor().partition()));
             byConnection.computeIfAbsent(connection, c -> new ArrayList<>()).add(each);
           }
         });
@@ -170,10 +173,13 @@ final class FetchScheduler {
   }
 
   private ConnectionState line(Connection connection) {
-    return lines.computeIfAbsent(connection, c -> new ConnectionState());
+    return connectionStates.computeIfAbsent(connection, c -> new ConnectionState());
   }
 
-  /** A cursor can skip only as far as its leader has said that its window goes. */
+  /**
+   * Asks leaders where windows end, since a cursor may skip only offsets that are known to be in
+   * its window.
+   */
   private long askWindowEnds(List<PartitionCursor> cursors, long nowMs) {
     List<PartitionCursor> behind = new ArrayList<>();
     long dueMs = Math.min(endsAskedMs, nowMs) + (long) cursorGroup.roundMs();
@@ -203,16 +209,18 @@ final class FetchScheduler {
         : Long.MAX_VALUE;
   }
 
-  private void ask(Connection connection, ConnectionState line, List<Led> all, long nowMs) {
+  private void ask(
+      Connection connection, ConnectionState connectionState, List<Led> all, long nowMs) {
     List<Led> lost =
         all.stream()
             .filter(each -> !each.cursor().isLocated() || outOfRange.contains(each.cursor()))
             .toList();
     all.removeAll(lost);
-    // By turns, so that one that cannot be placed does not starve the rest.
-    if (!lost.isEmpty() && (all.isEmpty() || line.turn++ % 2 == 0)) {
-      begin(line, nowMs);
-      locate(connection, line, lost);
+    // Searches and fetches take turns, so that a cursor which cannot be located does not starve the
+    // rest.
+    if (!lost.isEmpty() && (all.isEmpty() || connectionState.turn++ % 2 == 0)) {
+      begin(connectionState, nowMs);
+      locate(connection, connectionState, lost);
       return;
     }
     // The broker fills the response in order, so whoever has waited longest goes first.
@@ -221,7 +229,7 @@ final class FetchScheduler {
     for (Led each : all) {
       wanted += sizes.bytesOf(each.cursor().partition(), cursorGroup.quota(each.cursor()));
     }
-    double fit = Math.min(1, line.mostBytes(cursorGroup.roundMs()) / wanted);
+    double fit = Math.min(1, connectionState.mostBytes(cursorGroup.roundMs()) / wanted);
     List<Asked> asked = new ArrayList<>();
     for (Led each : all) {
       cursorGroup
@@ -229,18 +237,18 @@ final class FetchScheduler {
           .ifPresent(fetch -> asked.add(new Asked(each, fetch)));
     }
     if (!asked.isEmpty()) {
-      begin(line, nowMs);
+      begin(connectionState, nowMs);
       log.fetch(
           connection,
           asked.stream().map(this::want).toList(),
-          answers -> hear(connection, line, asked, answers));
+          answers -> hear(connection, connectionState, asked, answers));
     }
   }
 
-  private static void begin(ConnectionState line, long nowMs) {
-    line.busy = true;
-    line.moreWaits = false;
-    line.askedMs = nowMs;
+  private static void begin(ConnectionState connectionState, long nowMs) {
+    connectionState.busy = true;
+    connectionState.moreWaits = false;
+    connectionState.askedMs = nowMs;
   }
 
   private Want want(Asked asked) {
@@ -252,10 +260,10 @@ final class FetchScheduler {
 
   private void hear(
       Connection connection,
-      ConnectionState line,
+      ConnectionState connectionState,
       List<Asked> asked,
       Map<Integer, ? extends Fetched<?>> answers) {
-    line.busy = false;
+    connectionState.busy = false;
     double bytes = 0;
     boolean progressed = false;
     for (Asked each : asked) {
@@ -266,23 +274,25 @@ final class FetchScheduler {
       }
       arrivals.add(new Arrival(cursor, each.fetch(), fetched));
       if (fetched.outcome() == Outcome.READ) {
-        cursor.sawEnd(fetched.visibleEnd(), line.askedMs); // It may have lain unread since.
+        // The response may have waited to be processed, so its end is dated to when it was
+        // requested.
+        cursor.sawEnd(fetched.visibleEnd(), connectionState.askedMs);
         bytes += sizes.learn(cursor.partition(), fetched.batches());
       }
       if (!fetched.batches().isEmpty()) {
         progressed = true;
         noteFetched(cursor, each.fetch(), fetched.batches().get(fetched.batches().size() - 1));
       }
-      line.moreWaits |=
+      connectionState.moreWaits |=
           each.fetch().isInArc()
               || fetched.nextOffset(each.fetch().offset()) < fetched.visibleEnd();
     }
-    line.moreWaits &= progressed;
+    connectionState.moreWaits &= progressed;
     if (progressed) {
-      line.trustedMs = line.askedMs;
-      line.measure(bytes, cursorGroup.roundMs(), log.nowMs());
-    } else if (line.askedMs - line.trustedMs > SUSPECT_SILENCE_MS) {
-      line.trustedMs = line.askedMs;
+      connectionState.trustedMs = connectionState.askedMs;
+      connectionState.measure(bytes, cursorGroup.roundMs(), log.nowMs());
+    } else if (connectionState.askedMs - connectionState.trustedMs > SUSPECT_SILENCE_MS) {
+      connectionState.trustedMs = connectionState.askedMs;
       log.doubt(connection.broker());
     }
   }
@@ -301,7 +311,7 @@ final class FetchScheduler {
   }
 
   boolean isUnhurried() {
-    return cursorGroup.ready().isEmpty() || pace.isUnhurried();
+    return cursorGroup.ready().isEmpty() || interval.isUnhurried();
   }
 
   boolean hasArrivals() {
@@ -334,7 +344,7 @@ final class FetchScheduler {
         long endsAt =
             log.recordedOffset(cursor.partition(), cursor.windowEndMs()).orElse(Long.MAX_VALUE);
         if (cursor.position() > endsAt) {
-          truncate(cursor, endsAt); // Its partials hold events of the next window.
+          truncate(cursor, endsAt); // Its partials hold events that belong to the next window.
         } else if (deliver(arrival, meanwhile, untilMs) && fetched.endsInCorruption()) {
           lose(cursor, fetched.resumeOffset(arrival.fetch().offset()), Loss.CORRUPT);
         }
@@ -366,7 +376,7 @@ final class FetchScheduler {
     return true;
   }
 
-  private void locate(Connection connection, ConnectionState line, List<Led> lost) {
+  private void locate(Connection connection, ConnectionState connectionState, List<Led> lost) {
     record Before(long windowMs, long position) {}
     Map<PartitionCursor, Before> asked = new HashMap<>();
     List<Question> questions = new ArrayList<>();
@@ -380,7 +390,7 @@ final class FetchScheduler {
         connection,
         questions,
         places -> {
-          line.busy = false;
+          connectionState.busy = false;
           for (Led each : lost) {
             PartitionCursor cursor = each.cursor();
             Before before = asked.get(cursor);
@@ -389,7 +399,7 @@ final class FetchScheduler {
             if (place != null
                 && cursorGroup.awaits(cursor, before.position(), false)
                 && (cursor.isLocated() || cursor.windowMs() == before.windowMs())) {
-              line.moreWaits = true;
+              connectionState.moreWaits = true;
               place(cursor, place);
             }
           }

@@ -16,7 +16,7 @@ final class FetchSizeEstimator {
 
   private static final double LEAST_BATCH_BYTES = 4 << 10;
 
-  /** The weight of what was known before each fetch. */
+  /** The weight that the earlier estimate keeps after each fetch. */
   private static final double KEPT = 0.75;
 
   private record Sizes(double offsetBytes, double batchBytes) {
@@ -25,20 +25,21 @@ final class FetchSizeEstimator {
 
   private final Map<Integer, Sizes> byPartition = new HashMap<>();
 
-  /** What so many offsets take in the log. */
+  /** About how many bytes this many offsets take in the log. */
   double bytesOf(int partition, long offsets) {
     return (double) offsets * byPartition.getOrDefault(partition, Sizes.UNKNOWN).offsetBytes();
   }
 
-  /** What to ask for, to get all of them. */
+  /** How many bytes to request, in order to get all of this many offsets. */
   int bytesFor(int partition, long offsets) {
     double batchBytes = byPartition.getOrDefault(partition, Sizes.UNKNOWN).batchBytes();
     return (int) (bytesOf(partition, offsets) + SPARE_BATCHES * batchBytes);
   }
 
   /**
-   * Learns from a fetch. One that was too short for any batch is soon made good, since a cursor
-   * that gets nothing comes to be first in a request, where a broker always sends a whole batch.
+   * Learns from a fetch. A request that was too small for any batch is soon corrected, because a
+   * cursor that gets nothing moves to the front of a later request, where a broker always sends a
+   * whole batch.
    *
    * @return the bytes in the batches
    */

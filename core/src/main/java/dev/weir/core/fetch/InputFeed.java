@@ -17,7 +17,7 @@ public final class InputFeed {
     TRUNCATED
   }
 
-  /** Hears of offsets whose windows will be missing input. */
+  /** Is told of offsets that cannot be read, whose windows will be missing input. */
   public interface LossListener {
     void lost(int partition, long from, long to, Loss why);
   }
@@ -34,7 +34,7 @@ public final class InputFeed {
             .toList();
   }
 
-  /** Asks the log whatever is due, and says when something next will be. */
+  /** Sends the requests that are due, and returns when the next one will be due. */
   public long ask(long nowMs) {
     reader.cursorGroups().forEach(cursorGroup -> cursorGroup.sendDue(nowMs));
     reader.schedule(nowMs);

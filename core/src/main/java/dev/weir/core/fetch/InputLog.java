@@ -8,7 +8,7 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
- * All that a reader asks of the input log. Kafka and the simulator both implement it.
+ * The operations that a reader needs from the input log. Kafka and the simulator both implement it.
  *
  * <p>Nothing here blocks. A request's handler is called exactly once, later and on the same thread,
  * with an entry for each partition that was answered; if the request failed there are none.
@@ -16,7 +16,7 @@ import java.util.function.Consumer;
  */
 public interface InputLog {
 
-  /** The log end given by a replica that agrees on who the leader is, and is not it. */
+  /** What a follower gives in place of the log's end, if it agrees on who the leader is. */
   long FOLLOWER = -1;
 
   /**

@@ -77,7 +77,7 @@ public final class WindowOffsetFinder {
     }
   }
 
-  /** One try at a search, in one leader epoch. */
+  /** One attempt at a search, in one leader epoch. */
   private final class Attempt {
     final Search search;
     final Leader leader;
@@ -125,7 +125,7 @@ public final class WindowOffsetFinder {
   private final Runnable onNewWork;
   private final Map<Key, Search> searches = new TreeMap<>();
 
-  /** The runnable should see to it that {@link #step} is called soon. */
+  /** {@code onNewWork} must arrange for {@link #step} to be called soon. */
   public WindowOffsetFinder(InputLog log, long windowLengthMs, Runnable onNewWork) {
     this.log = log;
     this.windowLengthMs = windowLengthMs;
@@ -254,7 +254,10 @@ public final class WindowOffsetFinder {
         });
   }
 
-  /** What came just before the log's start is gone, and may have been stamped later. */
+  /**
+   * If the place is the log's start, the records just before it were deleted, and may have been in
+   * the window.
+   */
   private boolean isUsable(Attempt attempt, Place place) {
     boolean isUsable =
         place != null

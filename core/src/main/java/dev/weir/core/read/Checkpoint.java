@@ -33,7 +33,7 @@ public record Checkpoint(
       Pattern.compile(
           "\\d{1,18},-?\\d{1,18},(true|false),\\d{1,18},[\\w-]{0,64},-?\\d{1,9}(,\\d{1,18})?");
 
-  /** One that has reported nothing of the oldest window that it owes. */
+  /** A checkpoint for which nothing of the oldest unreported window has been reported yet. */
   public Checkpoint(
       long windowMs, long offset, boolean opens, long owedFromMs, String topicId, int lastEpoch) {
     this(windowMs, offset, opens, owedFromMs, topicId, lastEpoch, UNLOCATED);

@@ -17,7 +17,7 @@ final class SamplingWarmUp {
   private static final int EVENTS_IN_A_PARTIAL = 20_000;
   private static final int ROOM = 1024;
 
-  /** Small, so that events are soon shed. */
+  /** A tiny capacity, so that events are soon shed. */
   private static final float CAPACITY = 2;
 
   private BatchScanner scanner;
@@ -41,7 +41,7 @@ final class SamplingWarmUp {
             reservoir.resize(CAPACITY, sized++ % 3 == 0 ? 1 : Float.POSITIVE_INFINITY));
   }
 
-  /** Is shown every batch that is read in full. */
+  /** Takes every batch that is read in full. */
   void offer(EventBatch batch) {
     seen += batch.events();
     if (scanner == null || seen < ONE_EVENT_IN * (rehearsed + batch.events())) {

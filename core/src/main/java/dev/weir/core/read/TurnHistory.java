@@ -64,9 +64,9 @@ final class TurnHistory {
   }
 
   /**
-   * What it has read over what it should have.
+   * The ratio of the offsets that it has read to those that its share should have given it.
    *
-   * @param prior the offsets' worth of evidence that is assumed for a ratio of 1
+   * @param prior the weight, in offsets, of a prior ratio of 1
    */
   double efficiency(double prior) {
     return expected > prior ? (read + prior) / (expected + prior) : 1;
@@ -83,7 +83,8 @@ final class TurnHistory {
       return; // What it last fetched has yet to be scanned, so the two turns count as one.
     }
     boolean wasPause = intervalMs > 3 * Math.max(lastIntervalMs, round.usualMs());
-    // Unless the reader had to wait, a cursor was slow only for others' sake, and its share grows.
+    // Unless the reader was idle or is skipping, the cursor was slow only because others took the
+    // time, so this turn says nothing of its broker.
     boolean tells =
         round.skips() || round.idleMs() - idleAtTurnMs > TELLING_IDLE_SHARE * (double) intervalMs;
     double kept = Math.pow(MEMORY, intervalMs / round.lengthMs());

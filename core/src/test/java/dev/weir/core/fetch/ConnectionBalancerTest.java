@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class ConnectionBalancerTest {
 
-  private final ConnectionBalancer routes = new ConnectionBalancer();
+  private final ConnectionBalancer connectionBalancer = new ConnectionBalancer();
 
   @Test
   void aQuietBrokerGetsOneConnection() {
@@ -29,9 +29,11 @@ class ConnectionBalancerTest {
   @Test
   void partitionsReturnToOneConnectionOnceTheirBrokerIsQuiet() {
     List<Integer> ways = settle(300_000, 300_000);
-    routes.spread(Map.of(0, 1.0, 1, 1.0), way -> false);
+    connectionBalancer.spread(Map.of(0, 1.0, 1, 1.0), way -> false);
 
-    assertThat(List.of(routes.wayOf(0), routes.wayOf(1))).isEqualTo(ways).doesNotHaveDuplicates();
+    assertThat(List.of(connectionBalancer.wayOf(0), connectionBalancer.wayOf(1)))
+        .isEqualTo(ways)
+        .doesNotHaveDuplicates();
     assertThat(settle(1, 1)).containsOnly(0);
   }
 
@@ -46,17 +48,17 @@ class ConnectionBalancerTest {
 
   @Test
   void aPartitionThatIsBeingFetchedStaysWhereItIs() {
-    routes.spread(Map.of(0, 1e6, 1, 1e6), way -> false);
+    connectionBalancer.spread(Map.of(0, 1e6, 1, 1e6), way -> false);
 
-    assertThat(List.of(routes.wayOf(0), routes.wayOf(1))).containsOnly(0);
+    assertThat(List.of(connectionBalancer.wayOf(0), connectionBalancer.wayOf(1))).containsOnly(0);
   }
 
   private List<Integer> settle(int... events) {
     Map<Integer, Double> demands = new TreeMap<>();
     IntStream.range(0, events.length).forEach(p -> demands.put(p, (double) events[p]));
     for (int step = 0; step < 100; step++) {
-      routes.spread(demands, way -> true);
+      connectionBalancer.spread(demands, way -> true);
     }
-    return demands.keySet().stream().map(routes::wayOf).toList();
+    return demands.keySet().stream().map(connectionBalancer::wayOf).toList();
   }
 }

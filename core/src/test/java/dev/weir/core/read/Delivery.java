@@ -9,10 +9,10 @@ final class Delivery {
   private Delivery() {}
 
   static void to(
-      Reader reader, PartitionCursor cursor, List<? extends EventBatch> blocks, long nowMs) {
+      Reader reader, PartitionCursor cursor, List<? extends EventBatch> batches, long nowMs) {
     CursorGroup cursorGroup =
         reader.cursorGroups().stream().filter(b -> b.owns(cursor)).findAny().orElseThrow();
-    for (EventBatch batch : blocks) {
+    for (EventBatch batch : batches) {
       if (!cursorGroup.take(cursor, batch, nowMs)) {
         break;
       }

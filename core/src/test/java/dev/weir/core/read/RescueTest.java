@@ -178,9 +178,9 @@ class RescueTest {
   }
 
   private Result result() {
-    PartialSelection cover =
+    PartialSelection selection =
         PartialSelection.of(partials.stream().filter(p -> p.windowMs() == window(0)).toList());
-    WindowSums sums = new WindowSums(Toy.LAYOUT, cover, 1, 10);
+    WindowSums sums = new WindowSums(Toy.LAYOUT, selection, 1, 10);
     return ResultBuilder.result(
         Toy.LAYOUT, window(0), 0, sums, PriorWindowEvidence.none(Toy.LAYOUT));
   }

@@ -153,9 +153,9 @@ class TakeoverTest {
     }
 
     Result result(int n) {
-      PartialSelection cover =
+      PartialSelection selection =
           PartialSelection.of(partials.stream().filter(p -> p.windowMs() == window(n)).toList());
-      WindowSums all = new WindowSums(Toy.LAYOUT, cover, PARTITIONS, 10);
+      WindowSums all = new WindowSums(Toy.LAYOUT, selection, PARTITIONS, 10);
       return ResultBuilder.result(
           Toy.LAYOUT, window(n), 0, all, PriorWindowEvidence.none(Toy.LAYOUT));
     }

@@ -38,8 +38,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final NodeContext context;
   private final int shard;
   private final ShardConsumer consumer;
-  private final PartitionCountWatcher width;
-  private final WindowOffsetLookups edges;
+  private final PartitionCountWatcher partitionCount;
+  private final WindowOffsetLookups offsetLookups;
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
   private Node broker;
   private TransactionalPublisher publisher;
@@ -51,13 +51,13 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** The offset of its claim, until it is sure to know all that was published before that. */
   private long unvouchedClaim = NONE;
 
-  KafkaShardLog(NodeContext context, int shard, WindowOffsetLookups edges) {
-    this.edges = edges;
+  KafkaShardLog(NodeContext context, int shard, WindowOffsetLookups offsetLookups) {
+    this.offsetLookups = offsetLookups;
     this.context = context;
     this.shard = shard;
     consumer =
         ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest().format());
-    width = new PartitionCountWatcher(context);
+    partitionCount = new PartitionCountWatcher(context);
   }
 
   /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
@@ -86,17 +86,19 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public OptionalInt inputPartitions() {
-    return width.isCurrent(nowMs()) ? OptionalInt.of(width.partitions()) : OptionalInt.empty();
+    return partitionCount.isCurrent(nowMs())
+        ? OptionalInt.of(partitionCount.partitions())
+        : OptionalInt.empty();
   }
 
   @Override
   public long inputReplacedMs() {
-    return Math.max(width.replacedMs(), context.source().lostByMs());
+    return Math.max(partitionCount.replacedMs(), context.source().lostByMs());
   }
 
   @Override
   public Map<Integer, LeaderWindowOffsets> edges(LeaderWindowOffsets.Request request) {
-    return edges.find(request);
+    return offsetLookups.find(request);
   }
 
   @Override
@@ -129,9 +131,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   /**
-   * Takes the leaders as a producer knows them that has just written to the shard. Left alone, each
-   * other client would learn of a new leader by timeouts of its own, one after another, and only
-   * once a result was due. A standby opens a publisher too, so that a takeover waits for nothing.
+   * Passes on the partition leaders known to a producer that has just written to the shard.
+   * Otherwise each of the other clients would learn of a new leader through its own timeouts, one
+   * after another, and only once a result was due. A standby opens a publisher too, so that a
+   * takeover need not wait for one.
    */
   private void follow(List<PartitionInfo> leaders) {
     consumer.savedBy(leaders);
@@ -181,9 +184,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   /**
-   * A coordinator that has lost power may have forgotten epochs which the ledger has on disk, and
-   * each claim gains only one. So if two claims in a row are refused for their epoch, which a rival
-   * would seldom cause, it claims again without backing off.
+   * A transaction coordinator that has lost power may have forgotten producer epochs that the
+   * ledger's partition has on disk, and each claim raises the epoch by only one. So if two claims
+   * in a row are refused for their epoch, which a rival would seldom cause, it claims again without
+   * backing off.
    */
   private long claimInANewEpoch(String node) {
     while (true) {
@@ -238,7 +242,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             .map(message -> message.settledBefore(ledger.settledBeforeMs()).toRecords())
             .orElse(List.of());
     MergeDecision recorded =
-        decision.withInputId(width.topicId()).withCutByTimestamps(rendered.cutByTimestamps());
+        decision
+            .withInputId(partitionCount.topicId())
+            .withCutByTimestamps(rendered.cutByTimestamps());
     return Reply.of(publisher.write(rendered.records(), pane, recorded, ledger));
   }
 

@@ -101,16 +101,16 @@ public final class Node implements AutoCloseable {
     TopicNames topics = new TopicNames(job.namespace());
     Admin admin = kafka.admin();
     closers.push(() -> admin.close(Duration.ZERO));
-    JobBootstrap founding = new JobBootstrap(kafka, admin, job, retrier);
-    founding.requireJoinable();
-    founding.createFirstTopics();
-    clock = InputSources.clock(kafka, admin, job, founding.byArrival());
+    JobBootstrap bootstrap = new JobBootstrap(kafka, admin, job, retrier);
+    bootstrap.requireJoinable();
+    bootstrap.createFirstTopics();
+    clock = InputSources.clock(kafka, admin, job, bootstrap.byArrival());
     closers.push(new WorkerThread("clock", clock, failure)::close);
-    Producer<byte[], byte[]> producer = PatientProducers.forControl(kafka);
-    closers.push(() -> PatientProducers.close(producer));
+    Producer<byte[], byte[]> producer = RetryingProducers.forControl(kafka);
+    closers.push(() -> RetryingProducers.close(producer));
     clock.awaitFirstReading();
-    JobHistory agreed = founding.agree(producer, options, clock);
-    founding.createShardedTopics(agreed);
+    JobHistory agreed = bootstrap.agree(producer, options, clock);
+    bootstrap.createShardedTopics(agreed);
     history = new JobHistoryFollower(kafka, topics, agreed);
     closers.push(new WorkerThread("history", history, failure)::close);
     WindowCloseTimeRecorder closeTimes = new WindowCloseTimeRecorder();
@@ -123,9 +123,10 @@ public final class Node implements AutoCloseable {
             () -> closeTimes.takeReports(options.name(), clock.nowMs() - job().deadlineMs()));
     closers.push(new WorkerThread("notes", notes, failure)::close);
     String jobFile = options.mayChangeJob() ? options.jobFile() : agreed.latest().jobFile();
-    JobFileRequest request = new JobFileRequest(kafka, admin, history, clock::nowMs, jobFile);
+    StartupJobFileHandler request =
+        new StartupJobFileHandler(kafka, admin, history, clock::nowMs, jobFile);
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
-      founding.requireRecordOfResults(agreed);
+      bootstrap.requireRecordOfResults(agreed);
       JobManifest latest = agreed.latest();
       InputSettingsWatcher input =
           new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
@@ -153,15 +154,15 @@ public final class Node implements AutoCloseable {
               closeTimes,
               meters,
               failure);
-      work(context, options, founding.sessionTimeoutMs(), request);
+      work(context, options, bootstrap.sessionTimeoutMs(), request);
       closers.push(
-          context.start("topics", new JobTopicWatcher(context, founding.ownTopics()))::abandon);
+          context.start("topics", new JobTopicWatcher(context, bootstrap.ownTopics()))::abandon);
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
   }
 
   private void work(
-      NodeContext context, Options options, int sessionTimeoutMs, JobFileRequest request) {
+      NodeContext context, Options options, int sessionTimeoutMs, StartupJobFileHandler request) {
     CpuLimit cpu = new CpuLimit(options.cpus());
     GroupMembership.Offer offer =
         new GroupMembership.Offer(

@@ -7,7 +7,7 @@ import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.DecodeCapacityProbe;
 import dev.weir.engine.read.ReaderThreads;
-import dev.weir.engine.recount.LiveWork;
+import dev.weir.engine.recount.LivePipelineState;
 import dev.weir.engine.rescue.ProgressSender;
 import dev.weir.engine.rescue.RescuePlanFollower;
 import dev.weir.engine.rescue.RescuePlannerTask;
@@ -21,7 +21,7 @@ import org.apache.kafka.clients.producer.Producer;
  * A node's readers and mergers for one version of the job. Each version has a consumer group and
  * topics of its own, so two pipelines run side by side while one takes over from the other.
  */
-final class Pipeline implements LiveWork, AutoCloseable {
+final class Pipeline implements LivePipelineState, AutoCloseable {
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final NodeContext context;
@@ -40,10 +40,10 @@ final class Pipeline implements LiveWork, AutoCloseable {
       CpuLimit cpu,
       GroupMembership.Offer offer,
       boolean isWarm) {
-    Producer<byte[], byte[]> control = PatientProducers.forControl(node.kafka());
-    closers.push(() -> PatientProducers.close(control));
-    Producer<byte[], byte[]> bulk = PatientProducers.inOrder(node.kafka());
-    closers.push(() -> PatientProducers.close(bulk));
+    Producer<byte[], byte[]> control = RetryingProducers.forControl(node.kafka());
+    closers.push(() -> RetryingProducers.close(control));
+    Producer<byte[], byte[]> bulk = RetryingProducers.inOrder(node.kafka());
+    closers.push(() -> RetryingProducers.close(bulk));
     context = node.ofVersion(version, control, bulk);
     plans = new SamplePlanFollower(context);
     closers.push(context.start("plans", plans)::close);

@@ -6,7 +6,7 @@ import dev.weir.engine.BrokerClock;
 import dev.weir.engine.InputSetup;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.LogClock;
-import dev.weir.engine.arrival.ArrivalInput;
+import dev.weir.engine.arrival.ArrivalWindowInput;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;
@@ -26,7 +26,7 @@ public final class InputSources {
 
   public static InputSource open(InputSetup setup) {
     if (setup.first().byArrival()) {
-      return ArrivalInput.open(setup);
+      return ArrivalWindowInput.open(setup);
     }
     String topic = setup.job().topic();
     return () ->

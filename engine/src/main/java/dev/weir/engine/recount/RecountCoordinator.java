@@ -56,7 +56,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   private final NodeContext context;
 
   private final RecountCpuThrottle throttle;
-  private final Supplier<LiveWork> live;
+  private final Supplier<LivePipelineState> live;
   private final RetentionWarning retention;
   private final Counter exact;
   private final Counter unrecountable;
@@ -75,7 +75,8 @@ final class RecountCoordinator implements WorkerThread.Task {
   private long savedMs;
   private long checkedMs;
 
-  RecountCoordinator(NodeContext context, RecountCpuThrottle throttle, Supplier<LiveWork> live) {
+  RecountCoordinator(
+      NodeContext context, RecountCpuThrottle throttle, Supplier<LivePipelineState> live) {
     this.context = context;
 
     this.throttle = throttle;

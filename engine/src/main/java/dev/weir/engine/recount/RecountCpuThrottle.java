@@ -41,13 +41,13 @@ final class RecountCpuThrottle {
 
   private final LogClock clock;
   private final CpuLimit cpu;
-  private final Supplier<LiveWork> live;
+  private final Supplier<LivePipelineState> live;
 
   private long filledNs = System.nanoTime();
   private double creditNs;
   private long shedMs;
 
-  RecountCpuThrottle(LogClock clock, CpuLimit cpu, Supplier<LiveWork> live) {
+  RecountCpuThrottle(LogClock clock, CpuLimit cpu, Supplier<LivePipelineState> live) {
     this.clock = clock;
     this.cpu = cpu;
     this.live = live;

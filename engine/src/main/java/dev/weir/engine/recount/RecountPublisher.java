@@ -35,7 +35,7 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * The right to write recounts, and the backlog that goes with it. Every coordinator uses one
+ * Writes recounts and the recount backlog in Kafka transactions. Every coordinator uses one
  * transactional id, so Kafka lets only the last to {@link #claim} it commit. After any exception an
  * instance is finished: the outcome is unknown until somebody claims again.
  */
@@ -177,7 +177,10 @@ final class RecountPublisher implements AutoCloseable {
     return reader.describe(topics.recounts()).topicId().toString();
   }
 
-  /** Finds nothing new unless the ledger has been deleted or has lost its tail. */
+  /**
+   * Marks as settled the windows that the recounts topic already has. It finds none unless the
+   * recount ledger was deleted or lost its tail.
+   */
   private void settleWhatIsPublished(JobTopicRangeReader reader) {
     TopicPartition recounts = new TopicPartition(topics.recounts(), 0);
     recountsEndAtClaim = reader.end(recounts);

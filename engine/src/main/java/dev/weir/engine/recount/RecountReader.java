@@ -41,7 +41,7 @@ final class RecountReader implements WorkerThread.Task {
   private static final long PATIENCE_MS = 10_000;
 
   private final NodeContext context;
-  private final Supplier<LiveWork> live;
+  private final Supplier<LivePipelineState> live;
   private final RecountCpuThrottle throttle;
   private final RecountRequestFollower requests;
   private final Counter events;
@@ -60,7 +60,7 @@ final class RecountReader implements WorkerThread.Task {
 
   RecountReader(
       NodeContext context,
-      Supplier<LiveWork> live,
+      Supplier<LivePipelineState> live,
       RecountCpuThrottle throttle,
       RecountRequestFollower requests,
       Counter events) {

@@ -19,11 +19,15 @@ public final class RecountThreads implements AutoCloseable {
   private final boolean merges;
   private final boolean reads;
   private final CpuLimit cpu;
-  private final Supplier<LiveWork> live;
+  private final Supplier<LivePipelineState> live;
 
   /** The same threads serve every version of the job. */
   public RecountThreads(
-      NodeContext context, boolean merges, boolean reads, CpuLimit cpu, Supplier<LiveWork> live) {
+      NodeContext context,
+      boolean merges,
+      boolean reads,
+      CpuLimit cpu,
+      Supplier<LivePipelineState> live) {
     this.context = context;
     this.merges = merges;
     this.reads = reads;

@@ -34,11 +34,14 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
-/** The coordinator's state for one window in hand: what is wanted, and what has been reported. */
+/**
+ * The coordinator's state for one window that is being recounted: what is wanted, and what has been
+ * reported.
+ */
 final class WindowRecountState {
 
   private final NodeContext context;
-  private final Supplier<LiveWork> live;
+  private final Supplier<LivePipelineState> live;
   private final JobManifest version;
   private final CompiledJob layout;
   private final JobTopicRangeReader reader;
@@ -53,13 +56,16 @@ final class WindowRecountState {
   /** For each shard, an offset that none of its partials is before. */
   private final long[] partialsFrom;
 
-  /** One that stops every query and shard. */
+  /** A reason that prevents the recount of every query and shard. */
   private Optional<UnrecountableReason> obstacle = Optional.empty();
 
   private boolean anyTooLarge;
 
   WindowRecountState(
-      NodeContext context, Supplier<LiveWork> live, JobTopicRangeReader reader, long windowMs) {
+      NodeContext context,
+      Supplier<LivePipelineState> live,
+      JobTopicRangeReader reader,
+      long windowMs) {
     this.context = context;
     this.live = live;
     version = context.history().get().at(windowMs);
@@ -128,12 +134,12 @@ final class WindowRecountState {
       anyTooLarge = true;
       return Optional.of(unrecountable(shard, UnrecountableReason.TOO_LARGE));
     }
-    PartialSelection cover = PartialSelection.of(List.copyOf(byId.values()));
-    if (!cover.isFinished(spanIds.size())) {
+    PartialSelection selection = PartialSelection.of(List.copyOf(byId.values()));
+    if (!selection.isFinished(spanIds.size())) {
       return Optional.empty();
     }
     int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
-    WindowSums sums = UnsampledJob.sums(layout, cover.partials(), room);
+    WindowSums sums = UnsampledJob.sums(layout, selection.partials(), room);
     long endMs = windowMs + layout.job().windowLengthMs();
     Result result =
         UnsampledJob.result(layout, windowMs, shard, sums)

@@ -42,7 +42,7 @@ public final class Replay implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  /** Sampling records are loaded for so many windows at a time. */
+  /** Sampling records are loaded for this many windows at a time. */
   private static final int WINDOWS_AT_ONCE = 30;
 
   /** Hears of each window, oldest first. */
@@ -89,7 +89,8 @@ public final class Replay implements AutoCloseable {
     layout = new CompiledJob(history.job(manifest));
     TopicNames topics = new TopicNames(layout.job().namespace(), manifest.jobVersion());
     ledgers =
-        LedgerReader.latest(kafka, topics); // First, so that all it lists has a decision by now.
+        // The ledger is read first, so that every window in it already has its decision.
+        LedgerReader.latest(kafka, topics);
     decisions = new DecisionsTopicReader(kafka, topics);
   }
 

@@ -16,8 +16,8 @@ import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
 /**
- * A gateway's account of its job. It needs nothing from Kafka at the time of asking, since it is
- * wanted most when Kafka is in trouble. Thread safe.
+ * The health of a job, as a gateway reports it. It needs nothing from Kafka at the time of asking,
+ * since it is wanted most when Kafka is in trouble. Thread safe.
  */
 public final class JobHealth {
 

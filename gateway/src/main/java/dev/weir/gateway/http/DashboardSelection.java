@@ -60,7 +60,10 @@ record DashboardSelection(GroupSelection covered, GroupValues pick, WindowRange.
     return limits;
   }
 
-  /** The period, begun on a quarter of an hour, so that its start seldom moves and is shared. */
+  /**
+   * The period, with its start rounded up to a quarter of an hour, so that the start seldom moves
+   * and many tabs share it.
+   */
   WindowRange range(ResultStore store, long toMs) {
     LongFunction<ResultSchedule> scheduleAt = timeMs -> store.scheduleAt(covered.query(), timeMs);
     long firstWindowMs = store.firstPositionMs(covered.query());

@@ -35,7 +35,7 @@ final class DashboardSummaries {
   /** Each takes about 600 bytes for each group. */
   private static final int MOST_STARTS = 24;
 
-  /** While recounts keep coming, refreshing one start takes a hundredth of the time. */
+  /** While recounts keep coming, it rests this many times as long as a refresh took. */
   private static final int REST_FACTOR = 100;
 
   private record Key(String query, GroupFilter limits, long fromMs, boolean clipped) {}
@@ -50,7 +50,10 @@ final class DashboardSummaries {
     this.workers = workers;
   }
 
-  /** The summary of a view up to at least a window's end. It never fails, but may be a refusal. */
+  /**
+   * The summary of a view up to at least a window's end. The future never fails, but its value may
+   * be a refusal.
+   */
   synchronized CompletableFuture<DashboardSummary> upTo(DashboardSelection view, long toMs) {
     return startOf(view, toMs)
         .map(start -> start.upTo(toMs, view))
@@ -125,7 +128,8 @@ final class DashboardSummaries {
         var summary = new CompletableFuture<DashboardSummary>();
         wantedToMs = toMs;
         wanted = summary;
-        // In a turn of its own: the first tab to ask may be behind a long queue of its own making.
+        // The work is queued as a caller of its own, since the first tab to ask may have a long
+        // queue of its own requests.
         workers.submit(
             key, () -> summary.complete(summarize(toMs)), () -> summary.complete(tooMany()));
       }
@@ -155,7 +159,7 @@ final class DashboardSummaries {
       return store.span(query, key.fromMs, toMs).running(key.limits, by);
     }
 
-    /** All refreshes are one caller, so they leave a worker free for questions. */
+    /** All refreshes count as one caller, so they always leave a worker free for requests. */
     private void refreshLater() {
       if (!refreshing) {
         refreshing = true;
@@ -193,7 +197,10 @@ final class DashboardSummaries {
       }
     }
 
-    /** An open total is of little use, so closing one does not wait. */
+    /**
+     * Whether to refresh now. A total with an open bound is of little use, so a recount that closes
+     * one is applied at once.
+     */
     private boolean isDue(WindowCountsByCertainty held, WindowCountsByCertainty now) {
       return held.open() != now.open()
           || (!held.equals(now) && System.nanoTime() - restsUntilNs >= 0);

@@ -18,7 +18,10 @@ import java.util.stream.Stream;
  */
 record GroupSelection(Query query, List<Field> fields, GroupFilter filter, AccessRights access) {
 
-  /** Takes the last of a request's parameters. */
+  /**
+   * Takes the filter from a request's parameters. It must be the last to take any, since it refuses
+   * those that are left.
+   */
   static GroupSelection take(Job job, Query query, QueryParameters params, AccessRights access) {
     if (!mayRead(job, query, access)) {
       throw ApiError.forbidden(
@@ -49,7 +52,10 @@ record GroupSelection(Query query, List<Field> fields, GroupFilter filter, Acces
     return new GroupSelection(query, fields, filter, access);
   }
 
-  /** A value as results spell it. The empty one also stands for null, as it does in CSV. */
+  /**
+   * The values in results that a requested value matches. The empty one also matches null, as it
+   * does in CSV.
+   */
   private static Stream<String> meanings(Field field, String value) {
     if (value.isEmpty()) {
       return Stream.of(null, "");

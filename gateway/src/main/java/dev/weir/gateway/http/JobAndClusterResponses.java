@@ -24,7 +24,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
-/** What the job is and how its cluster is doing, as records that are sent as they stand. */
+/**
+ * The API's responses about the job and its cluster, as records that are serialized as they are.
+ */
 final class JobAndClusterResponses {
 
   /** This long after the deadline, every live node has reported a close. */

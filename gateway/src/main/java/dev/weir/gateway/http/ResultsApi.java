@@ -22,7 +22,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The questions that can be asked about one query's results. */
+/** The API's endpoints for one query's results. */
 final class ResultsApi {
 
   private static final int MOST_HISTORY_ROWS = 100_000;

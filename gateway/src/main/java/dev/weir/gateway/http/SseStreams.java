@@ -49,26 +49,26 @@ final class SseStreams implements AutoCloseable {
   }
 
   /** Begins after the request's Last-Event-ID or, without one, with the latest window. */
-  void subscribe(GroupSelection selection, ResponseChannel exchange) {
-    subscribe(selection, Optional.empty(), exchange);
+  void subscribe(GroupSelection selection, ResponseChannel channel) {
+    subscribe(selection, Optional.empty(), channel);
   }
 
   /** The same, with summaries if the query has totals. */
-  void subscribe(DashboardSelection view, ResponseChannel exchange) {
+  void subscribe(DashboardSelection view, ResponseChannel channel) {
     boolean totalled =
         !new TotalsRules(source.store().jobOf(view.covered().query()), view.covered().query())
             .measures()
             .isEmpty();
     var dashboard = Optional.of(new SseSubscriber.Dashboard(view, summaries));
-    subscribe(view.picked(), dashboard.filter(any -> totalled), exchange);
+    subscribe(view.picked(), dashboard.filter(any -> totalled), channel);
   }
 
   private void subscribe(
       GroupSelection selection,
       Optional<SseSubscriber.Dashboard> dashboard,
-      ResponseChannel exchange) {
+      ResponseChannel channel) {
     ResultStore store = source.store();
-    String lastId = exchange.response().getRequest().getHeaders().get("Last-Event-ID");
+    String lastId = channel.response().getRequest().getHeaders().get("Last-Event-ID");
     ResultStore.Head head;
     if (lastId == null || lastId.isEmpty()) {
       head = store.head(selection.query());
@@ -86,15 +86,15 @@ final class SseStreams implements AutoCloseable {
     SseThread streamThread =
         streamThreads.get(Math.floorMod(selection.filter().hashCode(), streamThreads.size()));
     SseSubscriber subscriber =
-        new SseSubscriber(store, selection, exchange, streamThread, dashboard);
-    if (!open.offer(exchange.caller(), subscriber)) {
+        new SseSubscriber(store, selection, channel, streamThread, dashboard);
+    if (!open.offer(channel.caller(), subscriber)) {
       throw ApiError.tooMany(
           "This gateway has all the streams that it takes, and you have your share. Try another.");
     }
-    exchange.connections().handOver(exchange.connection());
-    exchange.hangUpAfterwards();
-    exchange.response().getHeaders().put(HttpHeader.CONTENT_TYPE, SseSubscriber.CONTENT_TYPE);
-    exchange.response().getHeaders().put("X-Accel-Buffering", "no");
+    channel.connections().handOver(channel.connection());
+    channel.hangUpAfterwards();
+    channel.response().getHeaders().put(HttpHeader.CONTENT_TYPE, SseSubscriber.CONTENT_TYPE);
+    channel.response().getHeaders().put("X-Accel-Buffering", "no");
     streamThread.execute(
         () -> {
           streamThread.subscribers.add(subscriber);

@@ -24,7 +24,7 @@ final class SseSubscriber {
 
   private final ResultStore store;
   private final GroupSelection selection;
-  private final ResponseChannel exchange;
+  private final ResponseChannel channel;
   private final SseThread streamThread;
   private final Callback afterWrite;
   private final int jobVersionAtStart;
@@ -48,14 +48,14 @@ final class SseSubscriber {
   SseSubscriber(
       ResultStore store,
       GroupSelection selection,
-      ResponseChannel exchange,
+      ResponseChannel channel,
       SseThread streamThread,
       Optional<Dashboard> dashboard) {
     this.dashboard = dashboard;
     this.store = store;
     this.selection = selection;
     jobVersionAtStart = store.jobVersion();
-    this.exchange = exchange;
+    this.channel = channel;
     this.streamThread = streamThread;
     // A subscriber goes to the back of its thread's queue after each chunk, so that large ones take
     // turns.
@@ -185,13 +185,13 @@ final class SseSubscriber {
     if (ended || !writing || nowMs - eventSinceMs <= patienceMs) {
       return false;
     }
-    ConnectionLimiter.cut(exchange.connection());
+    ConnectionLimiter.cut(channel.connection());
     return true;
   }
 
   /** Ends the stream at once, to make room for another caller's. Any thread may call it. */
   void evict() {
-    ConnectionLimiter.cut(exchange.connection());
+    ConnectionLimiter.cut(channel.connection());
     streamThread.execute(
         () -> end(ApiError.tooMany("Others needed the room."))); // The write fails.
   }
@@ -227,9 +227,9 @@ final class SseSubscriber {
   private void write(ByteBuffer chunk) {
     writing = true;
     if (rest == null) {
-      exchange.response().write(false, chunk, afterWrite);
+      channel.response().write(false, chunk, afterWrite);
     } else {
-      exchange.write(false, chunk, rest.heldBytes(), afterWrite);
+      channel.write(false, chunk, rest.heldBytes(), afterWrite);
     }
   }
 
@@ -238,12 +238,12 @@ final class SseSubscriber {
     if (rest != null) {
       ByteBuffer chunk = takeChunk(rest);
       if (rest == null) {
-        exchange.release();
+        channel.release();
       }
       write(chunk);
     } else if (ending) {
       ended = true;
-      exchange.done().succeeded();
+      channel.done().succeeded();
     } else {
       advance();
     }
@@ -251,7 +251,7 @@ final class SseSubscriber {
 
   private void failed(Throwable failure) {
     ended = true;
-    exchange.done().failed(failure);
+    channel.done().failed(failure);
   }
 
   static ChunkedBody event(String name, ApiError data) {

@@ -37,7 +37,7 @@ final class HistoryBackfill implements RetryingThread.Work {
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long[] positions;
 
-  private CommittedResultReader loader;
+  private CommittedResultReader resultReader;
   private long[] loadedFrom;
   private long loadedFromMs;
   private long paidCpuNs = FREE_CPU_NS;
@@ -65,22 +65,22 @@ final class HistoryBackfill implements RetryingThread.Work {
   public void run() throws InterruptedException {
     try (Admin admin = kafka.admin();
         TopicTailer tail = new TopicTailer(kafka, topic, positions, this::take)) {
-      OffsetsByTime landmarks = new OffsetsByTime(admin, topic, store.shards());
+      OffsetsByTime offsets = new OffsetsByTime(admin, topic, store.shards());
       while (store.rebuilding()) {
         long fromMs = loadedFromMs - STEP_MS;
         boolean summed = store.summed();
-        long[] earliest = landmarks.earliest();
-        long[] from = summed ? store.firstOffsets(fromMs) : landmarks.at(fromMs);
+        long[] earliest = offsets.earliest();
+        long[] from = summed ? store.firstOffsets(fromMs) : offsets.at(fromMs);
         Arrays.setAll(from, s -> Math.max(earliest[s], Math.min(from[s], loadedFrom[s])));
         long reachMs = summed ? store.resultHorizonMs() : store.horizonMs();
         boolean last = fromMs < startMs - reachMs || Arrays.equals(from, earliest);
         System.arraycopy(from, 0, positions, 0, from.length);
-        loader = readers.open(false, from, results -> results.forEach(store::add));
+        resultReader = readers.open(false, from, results -> results.forEach(store::add));
         while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
           RetryingThread.stopIfClosed();
           tail.poll(this::unfinished, TopicTailer.WAIT_MS);
         }
-        store.loaded(loader.wholeAfter(), last ? 0 : fromMs);
+        store.loaded(resultReader.wholeAfter(), last ? 0 : fromMs);
         loadedFrom = from;
         loadedFromMs = fromMs;
       }
@@ -89,12 +89,12 @@ final class HistoryBackfill implements RetryingThread.Work {
 
   /** A step reads up to what is loaded, and on to the end of any transaction that straddles it. */
   private boolean unfinished(int shard) {
-    return positions[shard] < loadedFrom[shard] || !loader.isIdle(shard);
+    return positions[shard] < loadedFrom[shard] || !resultReader.isIdle(shard);
   }
 
   private void take(FetchedBatch batch, int shard) {
     if (unfinished(shard)) {
-      loader.take(batch, shard);
+      resultReader.take(batch, shard);
       rest();
     }
   }

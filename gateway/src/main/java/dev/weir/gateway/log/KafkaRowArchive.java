@@ -38,7 +38,7 @@ record KafkaRowArchive(KafkaSettings kafka, int shards, ResultReaders readers)
 
     private final boolean recounts;
     private final long[] positions = new long[shards];
-    private final CommittedResultReader loader;
+    private final CommittedResultReader resultReader;
 
     /** For each shard, by last offset. */
     private final List<NavigableMap<Long, ResultLocation>> wanted = new ArrayList<>();
@@ -49,7 +49,7 @@ record KafkaRowArchive(KafkaSettings kafka, int shards, ResultReaders readers)
       this.recounts = recounts;
       IntStream.range(0, shards).forEach(shard -> wanted.add(new TreeMap<>()));
       locations.forEach(each -> wanted.get(each.shard()).put(each.lastOffset(), each));
-      loader = readers.open(recounts, positions, results -> results.forEach(found));
+      resultReader = readers.open(recounts, positions, results -> results.forEach(found));
     }
 
     void run() {
@@ -70,12 +70,12 @@ record KafkaRowArchive(KafkaSettings kafka, int shards, ResultReaders readers)
 
     /** Rows that have been read wait for their commit marker, which must not be skipped. */
     private boolean unfinished(int shard) {
-      return wanted.get(shard).ceilingKey(positions[shard]) != null || !loader.isIdle(shard);
+      return wanted.get(shard).ceilingKey(positions[shard]) != null || !resultReader.isIdle(shard);
     }
 
     private long skipAhead(int shard) {
       var next = wanted.get(shard).ceilingEntry(positions[shard]);
-      return next == null || !loader.isIdle(shard)
+      return next == null || !resultReader.isIdle(shard)
           ? positions[shard]
           : Math.max(positions[shard], next.getValue().firstOffset());
     }
@@ -83,7 +83,7 @@ record KafkaRowArchive(KafkaSettings kafka, int shards, ResultReaders readers)
     private void take(FetchedBatch batch, int shard) {
       progressMs = TopicTailer.nowMs();
       if (batch.isMarker() || overlaps(shard, batch.baseOffset(), batch.nextOffset())) {
-        loader.take(batch, shard, offset -> overlaps(shard, offset, offset + 1));
+        resultReader.take(batch, shard, offset -> overlaps(shard, offset, offset + 1));
       }
     }
 

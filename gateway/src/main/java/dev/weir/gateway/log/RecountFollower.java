@@ -23,8 +23,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps a store up with the recounts topic, once the store has the day's results. It has a thread
- * of its own because a recount may have to wait for old rows, and no live result may wait for that.
+ * Keeps a store up to date with the recounts topic, once the store has the day's results. It has a
+ * thread of its own because a recount may have to wait for old rows, and no live result may wait
+ * for that.
  */
 final class RecountFollower implements RetryingThread.Work {
 
@@ -32,7 +33,10 @@ final class RecountFollower implements RetryingThread.Work {
 
   private static final long PAUSE_MS = 50;
 
-  /** Recounts are rare and in no hurry, and a small node feels every poll. */
+  /**
+   * A long wait, since recounts are rare and not urgent, and each poll costs a small node
+   * noticeable CPU.
+   */
   private static final long IDLE_MS = 1000;
 
   private record Seen(ShardResult recount, long atMs) {}
@@ -48,7 +52,7 @@ final class RecountFollower implements RetryingThread.Work {
 
   // Kept from one attempt to the next.
   private long[] positions;
-  private CommittedResultReader loader;
+  private CommittedResultReader resultReader;
 
   RecountFollower(
       KafkaSettings kafka,
@@ -71,17 +75,18 @@ final class RecountFollower implements RetryingThread.Work {
     try {
       follow();
     } catch (UnknownTopicOrPartitionException | AuthorizationException e) {
-      store.expectRecounts(false); // Totals are right without them, only wider.
+      // Totals are still correct without recounts, but their bounds are wider.
+      store.expectRecounts(false);
       throw e;
     }
   }
 
   private void follow() throws InterruptedException {
-    if (loader == null) {
+    if (resultReader == null) {
       positions = start();
-      loader = readers.open(true, positions, all -> all.forEach(this::queue));
+      resultReader = readers.open(true, positions, all -> all.forEach(this::queue));
     }
-    try (TopicTailer tail = new TopicTailer(kafka, topic, positions, loader::take)) {
+    try (TopicTailer tail = new TopicTailer(kafka, topic, positions, resultReader::take)) {
       while (true) {
         RetryingThread.stopIfClosed();
         long[] before = positions.clone();
@@ -103,8 +108,9 @@ final class RecountFollower implements RetryingThread.Work {
   }
 
   /**
-   * Every shard's part of the oldest recount, or nothing while one may be still to come. All are
-   * written before any is committed, so a shard that has since been read to its end has no other.
+   * Every shard's part of the oldest recount, or nothing if a part may still arrive. All parts are
+   * written before any is committed, so a shard that has since been read to its end has none to
+   * come.
    */
   private List<Seen> next(TopicTailer tail) {
     List<Seen> heads =
@@ -114,7 +120,8 @@ final class RecountFollower implements RetryingThread.Work {
             .sorted(Comparator.comparingLong(seen -> seen.recount.committedMs()))
             .toList();
     for (int shard = 0; shard < waiting.size() && !heads.isEmpty(); shard++) {
-      boolean hasNone = tail.completeAsOfMs(shard) > heads.get(0).atMs && loader.isIdle(shard);
+      boolean hasNone =
+          tail.completeAsOfMs(shard) > heads.get(0).atMs && resultReader.isIdle(shard);
       if (waiting.get(shard).isEmpty() && !hasNone) {
         return List.of();
       }

@@ -59,7 +59,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   private SnapshotTopic sums;
   private boolean restored;
   private Start start;
-  private CommittedResultReader loader;
+  private CommittedResultReader resultReader;
   private long[] positions;
   private long lastWindowAtMs;
 
@@ -129,12 +129,13 @@ final class ResultAndStatusFollower implements AutoCloseable {
         start =
             new Start(new OffsetsByTime(admin, topics.results(), store.shards()), store, restored);
         positions = start.offsets.clone();
-        loader = readers.open(false, positions, this::add);
+        resultReader = readers.open(false, positions, this::add);
       }
       long sinceMs = System.currentTimeMillis() - ClusterState.TIMELINE_MS;
       statusPosition = new OffsetsByTime(admin, topics.status(), 1).at(sinceMs);
     }
-    try (TopicTailer results = new TopicTailer(kafka, topics.results(), positions, loader::take);
+    try (TopicTailer results =
+            new TopicTailer(kafka, topics.results(), positions, resultReader::take);
         TopicTailer statuses =
             new TopicTailer(kafka, topics.status(), statusPosition, this::takeStatuses)) {
       while (true) {
@@ -188,7 +189,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   }
 
   private void caughtUp() {
-    store.loaded(loader.wholeAfter(), start.hasPast ? start.timeMs : 0);
+    store.loaded(resultReader.wholeAfter(), start.hasPast ? start.timeMs : 0);
     if (!store.summed()) {
       LOG.info(
           "No gateway has saved the day's sums lately, so this one must read old results before it"

@@ -22,8 +22,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Turns one producer's records in one shard's partition into results. It lets through nothing that
- * the store or the API could trip over. Owned by one thread.
+ * Turns one producer's records in one shard's partition into results. It validates them, so that
+ * the store and the API need not. Owned by one thread.
  */
 public final class ResultParser {
 
@@ -78,7 +78,8 @@ public final class ResultParser {
   private final List<Uncommitted> uncommitted = new ArrayList<>();
   private long lastTornOffset = -1;
 
-  // The record being read, whose fields may come in any order: so by the job's names for them.
+  // The record being read. Its fields may come in any order, so values are held by the job's names
+  // for them.
   private final JsonRecordScanner in = new JsonRecordScanner();
   private final byte[][] fieldNames;
   private final byte[][] measureNames;

@@ -17,18 +17,18 @@ import java.util.stream.Stream;
  */
 final class DaySums {
 
-  private final TotalsRules totalling;
+  private final TotalsRules rules;
   private final int shards;
   private final long windowMs;
   private final long horizonMs;
   private final NavigableMap<Long, QuarterHourSums> byStart = new TreeMap<>();
   private long bytes;
 
-  DaySums(Job job, TotalsRules totalling, int shards) {
-    this.totalling = totalling;
+  DaySums(Job job, TotalsRules rules, int shards) {
+    this.rules = rules;
     this.shards = shards;
-    this.windowMs = totalling.schedule().slideMs();
-    this.horizonMs = Horizons.ofTotalsMs(job);
+    this.windowMs = rules.schedule().slideMs();
+    this.horizonMs = RetentionHorizons.ofTotalsMs(job);
   }
 
   /** Adds a result, unless it is here already. */
@@ -59,7 +59,7 @@ final class DaySums {
 
   private QuarterHourSums period(long startMs) {
     QuarterHourSums period = byStart.get(startMs);
-    return period == null ? new QuarterHourSums(totalling, shards, startMs) : period;
+    return period == null ? new QuarterHourSums(rules, shards, startMs) : period;
   }
 
   private void replace(long startMs, QuarterHourSums period) {
@@ -67,7 +67,10 @@ final class DaySums {
     bytes += period.bytes() - (before == null ? 0 : before.bytes());
   }
 
-  /** Gives up the oldest period's rollups, but not its entries. False if there are none left. */
+  /**
+   * Frees memory by dropping the oldest period's rollups, but not its index entries. Returns false
+   * if no rollups are left.
+   */
   boolean shrink() {
     var oldest =
         byStart.entrySet().stream()
@@ -121,12 +124,12 @@ final class DaySums {
     for (int index = 1; index < boundsMs.size(); index++) {
       long fromMs = boundsMs.get(index - 1);
       long toMs = boundsMs.get(index);
-      RangeContributions span = new RangeContributions(totalling);
+      RangeContributions span = new RangeContributions(rules);
       List<List<WindowIndexEntry>> edge = new ArrayList<>();
       for (QuarterHourSums period : periods(fromMs, toMs)) {
         span.drawsOn(period);
         if (period.fits(fromMs, toMs)) {
-          span.addAll(period.whole(totalling));
+          span.addAll(period.whole(rules));
         } else {
           edge.addAll(period.windows(fromMs, toMs));
         }
@@ -149,7 +152,7 @@ final class DaySums {
       for (List<WindowIndexEntry> window : edges.get(index)) {
         List<ShardContribution> pieces = new ArrayList<>();
         window.forEach(
-            e -> pieces.add(new ShardContribution.Single(found.next(), e.certainty(), totalling)));
+            e -> pieces.add(new ShardContribution.Single(found.next(), e.certainty(), rules)));
         spans.get(index).add(pieces);
       }
     }

@@ -53,7 +53,7 @@ final class QueryHistory {
     this.shards = query.resultShards(jobShards);
     this.periods = new DaySums(job, rules, shards);
     this.schedule = ResultSchedule.of(job, query);
-    this.horizonMs = Horizons.ofRowsMs(job, query);
+    this.horizonMs = RetentionHorizons.ofRowsMs(job, query);
     this.forgotten = ResultsCursor.start(jobShards);
     for (int shard = 0; shard < shards; shard++) {
       byOffset.add(new TreeMap<>());
@@ -111,7 +111,7 @@ final class QueryHistory {
           .forEach(this::forget);
       latest = null;
     }
-    if (nowMs - Horizons.ofTotalsMs(job) - QuarterHourSums.LENGTH_MS > endPositionMs) {
+    if (nowMs - RetentionHorizons.ofTotalsMs(job) - QuarterHourSums.LENGTH_MS > endPositionMs) {
       periods().clear();
     }
   }
@@ -179,7 +179,7 @@ final class QueryHistory {
     return periods;
   }
 
-  /** Notes that the results which are known only from a snapshot are not going to be added. */
+  /** Notes that the results which are known only from a snapshot will never be read. */
   void forgetUnread() {
     periods()
         .all()
@@ -201,7 +201,9 @@ final class QueryHistory {
     }
   }
 
-  /** Forgets something old, keeping most of the bytes for sums. False if it cannot. */
+  /**
+   * Frees some memory by dropping old data, and prefers to keep sums. Returns false if it cannot.
+   */
   boolean shrink() {
     Optional<ShardResult> oldest = oldestResult();
     if ((oldest.isEmpty() || periods.bytes() > 4 * resultBytes) && periods.shrink()) {

@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
  */
 public final class RangeContributions {
 
-  private final TotalsRules totalling;
+  private final TotalsRules rules;
 
   /** Each list has the shards of one window or period. */
   private final List<List<ShardContribution>> stretches = new ArrayList<>();
@@ -19,8 +19,8 @@ public final class RangeContributions {
 
   private long edition;
 
-  RangeContributions(TotalsRules totalling) {
-    this.totalling = totalling;
+  RangeContributions(TotalsRules rules) {
+    this.rules = rules;
   }
 
   /** Adds the shards of one window or period. */
@@ -80,7 +80,7 @@ public final class RangeContributions {
 
   /** The same, in a form to which later spans can be added. */
   public TotalsAccumulator running(GroupFilter filter, int... by) {
-    TotalsAccumulator running = new TotalsAccumulator(totalling, filter, by);
+    TotalsAccumulator running = new TotalsAccumulator(rules, filter, by);
     running.add(this);
     return running;
   }

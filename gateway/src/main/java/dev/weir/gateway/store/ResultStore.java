@@ -22,7 +22,10 @@ import java.util.stream.Stream;
  */
 public final class ResultStore {
 
-  /** Breakdowns are large and are looked at briefly, so they give up memory first. */
+  /**
+   * A breakdown's bytes count this many times when choosing what to evict, since breakdowns are
+   * large and seldom read.
+   */
   private static final int BREAKDOWN_WEIGHT = 8;
 
   /** A window, and the cursor of a subscriber that has received it. */
@@ -35,7 +38,7 @@ public final class ResultStore {
   private final long firstWindowMs;
   private final long budgetBytes;
   private final RepeatedTotalsCache early = new RepeatedTotalsCache();
-  private final RecountRate recountPace = new RecountRate();
+  private final RecountRate recountRate = new RecountRate();
   private final QueryCatalog catalog;
   private RowCache cache;
 
@@ -72,7 +75,7 @@ public final class ResultStore {
     summed = false;
     version++;
     recounts++;
-    long windowsHeld = Horizons.ofRowsMs(job()) / job().windowLengthMs();
+    long windowsHeld = RetentionHorizons.ofRowsMs(job()) / job().windowLengthMs();
     cache = new RowCache(budgetBytes / 4, Math.toIntExact(windowsHeld * shards));
     catalog.clear();
   }
@@ -166,12 +169,12 @@ public final class ResultStore {
 
   /** How far back in the log there is anything worth adding. */
   public long horizonMs() {
-    return Horizons.ofTotalsMs(job());
+    return RetentionHorizons.ofTotalsMs(job());
   }
 
   /** How far back single windows are kept. */
   public long resultHorizonMs() {
-    return Horizons.ofRowsMs(job());
+    return RetentionHorizons.ofRowsMs(job());
   }
 
   /** Lets totals and recounts use rows that are no longer in memory. */
@@ -198,9 +201,9 @@ public final class ResultStore {
   }
 
   /**
-   * Audits one query's results for a window by their recounts, which totals use from then on: all
-   * shards at once, so that no total has half of a recount. One is passed over if it is the
-   * window's second, has no result, or itself lacks input.
+   * Compares one query's results for a window with their recounts, and uses the recounts in totals
+   * from then on. It takes all shards at once, so that no total has half of a recount. A recount is
+   * ignored if the window already has one or has no result, or if it lacks input itself.
    *
    * @throws UnanswerableException if old rows must be read first
    */
@@ -237,7 +240,7 @@ public final class ResultStore {
     changes.values().forEach(sums -> periods(sums.key().query()).put(sums));
     changes.keySet().forEach(cache::put);
     if (all[0].summary().query().equals(job().mostFrequentQuery().name())) {
-      recountPace.add(all[0].committedMs());
+      recountRate.add(all[0].committedMs());
     }
     version += changes.size();
     recounts += changes.size();
@@ -258,7 +261,7 @@ public final class ResultStore {
 
   /** When recounts will have made some windows exact, if they keep their present pace. */
   public synchronized Optional<Long> exactByMs(WindowCountsByCertainty counts, long nowMs) {
-    return recountPace.doneByMs(counts.estimated() + counts.open(), nowMs);
+    return recountRate.doneByMs(counts.estimated() + counts.open(), nowMs);
   }
 
   /** Grows with each result and recount. */
@@ -362,9 +365,7 @@ public final class ResultStore {
     return summed;
   }
 
-  /**
-   * Says whether the log may hold recounts that were there before this store, and are not in it.
-   */
+  /** Sets whether the log may hold older recounts that this store has not yet read. */
   public synchronized void expectRecounts(boolean expecting) {
     expectingRecounts = expecting;
   }
@@ -385,7 +386,7 @@ public final class ResultStore {
   /** The newest window that every shard has published. */
   public synchronized Optional<WindowResult> latest(Query query) {
     Optional<WindowResult> latest = catalog.lineage(query).latest();
-    // A newer one could be hiding in what has not been read.
+    // A newer window could be in the part of the log that has not been read.
     requireLoaded(latest.map(WindowResult::endMs).orElse(firstWindowMs));
     return latest;
   }

@@ -13,7 +13,7 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
 /**
- * All that is kept of one query and shard for one {@link QuarterHourSums}: an {@link
+ * All that is kept of one query and shard for one {@link QuarterHourSums}: a {@link
  * WindowIndexEntry} for each window, and a {@link Rollup} for each certainty. It is what gateways
  * save in Kafka. Immutable.
  *
@@ -29,8 +29,8 @@ public final class ShardQuarterHourSums {
   public record Key(String query, int shard, long periodMs) {}
 
   /**
-   * Says what one holds. Results and recounts are each added in the order of the log, so two with
-   * the same key and edition are alike, whichever gateways made them.
+   * Identifies the content of some sums. Results and recounts are each added in the order of the
+   * log, so two with the same key and edition are equal, whichever gateways made them.
    */
   public record Edition(int results, int recounts, boolean hasSums) {}
 
@@ -128,7 +128,7 @@ public final class ShardQuarterHourSums {
         .toList();
   }
 
-  /** Whether these are what one recount makes of some others. */
+  /** Whether these sums are an earlier one's with exactly one more recount. */
   boolean follows(ShardQuarterHourSums earlier) {
     return entries.size() == earlier.entries.size()
         && edition().recounts == earlier.edition().recounts + 1;

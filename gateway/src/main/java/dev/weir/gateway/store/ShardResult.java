@@ -35,7 +35,7 @@ public record ShardResult(
     return location.lastOffset();
   }
 
-  /** What a row says that it rests on. One from before rows said so is judged by its looks. */
+  /** A row's basis. For an old row that states none, it is inferred from the row and its window. */
   public Basis basis(int row) {
     Basis stated = rows.basis(row);
     if (stated != null) {
@@ -46,7 +46,10 @@ public record ShardResult(
         : rows.isExact(row) ? Basis.EXACT : Basis.SAMPLED;
   }
 
-  /** The merger knows only when it asked to commit; the log knows when the commit took place. */
+  /**
+   * Whether it was late. The merger knows only when it asked to commit, so the log's commit time is
+   * checked too.
+   */
   boolean late(ResultSchedule schedule) {
     return summary.late() || committedMs > schedule.dueMs(summary.endMs());
   }

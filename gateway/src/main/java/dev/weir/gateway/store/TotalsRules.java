@@ -212,7 +212,10 @@ public final class TotalsRules {
     return other.bySlot(slot -> ceilings[slotOf(other.measure(slot).numerator())]);
   }
 
-  /** Totals inherit their windows' trouble with input, but accuracy is judged on their own. */
+  /**
+   * A total inherits its windows' reasons about input, but its accuracy is judged by its own
+   * bounds.
+   */
   GroupTotal finish(
       GroupValues key,
       double[] sums,

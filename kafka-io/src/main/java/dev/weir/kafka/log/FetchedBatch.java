@@ -19,14 +19,14 @@ public final class FetchedBatch implements EventBatch {
   private final DefaultRecordBatch header;
   private final ByteBuffer records;
   private final boolean visible;
-  private final RecordIterator unpacker;
+  private final RecordIterator iterator;
 
   FetchedBatch(
-      DefaultRecordBatch header, ByteBuffer records, boolean visible, RecordIterator unpacker) {
+      DefaultRecordBatch header, ByteBuffer records, boolean visible, RecordIterator iterator) {
     this.header = header;
     this.records = records;
     this.visible = visible;
-    this.unpacker = unpacker;
+    this.iterator = iterator;
   }
 
   /**
@@ -79,7 +79,7 @@ public final class FetchedBatch implements EventBatch {
   /** Only one batch of a {@link Fetcher} can be open at a time. */
   @Override
   public Events open() {
-    return unpacker.open(header, records.duplicate());
+    return iterator.open(header, records.duplicate());
   }
 
   /** Whether it is the commit or abort marker of a transaction. */

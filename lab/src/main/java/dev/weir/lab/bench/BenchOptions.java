@@ -3,7 +3,7 @@ package dev.weir.lab.bench;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.SetupException;
 import dev.weir.tools.generate.LoadOverrideOptions;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.traffic.Scenario;
 import java.nio.file.Path;
 import java.util.List;
@@ -25,7 +25,7 @@ final class BenchOptions {
       paramLabel = "NAME",
       description =
           "The job: ${COMPLETION-CANDIDATES}. Of the Flinks, all but pacing have only flink-sql.")
-  Example example = Example.PACING;
+  ExampleJob example = ExampleJob.PACING;
 
   @Mixin private LoadOverrideOptions load = new LoadOverrideOptions();
 
@@ -140,7 +140,7 @@ final class BenchOptions {
       throw new SetupException(
           "The firehose sends ready-made batches, so it has no --stock-producer.");
     }
-    if (firehose && example != Example.PACING) {
+    if (firehose && example != ExampleJob.PACING) {
       throw new SetupException("The firehose sends only the pacing job's events.");
     }
     return new Workload(load.at(scale), scenarios, burstFactor, seed + 2L * run, example);

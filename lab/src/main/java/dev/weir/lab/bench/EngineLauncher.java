@@ -5,7 +5,7 @@ import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.TopicNames;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ final class EngineLauncher {
   /** Has a launcher build whatever it needs now, and not while a trial is under way. */
   void build(Contender contender) {
     EngineKind engine = contender.engine();
-    if (options.example != Example.PACING && !RUN_ANY_JOB.contains(engine)) {
+    if (options.example != ExampleJob.PACING && !RUN_ANY_JOB.contains(engine)) {
       throw new SetupException(
           engine + " runs only the pacing job. Use one of " + RUN_ANY_JOB + ".");
     }

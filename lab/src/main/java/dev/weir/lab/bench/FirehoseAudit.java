@@ -5,7 +5,7 @@ import static dev.weir.lab.bench.TrialSchedule.WINDOW_MS;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.lab.firehose.ResultJudge;
 import dev.weir.lab.firehose.WindowReport;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -18,9 +18,10 @@ final class FirehoseAudit implements AutoCloseable {
   private final List<WindowReport> reports = new ArrayList<>();
 
   /** Make it before the load starts. */
-  FirehoseAudit(KafkaSettings kafka, List<ContenderProcesses> entrants) {
-    List<String> jobs = entrants.stream().map(entrant -> entrant.topics().namespace()).toList();
-    judge = new ResultJudge(kafka, Example.PACING.topic(), jobs, /* pumps= */ 1);
+  FirehoseAudit(KafkaSettings kafka, List<ContenderProcesses> contenders) {
+    List<String> jobs =
+        contenders.stream().map(processes -> processes.topics().namespace()).toList();
+    judge = new ResultJudge(kafka, ExampleJob.PACING.topic(), jobs, /* pumps= */ 1);
   }
 
   /** Waits for the burst's last window to be judged, and checks that the pump did its part. */
@@ -49,8 +50,8 @@ final class FirehoseAudit implements AutoCloseable {
     }
   }
 
-  AuditedResults of(ContenderProcesses entrant) {
-    String job = entrant.topics().namespace();
+  AuditedResults of(ContenderProcesses processes) {
+    String job = processes.topics().namespace();
     return AuditedResults.of(
         reports.stream().filter(report -> report.job().equals(job)).toList(), judge.strays(job));
   }

@@ -1,7 +1,7 @@
 package dev.weir.lab.bench;
 
 import dev.weir.lab.common.Quantiles;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.traffic.Scenario;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -96,7 +96,7 @@ final class OneReaderCostCommand implements Callable<Integer> {
         scenarios,
         asked.burstFactor(),
         asked.seed(),
-        Example.PACING);
+        ExampleJob.PACING);
   }
 
   /** The first of a trial's measurements is that of {@code --exact}. */

@@ -1,7 +1,7 @@
 package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -90,7 +90,7 @@ final class OverloadCommand implements Callable<Integer> {
     Contender asked = Contender.parse(measurement.name());
     if (points != null && asked.unit() == Contender.Unit.EXACT_IN_BURST) {
       String load =
-          workload.example() == Example.PACING
+          workload.example() == ExampleJob.PACING
               ? workload.scenarioNames().replace(',', ' ')
               : workload.example().toString();
       String series = asked.engine() + " " + load;

@@ -7,7 +7,7 @@ import dev.weir.core.job.Job;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.lab.common.Quantiles;
 import dev.weir.tools.common.WorkShare;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.verify.Verifier;
 import dev.weir.tools.verify.audit.Audit;
 import dev.weir.tools.verify.audit.ContractBreach;
@@ -38,45 +38,46 @@ final class TrialScorer {
 
   /** Compares a contender's results with the truth. */
   interface Auditor {
-    AuditedResults audit(ContenderProcesses entrant) throws InterruptedException;
+    AuditedResults audit(ContenderProcesses processes) throws InterruptedException;
   }
 
   /** Reads the input once for all contenders, and gives the means to verify each against it. */
-  Auditor readLog(List<ContenderProcesses> entrants) throws InterruptedException {
+  Auditor readLog(List<ContenderProcesses> contenders) throws InterruptedException {
     int threads = Runtime.getRuntime().availableProcessors();
-    InputCensus census = verifier(entrants.get(0)).census(WorkShare.WHOLE, List.of(), threads);
-    return entrant -> AuditedResults.of(verifier(entrant).audit(List.of(census)), excused(entrant));
+    InputCensus census = verifier(contenders.get(0)).census(WorkShare.WHOLE, List.of(), threads);
+    return processes ->
+        AuditedResults.of(verifier(processes).audit(List.of(census)), excused(processes));
   }
 
   /** Flink's SQL for the other examples counts no events, so only its answers are checked. */
-  private Set<ContractBreach> excused(ContenderProcesses entrant) {
+  private Set<ContractBreach> excused(ContenderProcesses processes) {
     boolean countsNone =
-        entrant.contender().engine().isFlink() && workload.example() != Example.PACING;
+        processes.contender().engine().isFlink() && workload.example() != ExampleJob.PACING;
     return countsNone ? Set.of(ContractBreach.EVENT_COUNT) : Set.of();
   }
 
   /** Each is audited before its {@code rerun}, which may delete its results. */
   List<ContenderMeasurement> measure(
-      List<ContenderProcesses> entrants,
+      List<ContenderProcesses> contenders,
       Auditor auditor,
       Function<ContenderProcesses, ReplayOutcome> rerun)
       throws InterruptedException {
     long burstEvents =
         workload.topic().eventsBetween(kafka, schedule.burstStartMs(), schedule.burstEndMs());
     List<ContenderMeasurement> measurements = new ArrayList<>();
-    for (ContenderProcesses entrant : entrants) {
-      AuditedResults audited = auditor.audit(entrant);
-      measurements.add(score(entrant, audited, burstEvents, rerun.apply(entrant)));
+    for (ContenderProcesses processes : contenders) {
+      AuditedResults audited = auditor.audit(processes);
+      measurements.add(score(processes, audited, burstEvents, rerun.apply(processes)));
     }
     return measurements;
   }
 
-  private Verifier verifier(ContenderProcesses entrant) {
+  private Verifier verifier(ContenderProcesses processes) {
     return new Verifier(
         kafka,
         job,
         new Verifier.Options(
-            Optional.of(entrant.topics().results()),
+            Optional.of(processes.topics().results()),
             OptionalLong.of(schedule.firstWindowMs()),
             OptionalLong.of(schedule.burstEndMs() + schedule.latenessMs()),
             Audit.Scope.EVERYTHING,
@@ -84,32 +85,32 @@ final class TrialScorer {
   }
 
   private ContenderMeasurement score(
-      ContenderProcesses entrant, AuditedResults audited, long burstEvents, ReplayOutcome rerun) {
+      ContenderProcesses processes, AuditedResults audited, long burstEvents, ReplayOutcome rerun) {
     List<AuditedResults.Window> burst =
         audited.windows().stream()
             .filter(w -> w.startMs() >= schedule.firstBurstWindowMs())
             .toList();
     // The verifier goes by the commit's stamp. A good answer must also have reached the client.
     List<AuditedResults.Window> onTime =
-        burst.stream().filter(w -> delayMs(entrant, w) <= DEADLINE_MS).toList();
+        burst.stream().filter(w -> delayMs(processes, w) <= DEADLINE_MS).toList();
     List<AuditedResults.Window> published =
         burst.stream().filter(AuditedResults.Window::published).toList();
     long startMs = schedule.burstStartMs();
     long endMs = schedule.burstEndMs();
-    OptionalLong finishedMs = entrant.arrivals().of(endMs - WINDOW_MS);
-    CpuTime inBurst = entrant.cpu(startMs, endMs);
-    Contender contender = entrant.contender();
+    OptionalLong finishedMs = processes.arrivals().of(endMs - WINDOW_MS);
+    CpuTime inBurst = processes.cpu(startMs, endMs);
+    Contender contender = processes.contender();
     return new ContenderMeasurement(
         contender.name(),
         contender.engine(),
         workload.seed(),
         contender.cpus(),
-        entrant.isHeldToBudget(),
-        entrant.cpu(startMs - WINDOW_MS, startMs).seconds() * 1000 / WINDOW_MS,
+        processes.isHeldToBudget(),
+        processes.cpu(startMs - WINDOW_MS, startMs).seconds() * 1000 / WINDOW_MS,
         inBurst.seconds() * 1000 / (endMs - startMs),
         burstEvents,
         finishedMs.isPresent()
-            ? entrant.cpu(startMs, finishedMs.getAsLong()).seconds()
+            ? processes.cpu(startMs, finishedMs.getAsLong()).seconds()
             : Double.NaN,
         inBurst.compilerSeconds() / inBurst.seconds(),
         sum(onTime, AuditedResults.Window::goodGroups) / sum(burst, AuditedResults.Window::groups),
@@ -119,14 +120,14 @@ final class TrialScorer {
         Quantiles.of(published, AuditedResults.Window::medianArm).median(),
         burst.stream().map(AuditedResults.Window::bounds).toList(),
         inBurst.bytesRead(),
-        burst.stream().map(window -> delayMs(entrant, window)).sorted().toList(),
+        burst.stream().map(window -> delayMs(processes, window)).sorted().toList(),
         burst.size() - published.size(),
         audited.violations(),
         rerun);
   }
 
-  private long delayMs(ContenderProcesses entrant, AuditedResults.Window window) {
-    long arrivedMs = entrant.arrivals().of(window.startMs()).orElse(schedule.giveUpMs());
+  private long delayMs(ContenderProcesses processes, AuditedResults.Window window) {
+    long arrivedMs = processes.arrivals().of(window.startMs()).orElse(schedule.giveUpMs());
     return arrivedMs - window.startMs() - WINDOW_MS - schedule.latenessMs();
   }
 

@@ -8,14 +8,14 @@ import dev.weir.lab.firehose.KeyPartitioning;
 import dev.weir.query.JobFile;
 import dev.weir.tools.generate.InputTopicSpec;
 import dev.weir.tools.traffic.BaseLoad;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.traffic.Scenario;
 import java.util.ArrayList;
 import java.util.List;
 
 /** The traffic of one trial, as commands for the generator. */
 record Workload(
-    BaseLoad load, List<Scenario> scenarios, double burstFactor, long seed, Example example) {
+    BaseLoad load, List<Scenario> scenarios, double burstFactor, long seed, ExampleJob example) {
 
   /** What the generator and the broker together get through on one core. */
   private static final int EVENTS_PER_LOAD_CORE = 200_000;
@@ -62,7 +62,7 @@ record Workload(
 
   /** Enough cores for an engine to be exact through the burst. */
   int ampleCores(EngineKind engine) {
-    boolean isDearer = example == Example.ACCESS_LOG && !engine.isFlink();
+    boolean isDearer = example == ExampleJob.ACCESS_LOG && !engine.isFlink();
     return engine.ampleCores(peakRate() * (isDearer ? ACCESS_LOG_COST : 1));
   }
 
@@ -177,7 +177,7 @@ record Workload(
             scenarioNames(),
             load.eventsPerSecond(),
             peakRate(),
-            example == Example.PACING ? load.campaigns() + " campaigns" : example,
+            example == ExampleJob.PACING ? load.campaigns() + " campaigns" : example,
             load.partitions(),
             seed);
   }

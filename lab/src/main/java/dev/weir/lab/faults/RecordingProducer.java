@@ -8,7 +8,7 @@ import dev.weir.lab.faults.rig.Wait;
 import dev.weir.tools.generate.TrafficOptions;
 import dev.weir.tools.traffic.AdEvent;
 import dev.weir.tools.traffic.EventWriter;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.traffic.Traffic;
 import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import dev.weir.tools.verify.truth.AckedEventsByWindow;
@@ -93,7 +93,7 @@ final class RecordingProducer implements LoadSource {
     new CommandLine(options)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .parseArgs(trafficOptions.toArray(String[]::new));
-    traffic = options.traffic(options.load().withPartitions(SLOTS), Example.PACING);
+    traffic = options.traffic(options.load().withPartitions(SLOTS), ExampleJob.PACING);
     writer = new EventWriter(traffic);
     parser = new EventParser(job);
     unplaced = new AckedEventsByWindow(job, new WindowRange(0, Long.MAX_VALUE), truth);

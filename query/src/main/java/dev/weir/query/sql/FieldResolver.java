@@ -75,7 +75,10 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
    * Whether a field is a column of the topic or of a lookup table, and so has a name of its own.
    */
   boolean isColumn(int index) {
-    return field(index).computation().map(c -> c.formula() instanceof LookupColumn).orElse(true);
+    return field(index)
+        .computation()
+        .map(c -> c.formula() instanceof LookupColumnFormula)
+        .orElse(true);
   }
 
   /** The declared field or joined column that a name refers to, or -1. */

@@ -48,7 +48,8 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
     for (Expression part : ConditionTranslator.conjuncts(condition(join, table)).toList()) {
       unbound.addKeyPart(part, scope, columns, inputs);
     }
-    LookupRow formula = LookupRow.index(table, columns, inputs, scope.schema().fields());
+    LookupRowFormula formula =
+        LookupRowFormula.index(table, columns, inputs, scope.schema().fields());
     Field row = Field.integer("the row of " + table.name(), 0, table.rows().size()).asOptional();
     int rowField =
         scope.schema().add(row.computedBy(new FieldComputation(formula, Condition.ALWAYS)));
@@ -127,7 +128,8 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
 
   /** The computed field that holds one of the table's columns. */
   Field field(int column) {
-    return new LookupColumn(rowField, table.columns().get(column), table.valuesOf(column), outer)
+    return new LookupColumnFormula(
+            rowField, table.columns().get(column), table.valuesOf(column), outer)
         .asField();
   }
 

@@ -112,7 +112,8 @@ final class MeasureTranslator {
   }
 
   private static boolean isSimpleAggregate(String name) {
-    return FieldResolver.isAggregate(name) && !Variance.isFunction(name.toUpperCase(Locale.ROOT));
+    return FieldResolver.isAggregate(name)
+        && !VarianceRewriter.isFunction(name.toUpperCase(Locale.ROOT));
   }
 
   /** A ratio over zero is null here anyway, so NULLIF(..., 0) changes nothing. */

@@ -142,7 +142,7 @@ final class RowTranslator {
     if (expression instanceof CaseExpression choice) {
       return choice(choice);
     }
-    Optional<RowExpression> result = Variance.inSums(expression).map(this::value);
+    Optional<RowExpression> result = VarianceRewriter.inSums(expression).map(this::value);
     if (expression instanceof CastExpression cast) {
       result = RowFunctions.cast(value(cast.getLeftExpression()), cast.getColDataType().toString());
     } else if (result.isEmpty() && expression instanceof Function call) {

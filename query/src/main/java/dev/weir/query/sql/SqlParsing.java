@@ -40,9 +40,9 @@ final class SqlParsing {
   static PlainSelect parse(String sql) {
     Statements statements;
     try {
-      statements = statements(FlinkSpelling.respell(sql));
+      statements = statements(FlinkSyntaxRewriter.respell(sql));
     } catch (ParseException e) {
-      FlinkSpelling.explainFailure(sql);
+      FlinkSyntaxRewriter.explainFailure(sql);
       Token token = e.currentToken == null ? null : e.currentToken.next;
       String where =
           token == null || token.image.isEmpty()

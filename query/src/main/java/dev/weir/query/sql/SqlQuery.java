@@ -69,7 +69,7 @@ public record SqlQuery(
         window.windows(),
         window.timeField(scope, where),
         grouping.fields(),
-        LookupColumn.excludingStandIns(where, grouping.fields(), scope),
+        LookupColumnFormula.excludingStandIns(where, grouping.fields(), scope),
         rows.measures(),
         grouping.aliases(),
         List.copyOf(columns),

@@ -214,7 +214,7 @@ final class SubqueryFlattener {
           "Use GROUP BY with COUNT(*).");
     }
     if (select.getKsqlWindow() != null) {
-      throw FlinkSpelling.otherDialect();
+      throw FlinkSyntaxRewriter.otherDialect();
     }
     // JSqlParser knows dozens of dialects' clauses. Rebuilding from the ones that Weir honours
     // finds all the others without naming them.

@@ -10,7 +10,7 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.traffic.BaseLoad;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.traffic.Traffic;
 import java.nio.file.Path;
 import java.util.Objects;
@@ -50,7 +50,7 @@ public final class GenerateCommand implements Callable<Integer> {
       paramLabel = "NAME",
       description =
           "The job in examples/ to send events for: ${COMPLETION-CANDIDATES}. Default: pacing.")
-  private Example example = Example.PACING;
+  private ExampleJob example = ExampleJob.PACING;
 
   @Option(
       names = "--retention",

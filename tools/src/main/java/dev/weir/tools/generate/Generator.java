@@ -4,7 +4,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.traffic.BurstSchedule;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.nio.file.Path;
@@ -38,7 +38,7 @@ public final class Generator implements AutoCloseable {
    */
   public record Options(
       String topic,
-      Example example,
+      ExampleJob example,
       Traffic traffic,
       long durationMs,
       WorkShare part,

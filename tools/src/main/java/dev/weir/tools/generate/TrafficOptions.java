@@ -3,7 +3,7 @@ package dev.weir.tools.generate;
 import dev.weir.core.job.SetupException;
 import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.BurstSchedule;
-import dev.weir.tools.traffic.Example;
+import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.util.EnumSet;
@@ -101,8 +101,9 @@ public final class TrafficOptions {
   }
 
   /** The traffic for a load, which may differ from {@link #load()} if the topic already exists. */
-  public Traffic traffic(BaseLoad load, Example example) {
-    Set<Scenario> all = EnumSet.of(example == Example.PACING ? keying.scenario : Scenario.NO_KEYS);
+  public Traffic traffic(BaseLoad load, ExampleJob example) {
+    Set<Scenario> all =
+        EnumSet.of(example == ExampleJob.PACING ? keying.scenario : Scenario.NO_KEYS);
     all.addAll(scenarios);
     return new Traffic(load, bursts(all), all, seed);
   }

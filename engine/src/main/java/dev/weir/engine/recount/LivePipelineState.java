@@ -5,7 +5,7 @@ import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.ReaderThreads;
 
 /** What recounts need to know of a node's work on the version of the job that holds now. */
-public interface LiveWork {
+public interface LivePipelineState {
 
   NodeContext context();
 

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
 /** Reads every member of Avro or Protobuf events, for a caller that has no job to name them. */
-public final class BinaryMembers {
+public final class BinaryMemberReader {
 
   private static final int MOST_RECORDS = 200;
   private static final int MOST_DEPTH = 8;
@@ -29,11 +29,11 @@ public final class BinaryMembers {
   private Encoding encoding;
   private RecordReader reader;
 
-  private BinaryMembers() {}
+  private BinaryMemberReader() {}
 
   /** For bare events that all have one schema. */
-  public static BinaryMembers ofSchema(Encoding encoding) {
-    BinaryMembers members = new BinaryMembers();
+  public static BinaryMemberReader ofSchema(Encoding encoding) {
+    BinaryMemberReader members = new BinaryMemberReader();
     try {
       String text = encoding.schema().orElseThrow();
       if (encoding.kind() == Encoding.Kind.AVRO) {
@@ -49,8 +49,8 @@ public final class BinaryMembers {
   }
 
   /** For events in Confluent's wire format. The schemas that some of them name give the format. */
-  public static BinaryMembers ofRegistry(String address, List<byte[]> values) {
-    BinaryMembers members = new BinaryMembers();
+  public static BinaryMemberReader ofRegistry(String address, List<byte[]> values) {
+    BinaryMemberReader members = new BinaryMemberReader();
     Encoding.Kind kind = null;
     for (int id : idsIn(values)) {
       try {
@@ -128,7 +128,7 @@ public final class BinaryMembers {
     return Stream.concat(path.stream(), Stream.of(name)).toList();
   }
 
-  private BinaryMembers reading(Encoding found) {
+  private BinaryMemberReader reading(Encoding found) {
     encoding = found;
     reader = RecordReaders.of(found, paths.stream().map(p -> Field.text("any").at(p)).toList());
     return this;

@@ -5,14 +5,14 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 
 /** How far back a gateway keeps things. */
-final class Horizons {
+final class RetentionHorizons {
 
   private static final long HOUR_MS = 3_600_000;
 
   /** Enough for "today" on the day when the clocks go back. */
   private static final long DAY_MS = 25 * HOUR_MS + QuarterHourSums.LENGTH_MS;
 
-  private Horizons() {}
+  private RetentionHorizons() {}
 
   /**
    * For one query's rows: enough for "the last hour" and "the last 360 windows", with some to

@@ -3,7 +3,8 @@ package dev.weir.core.cut;
 import dev.weir.core.sample.EventBatch;
 
 /** Records of one window, with an estimate of when they arrived in place of a broker's stamp. */
-record PlacedBatch(EventBatch records, long timestampMs, boolean isSound) implements EventBatch {
+record ArrivalTimedBatch(EventBatch records, long timestampMs, boolean isSound)
+    implements EventBatch {
   @Override
   public long baseOffset() {
     return records.baseOffset();

@@ -14,7 +14,7 @@ import org.apache.kafka.clients.admin.Admin;
  * An input with windows by arrival. While it is open it takes part in cutting the topic, and it
  * gives connections that read the topic by those cuts.
  */
-public final class ArrivalInput implements InputSource {
+public final class ArrivalWindowInput implements InputSource {
   private static final long CUT_PROPAGATION_MS = 100;
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
@@ -22,7 +22,7 @@ public final class ArrivalInput implements InputSource {
   private InputOffsets offsets;
   private CutsTopic cuts;
 
-  private ArrivalInput(InputSetup setup) {
+  private ArrivalWindowInput(InputSetup setup) {
     this.setup = setup;
   }
 
@@ -30,8 +30,8 @@ public final class ArrivalInput implements InputSource {
    * Returns once the boundaries that have been missed so far are cut, since until then no later
    * window can be read.
    */
-  public static ArrivalInput open(InputSetup setup) {
-    ArrivalInput input = new ArrivalInput(setup);
+  public static ArrivalWindowInput open(InputSetup setup) {
+    ArrivalWindowInput input = new ArrivalWindowInput(setup);
     try {
       input.start();
     } catch (RuntimeException e) {

@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
  * running node has been started with that file since the last change, and never if {@code weir
  * apply} made that change.
  */
-final class JobFileRequest implements WorkerThread.Task {
+final class StartupJobFileHandler implements WorkerThread.Task {
 
-  private static final Logger LOG = LoggerFactory.getLogger(JobFileRequest.class);
+  private static final Logger LOG = LoggerFactory.getLogger(StartupJobFileHandler.class);
 
   private static final long RETRY_MS = 500;
   private static final long LOOK_MS = 2000;
@@ -50,7 +50,7 @@ final class JobFileRequest implements WorkerThread.Task {
   private volatile int asksFor;
   private String obstacle = "";
 
-  JobFileRequest(
+  StartupJobFileHandler(
       KafkaSettings kafka,
       Admin admin,
       Supplier<JobHistory> history,

@@ -11,11 +11,11 @@ import java.util.Optional;
 /**
  * One column of the row that an event matches.
  *
- * @param rowField the field that a {@link LookupRow} computes
+ * @param rowField the field that a {@link LookupRowFormula} computes
  * @param values by row
  * @param outer whether events that match no row stay in the query, as in a LEFT JOIN
  */
-record LookupColumn(int rowField, Field column, List<Object> values, boolean outer)
+record LookupColumnFormula(int rowField, Field column, List<Object> values, boolean outer)
     implements FieldFormula {
 
   /**

@@ -15,7 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Recounts the windows of a composed query that start in a range of time. */
-public final class ComposedBill {
+public final class ComposedRangeRecount {
 
   /** It waits this long for the last window to close, and otherwise says when it will. */
   private static final long PATIENCE_MS = 120_000;
@@ -26,7 +26,7 @@ public final class ComposedBill {
   private final ExactWindows windows;
 
   /** For the windows that start in [fromMs, toMs), as a query of this job defines them. */
-  public ComposedBill(JobHistory history, Job job, Query query, long fromMs, long toMs) {
+  public ComposedRangeRecount(JobHistory history, Job job, Query query, long fromMs, long toMs) {
     this.history = history;
     this.job = job;
     this.query = query;

@@ -17,7 +17,7 @@ import java.util.List;
  * The windows of a bill, in one part for each version of the job that held among them. Each part is
  * recounted under its own version. The bill has the measures that mean the same in all of them.
  */
-public final class BilledRange {
+public final class VersionedRecountRange {
 
   private record Part(JobManifest version, Job job, Query query, long fromMs, long toMs) {}
 
@@ -31,7 +31,7 @@ public final class BilledRange {
    * @param queryName null for the first query of the last version among them
    * @throws SetupException if there are none, or the query's totals cannot be added across them
    */
-  public BilledRange(JobHistory history, String queryName, long fromMs, long toMs) {
+  public VersionedRecountRange(JobHistory history, String queryName, long fromMs, long toMs) {
     this.history = history;
     long firstMs = nextStartMs(fromMs);
     long endMs = nextStartMs(toMs);

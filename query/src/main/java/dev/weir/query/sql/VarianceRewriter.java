@@ -8,12 +8,12 @@ import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.Function;
 
 /** Writes a variance or a standard deviation in terms of a count, a sum and a sum of squares. */
-final class Variance {
+final class VarianceRewriter {
 
   private static final Pattern NAMES =
       Pattern.compile("STDDEV(_POP|_SAMP)?|VAR_(POP|SAMP)|VARIANCE");
 
-  private Variance() {}
+  private VarianceRewriter() {}
 
   static boolean isFunction(String name) {
     return NAMES.matcher(name).matches();

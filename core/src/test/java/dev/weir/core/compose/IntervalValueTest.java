@@ -10,19 +10,19 @@ import java.util.SplittableRandom;
 import java.util.function.BinaryOperator;
 import org.junit.jupiter.api.Test;
 
-class RowValueTest {
+class IntervalValueTest {
 
-  private static final List<BinaryOperator<RowValue>> OPERATIONS =
+  private static final List<BinaryOperator<IntervalValue>> OPERATIONS =
       List.of(
-          RowValue::plus,
-          RowValue::times,
+          IntervalValue::plus,
+          IntervalValue::times,
           (one, other) -> one.plus(other.negated()),
           (one, other) -> one.times(other.reciprocal()),
           (one, other) -> one.times(other.reciprocal()).round(1, RoundingMode.HALF_UP),
           (one, other) -> one.squareRoot());
 
   /** A true value, and what is known of it. */
-  private record Known(RowValue truth, RowValue bound) {}
+  private record Known(IntervalValue truth, IntervalValue bound) {}
 
   private final SplittableRandom random = new SplittableRandom(1);
 
@@ -44,9 +44,9 @@ class RowValueTest {
       int truth = random.nextInt(-6, 7);
       double high = random.nextInt(10) == 0 ? Double.POSITIVE_INFINITY : truth + random.nextInt(3);
       Bound bound = new Bound(truth, truth - random.nextInt(3), high);
-      return new Known(RowValue.of(Bound.exact(truth), false), RowValue.of(bound, false));
+      return new Known(IntervalValue.of(Bound.exact(truth), false), IntervalValue.of(bound, false));
     }
-    BinaryOperator<RowValue> operation = OPERATIONS.get(random.nextInt(OPERATIONS.size()));
+    BinaryOperator<IntervalValue> operation = OPERATIONS.get(random.nextInt(OPERATIONS.size()));
     Known one = expression(depth - 1);
     Known other = expression(depth - 1);
     return new Known(
@@ -55,14 +55,15 @@ class RowValueTest {
 
   @Test
   void exactValuesAreRoundedOnlyOnce() {
-    RowValue sum = RowValue.of(new BigDecimal("0.1")).plus(RowValue.of(new BigDecimal("0.2")));
+    IntervalValue sum =
+        IntervalValue.of(new BigDecimal("0.1")).plus(IntervalValue.of(new BigDecimal("0.2")));
 
     assertThat(sum.toBound()).isEqualTo(Bound.exact(0.3));
   }
 
   @Test
   void roundingNeverMakesAnEstimateLookExact() {
-    RowValue estimate = RowValue.of(new Bound(4.8, 4.6, 4.9), false);
+    IntervalValue estimate = IntervalValue.of(new Bound(4.8, 4.6, 4.9), false);
 
     assertThat(estimate.round(0, RoundingMode.HALF_UP).toBound().isExact()).isFalse();
   }

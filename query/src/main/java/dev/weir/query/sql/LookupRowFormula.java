@@ -11,19 +11,19 @@ import java.util.function.IntFunction;
 
 /**
  * The number of the lookup table's row that an event matches, or null. It is the one hash probe of
- * a join: each {@link LookupColumn} is then found by that number.
+ * a join: each {@link LookupColumnFormula} is then found by that number.
  *
  * @param inputs the event's fields that make the key
  * @param rowByKey a key of one field is its value, and a key of several is the list of them
  */
-record LookupRow(List<Integer> inputs, Map<Object, Long> rowByKey) implements FieldFormula {
+record LookupRowFormula(List<Integer> inputs, Map<Object, Long> rowByKey) implements FieldFormula {
 
   /**
    * Indexes a table by some of its columns, each of which is to equal one of the event's fields.
    *
    * @throws SqlException if two rows have the same key
    */
-  static LookupRow index(
+  static LookupRowFormula index(
       LookupTable table, List<Integer> columns, List<Integer> inputs, List<Field> fields) {
     Map<Object, Long> rowByKey = new HashMap<>();
     for (int number = 0; number < table.rows().size(); number++) {
@@ -44,7 +44,7 @@ record LookupRow(List<Integer> inputs, Map<Object, Long> rowByKey) implements Fi
             "Remove one, or join on more columns.");
       }
     }
-    return new LookupRow(List.copyOf(inputs), rowByKey);
+    return new LookupRowFormula(List.copyOf(inputs), rowByKey);
   }
 
   /** A cell as the event's field would hold it, or null if that field can have no such value. */

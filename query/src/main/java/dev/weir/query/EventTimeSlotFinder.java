@@ -11,7 +11,7 @@ import java.util.Arrays;
  * Sets one slot field of each event. {@link EventTime#slot} takes several divisions, which would be
  * a large part of a peek, so its values for the slices near the pane are worked out once a pane.
  */
-final class SlotFinder {
+final class EventTimeSlotFinder {
 
   private static final int NEAR_SLICES = 64;
 
@@ -27,7 +27,7 @@ final class SlotFinder {
   private long nearFromMs;
   private long nearToMs;
 
-  SlotFinder(int field, EventTimeSlot slot, long paneLengthMs) {
+  EventTimeSlotFinder(int field, EventTimeSlot slot, long paneLengthMs) {
     this.paneLengthMs = paneLengthMs;
     rule = slot.rule(field);
     windows = slot.windows();

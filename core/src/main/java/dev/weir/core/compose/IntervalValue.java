@@ -18,33 +18,35 @@ import org.apache.commons.math3.fraction.BigFraction;
  * @param estimate NaN if the best guess is that it is null
  * @param low NaN if it surely is null
  */
-record RowValue(BigFraction exact, double estimate, double low, double high, boolean mayBeNull) {
+record IntervalValue(
+    BigFraction exact, double estimate, double low, double high, boolean mayBeNull) {
 
-  static final RowValue NULL = new RowValue(null, Double.NaN, Double.NaN, Double.NaN, true);
+  static final IntervalValue NULL =
+      new IntervalValue(null, Double.NaN, Double.NaN, Double.NaN, true);
 
-  static final RowValue UNKNOWN =
-      new RowValue(null, Double.NaN, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, true);
+  static final IntervalValue UNKNOWN =
+      new IntervalValue(null, Double.NaN, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, true);
 
   /** Doubles hold every whole number of up to so many bits. */
   private static final int EXACT_BITS = 53;
 
-  static RowValue of(BigFraction exact) {
+  static IntervalValue of(BigFraction exact) {
     BigInteger top = exact.getNumerator();
     BigInteger bottom = exact.getDenominator();
     double nearest =
         top.bitLength() <= EXACT_BITS && bottom.bitLength() <= EXACT_BITS
             ? top.doubleValue() / bottom.doubleValue()
             : decimal(exact).doubleValue();
-    return new RowValue(exact, nearest, nearest, nearest, false);
+    return new IntervalValue(exact, nearest, nearest, nearest, false);
   }
 
-  static RowValue of(BigDecimal exact) {
+  static IntervalValue of(BigDecimal exact) {
     BigDecimal plain = exact.setScale(Math.max(0, exact.scale()));
     return of(new BigFraction(plain.unscaledValue(), BigInteger.TEN.pow(plain.scale())));
   }
 
   /** From a bound on a whole number. */
-  static RowValue of(Bound bound, boolean mayBeNull) {
+  static IntervalValue of(Bound bound, boolean mayBeNull) {
     if (Double.isNaN(bound.low())) {
       return NULL;
     }
@@ -52,7 +54,7 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
       return of(new BigFraction((long) bound.low()));
     }
     double low = bound.low() == Bound.NO_LOW ? Double.NEGATIVE_INFINITY : bound.low();
-    return new RowValue(null, bound.estimate(), low, bound.high(), mayBeNull);
+    return new IntervalValue(null, bound.estimate(), low, bound.high(), mayBeNull);
   }
 
   /** To 34 digits, if it does not end sooner. */
@@ -69,7 +71,7 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
     return exact != null || isNull();
   }
 
-  RowValue plus(RowValue other) {
+  IntervalValue plus(IntervalValue other) {
     if (isNull() || other.isNull()) {
       return NULL;
     }
@@ -82,13 +84,13 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
             mayBeNull || other.mayBeNull);
   }
 
-  RowValue negated() {
+  IntervalValue negated() {
     return exact != null
         ? of(exact.negate())
-        : new RowValue(null, -estimate, -high, -low, mayBeNull);
+        : new IntervalValue(null, -estimate, -high, -low, mayBeNull);
   }
 
-  RowValue times(RowValue other) {
+  IntervalValue times(IntervalValue other) {
     if (isNull() || other.isNull()) {
       return NULL;
     }
@@ -108,7 +110,7 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
   }
 
   /** Each end is rounded only once, so a MAX of 1250 hundredths is at least 12.5. */
-  RowValue times(RationalFactor factor) {
+  IntervalValue times(RationalFactor factor) {
     if (isNull() || factor.equals(RationalFactor.ONE)) {
       return this;
     }
@@ -116,7 +118,7 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
       return of(exact.multiply(new BigFraction(factor.numerator(), factor.denominator())));
     }
     DoubleUnaryOperator scale = x -> Math.copySign(factor.apply(Math.abs(x), 1), x);
-    return new RowValue(
+    return new IntervalValue(
         null,
         scale.applyAsDouble(estimate),
         scale.applyAsDouble(low),
@@ -125,7 +127,7 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
   }
 
   /** One divided by it, which is null for 0. */
-  RowValue reciprocal() {
+  IntervalValue reciprocal() {
     if (isExact()) {
       return isNull() || exact.getNumerator().signum() == 0 ? NULL : of(exact.reciprocal());
     }
@@ -136,7 +138,7 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
         mayBeNull || (low <= 0 && high >= 0));
   }
 
-  RowValue round(int digits, RoundingMode mode) {
+  IntervalValue round(int digits, RoundingMode mode) {
     if (isExact()) {
       return isNull()
           ? NULL
@@ -146,7 +148,7 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
     }
     DoubleUnaryOperator round =
         x -> Double.isFinite(x) ? new BigDecimal(x).setScale(digits, mode).doubleValue() : x;
-    return new RowValue(
+    return new IntervalValue(
         null,
         round.applyAsDouble(estimate),
         round.applyAsDouble(low),
@@ -155,7 +157,7 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
   }
 
   /** Null for a negative number. An exact one has 34 digits, twice what a result shows. */
-  RowValue squareRoot() {
+  IntervalValue squareRoot() {
     if (isExact()) {
       return isNull() || low < 0 ? NULL : of(decimal(exact).sqrt(MathContext.DECIMAL128));
     }
@@ -166,14 +168,14 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
         mayBeNull || low < 0);
   }
 
-  /** It is probably this, but may be the other. */
-  RowValue or(RowValue other) {
+  /** A value that is probably this one, but may be the other. */
+  IntervalValue or(IntervalValue other) {
     if (isNull() && other.isNull()) {
       return NULL;
     }
-    RowValue one = isNull() ? other : this;
-    RowValue another = other.isNull() ? this : other;
-    return new RowValue(
+    IntervalValue one = isNull() ? other : this;
+    IntervalValue another = other.isNull() ? this : other;
+    return new IntervalValue(
         null,
         estimate,
         Math.min(one.low, another.low),
@@ -182,8 +184,9 @@ record RowValue(BigFraction exact, double estimate, double low, double high, boo
   }
 
   /** Moves the ends outwards by more than an operation and its operands' constants were rounded. */
-  private static RowValue rounded(double estimate, double low, double high, boolean mayBeNull) {
-    return new RowValue(
+  private static IntervalValue rounded(
+      double estimate, double low, double high, boolean mayBeNull) {
+    return new IntervalValue(
         null,
         estimate,
         low == 0 ? 0 : Math.nextDown(Math.nextDown(low)),

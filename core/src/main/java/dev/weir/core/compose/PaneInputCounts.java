@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** What a run of panes says of its input as a whole, for one query. */
-final class Arrivals {
+/** The counts of events and the input flags of a run of panes, for one query. */
+final class PaneInputCounts {
 
   long events;
   long decoded;
@@ -36,13 +36,13 @@ final class Arrivals {
   /** By measure, the most that all the groups without a row add up to. */
   final double[] unlisted;
 
-  Arrivals(PaneShape shape) {
+  PaneInputCounts(PaneShape shape) {
     unlisted = new double[shape.measures()];
   }
 
   /** From every shard's result for one pane. Only the invalid events add up over shards. */
-  static Arrivals of(PaneShape shape, List<Pane> shards) {
-    Arrivals all = new Arrivals(shape);
+  static PaneInputCounts of(PaneShape shape, List<Pane> shards) {
+    PaneInputCounts all = new PaneInputCounts(shape);
     for (Pane pane : shards) {
       Result result = pane.result();
       all.events = Math.max(all.events, result.events());
@@ -80,7 +80,7 @@ final class Arrivals {
   }
 
   /** Adds other panes. */
-  void add(Arrivals other) {
+  void add(PaneInputCounts other) {
     events += other.events;
     decoded += other.decoded;
     unopened += other.unopened;
@@ -104,8 +104,8 @@ final class Arrivals {
     Arrays.stream(unlisted).forEach(out::real);
   }
 
-  static Arrivals read(PaneShape shape, WireReader in) {
-    Arrivals read = new Arrivals(shape);
+  static PaneInputCounts read(PaneShape shape, WireReader in) {
+    PaneInputCounts read = new PaneInputCounts(shape);
     read.events = in.number();
     read.decoded = in.number();
     read.unopened = in.number();

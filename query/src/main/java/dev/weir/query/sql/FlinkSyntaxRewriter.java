@@ -5,7 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Respells the few parts of Flink's dialect that JSqlParser cannot read. */
-final class FlinkSpelling {
+final class FlinkSyntaxRewriter {
 
   /**
    * A string, a quoted name or a comment. Each pattern passes over these, and captures the rest.
@@ -36,7 +36,7 @@ final class FlinkSpelling {
   private static final Pattern OTHER_WINDOW =
       Pattern.compile("(?i)\\bWINDOW\\s*(\\(|TUMBLING\\b|HOPPING\\b)");
 
-  private FlinkSpelling() {}
+  private FlinkSyntaxRewriter() {}
 
   static String respell(String sql) {
     String shorter = replace(NEEDLESS, sql, words -> words.replaceAll("\\S", " "));

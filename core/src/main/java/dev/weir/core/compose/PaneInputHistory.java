@@ -11,27 +11,27 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * The {@link Arrivals} of the panes that a query's open windows draw on, by the log's clock. Panes
- * are joined into one run wherever no open window opens, starts, ends or closes between them, so a
- * window of a day takes no more room than one of a minute.
+ * The {@link PaneInputCounts} of the panes that a query's open windows draw on, by the log's clock.
+ * Panes are joined into one run wherever no open window opens, starts, ends or closes between them,
+ * so a window of a day takes no more room than one of a minute.
  */
-final class ArrivalHistory {
+final class PaneInputHistory {
 
   private final PaneShape shape;
   private final Composition composition;
   private final Windows windows;
 
   /** By the start of their first pane. */
-  private final NavigableMap<Long, Arrivals> runs = new TreeMap<>();
+  private final NavigableMap<Long, PaneInputCounts> runs = new TreeMap<>();
 
-  ArrivalHistory(PaneShape shape) {
+  PaneInputHistory(PaneShape shape) {
     this.shape = shape;
     composition = shape.composition;
     windows = composition.windows();
   }
 
-  /** Takes the next pane, and keeps the object. */
-  void add(long paneMs, Arrivals pane) {
+  /** Takes the next pane's figures, and takes ownership of the object. */
+  void add(long paneMs, PaneInputCounts pane) {
     if (runs.isEmpty() || isBoundary(paneMs, Long.MIN_VALUE)) {
       runs.put(paneMs, pane);
     } else {
@@ -55,7 +55,7 @@ final class ArrivalHistory {
   }
 
   /** Adds up the panes that can hold an event of a window. */
-  Arrivals drawnOnBy(long endMs) {
+  PaneInputCounts drawnOnBy(long endMs) {
     return between(firstRunMs(endMs), composition.closeMs(endMs));
   }
 
@@ -65,8 +65,8 @@ final class ArrivalHistory {
   }
 
   /** Adds up the panes between two boundaries. */
-  Arrivals between(long fromMs, long toMs) {
-    Arrivals sum = new Arrivals(shape);
+  PaneInputCounts between(long fromMs, long toMs) {
+    PaneInputCounts sum = new PaneInputCounts(shape);
     runs.subMap(fromMs, toMs).values().forEach(sum::add);
     return sum;
   }
@@ -74,9 +74,10 @@ final class ArrivalHistory {
   /** Forgets all that only the windows up to this one needed. */
   void closed(long endMs) {
     runs.headMap(firstRunMs(endMs + windows.slideMs())).clear();
-    Arrivals run = null;
-    for (Iterator<Map.Entry<Long, Arrivals>> all = runs.entrySet().iterator(); all.hasNext(); ) {
-      Map.Entry<Long, Arrivals> next = all.next();
+    PaneInputCounts run = null;
+    for (Iterator<Map.Entry<Long, PaneInputCounts>> all = runs.entrySet().iterator();
+        all.hasNext(); ) {
+      Map.Entry<Long, PaneInputCounts> next = all.next();
       if (run == null || isBoundary(next.getKey(), endMs)) {
         run = next.getValue();
       } else {
@@ -93,7 +94,7 @@ final class ArrivalHistory {
 
   void read(WireReader in) {
     for (int left = in.count(); left > 0; left--) {
-      runs.put(in.number(), Arrivals.read(shape, in));
+      runs.put(in.number(), PaneInputCounts.read(shape, in));
     }
   }
 }

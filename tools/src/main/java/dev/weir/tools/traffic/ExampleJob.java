@@ -3,14 +3,14 @@ package dev.weir.tools.traffic;
 import java.util.Locale;
 
 /** The jobs in {@code examples/} that the generator has events for. */
-public enum Example {
+public enum ExampleJob {
   PACING("impressions"),
   YAHOO("ad_events"),
   ACCESS_LOG("access_log");
 
   private final String topic;
 
-  Example(String topic) {
+  ExampleJob(String topic) {
     this.topic = topic;
   }
 

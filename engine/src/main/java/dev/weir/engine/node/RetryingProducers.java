@@ -13,11 +13,11 @@ import org.apache.kafka.clients.producer.Producer;
  * of a reader thread's partials would wait behind that. Whoever reads these records tolerates
  * repeats.
  */
-final class PatientProducers {
+final class RetryingProducers {
 
   private static final int MOST_CONTROL_REQUESTS = 5;
 
-  private PatientProducers() {}
+  private RetryingProducers() {}
 
   static Producer<byte[], byte[]> forControl(KafkaSettings kafka) {
     return open(kafka, MOST_CONTROL_REQUESTS);

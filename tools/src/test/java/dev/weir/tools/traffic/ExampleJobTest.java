@@ -16,12 +16,12 @@ import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class ExampleTest {
+class ExampleJobTest {
 
   @ParameterizedTest
   @CsvSource({"YAHOO, 100, 0.31, 0.36", "ACCESS_LOG, 12, 0.87, 0.93"})
   void anExamplesEventsAreValidForItsJobAndFillAllItsGroups(
-      Example example, int groups, double leastPassing, double mostPassing) {
+      ExampleJob example, int groups, double leastPassing, double mostPassing) {
     Job job = JobFile.parse(JobFile.read(Path.of("../examples", example + ".yaml")));
     Query query = job.queries().get(0);
     Decoder decoder = Decoders.of(job);

@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Reads the {@code tables} of a job file. */
-final class TableSettings {
+final class TableSettingsParser {
 
   static final String TABLES = "tables";
   static final String CSV = "csv";
@@ -26,12 +26,12 @@ final class TableSettings {
 
   private static final String BYTE_ORDER_MARK = "\uFEFF";
 
-  private TableSettings() {}
+  private TableSettingsParser() {}
 
   static List<LookupTable> read(JobFileSetting file) {
     return file.find(TABLES).stream()
         .flatMap(tables -> tables.entries().stream())
-        .map(TableSettings::table)
+        .map(TableSettingsParser::table)
         .toList();
   }
 
