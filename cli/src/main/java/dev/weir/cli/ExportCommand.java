@@ -1,10 +1,12 @@
 package dev.weir.cli;
 
 import dev.weir.cli.export.FlatRowExporter;
-import dev.weir.cli.export.ResultFlattener;
+import dev.weir.cli.export.VersionedFlatteners;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaFutures;
@@ -55,9 +57,10 @@ final class ExportCommand implements Runnable {
   @Override
   public void run() {
     KafkaSettings kafka = kafkaOptions.connect();
-    JobManifest manifest = jobOptions.manifest(kafka);
     TopicNames topics = jobOptions.topics();
-    Job job = manifest.job();
+    JobHistory history = RunningJobOptions.history(kafka, topics);
+    JobManifest manifest = history.latest();
+    Job job = history.job(manifest);
     Query query = RunningJobOptions.query(job, queryName);
     if (into == null) {
       into = topics.namespace() + ".rows." + query.name();
@@ -65,7 +68,9 @@ final class ExportCommand implements Runnable {
     if (topics.isOwn(into) || into.equals(job.topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
-    ResultFlattener rows = new ResultFlattener(job, query, manifest.byArrival(), withSchema);
+    var rows =
+        new VersionedFlatteners(
+            new JobHistoryFollower(kafka, topics, history), query.name(), withSchema);
     while (true) {
       try (FlatRowExporter exporter =
           new FlatRowExporter(kafka, topics, rows, into, id(kafka, manifest, query))) {

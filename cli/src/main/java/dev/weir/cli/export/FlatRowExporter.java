@@ -32,14 +32,14 @@ public final class FlatRowExporter implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(500);
 
   private final TopicNames topics;
-  private final ResultFlattener rows;
+  private final VersionedFlatteners rows;
   private final String into;
   private final Producer<byte[], byte[]> producer;
   private final Consumer<byte[], byte[]> consumer;
 
   /** {@code id} is both the transactional id and the group whose offsets say what is done. */
   public FlatRowExporter(
-      KafkaSettings kafka, TopicNames topics, ResultFlattener rows, String into, String id) {
+      KafkaSettings kafka, TopicNames topics, VersionedFlatteners rows, String into, String id) {
     this.topics = topics;
     this.rows = rows;
     this.into = into;
@@ -85,7 +85,9 @@ public final class FlatRowExporter implements AutoCloseable {
 
   private void copy(ConsumerRecord<byte[], byte[]> record, int partition) {
     Source source = record.topic().equals(topics.results()) ? Source.RESULT : Source.RECOUNT;
-    rows.flatten(record.value(), source).ifPresent(row -> send(row, partition));
+    rows.of(record)
+        .flatMap(own -> own.flatten(record.value(), source))
+        .ifPresent(row -> send(row, partition));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.

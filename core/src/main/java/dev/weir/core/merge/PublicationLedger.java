@@ -61,6 +61,13 @@ public record PublicationLedger(
     return has(endMs) ? this : plus(endMs, END_OF_TIME_MS, resumeOffset);
   }
 
+  /**
+   * The first ledger of a next version that has the same groups and sums, and so the same outliers.
+   */
+  public PublicationLedger passedOnAt(long firstWindowMs) {
+    return startingAt(firstWindowMs).remembering(outliers);
+  }
+
   /** Grows with each window published, and so says which of two ledgers is the later. */
   public long windowsMs() {
     return published.entrySet().stream().mapToLong(run -> run.getValue() - run.getKey()).sum();

@@ -169,7 +169,9 @@ public final class CompletenessCheckedRead {
    * {@link #isAtKnownEnd} or the leader's clock has passed the range.
    */
   public void provenEnd() {
-    close();
+    if (!done) {
+      close();
+    }
   }
 
   /**

@@ -21,6 +21,7 @@ import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Times count from the first window's end. Its deadline is 2 s later. */
 class MergerReplicaTest {
@@ -46,6 +47,18 @@ class MergerReplicaTest {
     runUntil(-2000);
     assertThat(states)
         .containsExactly(ReplicaState.STANDBY, ReplicaState.CLAIMING, ReplicaState.LEADER);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aSealedLedgerStillOwesTheWindowsBeforeItsEndAndNoOthers() {
+    PublicationLedger sealed = PublicationLedger.startingAt(window(0)).sealedAt(window(1));
+    log.unread.add(listener -> listener.published(sealed));
+    runUntil(0);
+    finish(0);
+    finish(1);
+    runUntil(60_000);
+    assertThat(log.visible).containsExactly("on time");
   }
 
   @Test

@@ -40,6 +40,27 @@ class ReaderTest {
   private Reader reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(0)));
 
   @Test
+  void aReaderFinishesItsLastWindowAndThenFetchesNothing() {
+    reader.endAt(window(1));
+    read(block(0, 5, window(0)), block(5, 9, window(1)), block(9, 10, window(2)));
+    reader.tick(window(5), 1);
+
+    assertExact(0, 0, 5);
+    assertThat(partials).allMatch(partial -> partial.windowMs() == window(0));
+    assertThat(ready(LIVE, window(5))).isEmpty();
+    assertThat(ready(LATE, window(5))).isEmpty();
+  }
+
+  @Test
+  void aReaderThatFollowsAnotherFetchesNothingBeforeItsFirstWindow() {
+    reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(1)));
+    reader.beginAt(window(1));
+
+    assertThat(ready(LIVE, window(1) - 1)).isEmpty();
+    assertThat(ready(LIVE, window(1) + 1000)).hasSize(1);
+  }
+
+  @Test
   void aWindowStaysOpenUntilABlockIsStampedAtItsEnd() {
     read(block(0, 5, window(0)), block(5, 9, window(1) - 1));
     nowMs = window(1) + 1000;

@@ -37,6 +37,15 @@ class ExactPartitionScanTest {
   }
 
   @Test
+  void aSecondProofOfTheEndSendsNothingMore() {
+    ExactPartitionScan scan = located(0, 0, true);
+    take(scan, block(0, 5, AFTER));
+    scan.read().provenEnd();
+
+    assertThat(partials).hasSize(1);
+  }
+
+  @Test
   void anIdlePartitionClosesOnlyOnProof() {
     ExactPartitionScan scan = located(0, 0, true);
     take(scan, block(0, 10, INSIDE));

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.failover.Claim;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
@@ -83,7 +84,8 @@ public final class LedgerSeal {
    * @return false if a ledger has moved on since it was read, so that the transaction must abort
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
-  public boolean write(Producer<byte[], byte[]> producer, JobManifest next) {
+  public boolean write(Producer<byte[], byte[]> producer, JobManifest next, Job nextJob) {
+    boolean keepsOutliers = keepsItsQueries(nextJob);
     String nextLedger = topics.ofVersion(next.jobVersion()).ledger();
     List.of(topics.ledger(), nextLedger).forEach(producer::partitionsFor);
     List<String> publishers =
@@ -97,7 +99,10 @@ public final class LedgerSeal {
     for (int shard = 0; shard < readings.size(); shard++) {
       PublicationLedger ledger = readings.get(shard).ledger();
       byte[] sealed = ledger.sealedAt(next.firstWindowMs()).toBytes();
-      byte[] begun = PublicationLedger.startingAt(next.firstWindowMs()).toBytes();
+      long fromMs = next.firstWindowMs();
+      byte[] begun =
+          (keepsOutliers ? ledger.passedOnAt(fromMs) : PublicationLedger.startingAt(fromMs))
+              .toBytes();
       seals.add(producer.send(new ProducerRecord<>(topics.ledger(), shard, ledgerKey, sealed)));
       producer.send(new ProducerRecord<>(topics.ledger(), shard, claimKey, claim));
       producer.send(new ProducerRecord<>(nextLedger, shard, ledgerKey, begun));
@@ -105,5 +110,15 @@ public final class LedgerSeal {
     producer.flush();
     return IntStream.range(0, readings.size())
         .allMatch(s -> KafkaFutures.await(seals.get(s)).offset() == readings.get(s).nextOffset());
+  }
+
+  /** What bounds have learned is filed by each query's place in the job, and by its sums. */
+  private boolean keepsItsQueries(Job next) {
+    return job.windowLengthMs() == next.windowLengthMs()
+        && IntStream.range(0, Math.min(job.queries().size(), next.queries().size()))
+            .allMatch(
+                i ->
+                    QueryMeaning.of(job, job.queries().get(i))
+                        .equals(QueryMeaning.of(next, next.queries().get(i))));
   }
 }

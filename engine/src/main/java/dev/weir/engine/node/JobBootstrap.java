@@ -272,7 +272,14 @@ final class JobBootstrap {
   }
 
   private void requireRunnable(JobHistory history) {
-    history.unfinished().forEach(history::job);
+    for (JobManifest version : history.unfinished()) {
+      if (history.job(version).composes() && version.format() < JobManifest.FORMAT_WITH_VERSIONS) {
+        throw new SetupException(
+            ("The job '%s' was begun by a version of Weir that did not add its long windows up from"
+                    + " panes, as this one would. Keep that version, or give this one its own namespace.")
+                .formatted(job.namespace()));
+      }
+    }
     JobChanger.requireChangeable(history, job);
   }
 

@@ -119,7 +119,7 @@ public final class JobChanger {
     }
     if (wanted.shards() > 0 && wanted.shards() != latest.shards()) {
       throw new SetupException(
-          ("The job '%s' has %d shards, which are the partitions of its results and cannot be"
+          ("The job '%s' has its groups in %d shards, each a partition of its results. That cannot be"
                   + " changed. Leave `shards:` out, or give this job its own `namespace:`.")
               .formatted(job.namespace(), latest.shards()));
     }
@@ -158,7 +158,7 @@ public final class JobChanger {
       long earliestMs = Math.max(clock.getAsLong() + NOTICE_MS, seal.publishedUntilMs() + 1);
       long fromMs = boundaryMs(earliestMs, job.windowLengthMs(), nextJob.windowLengthMs());
       JobManifest next = last.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
-      commit(producer, seal, history, next);
+      commit(producer, seal, history, next, nextJob);
       deleteScratch(history);
       return next;
     } finally {
@@ -235,15 +235,18 @@ public final class JobChanger {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
   private void commit(
-      Producer<byte[], byte[]> producer, LedgerSeal seal, JobHistory history, JobManifest next) {
-    Job job = history.job(history.latest());
+      Producer<byte[], byte[]> producer,
+      LedgerSeal seal,
+      JobHistory history,
+      JobManifest next,
+      Job job) {
     boolean isFirstOfItsFormat = history.latest().format() < JobManifest.FORMAT_WITH_VERSIONS;
     producer.beginTransaction();
     long offset = await(producer.send(next.toRecord(job))).offset();
     if (isFirstOfItsFormat) {
       producer.send(history.first().toRecord(job));
     }
-    if (!seal.write(producer, next)) {
+    if (!seal.write(producer, next, job)) {
       producer.abortTransaction();
       throw new TimeoutException("A merger was publishing.");
     }

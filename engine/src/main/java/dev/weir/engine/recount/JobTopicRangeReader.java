@@ -93,7 +93,7 @@ final class JobTopicRangeReader implements AutoCloseable {
           record -> {
             if (Arrays.equals(record.key(), TopicNames.resultKey())) {
               MergeDecision.parse(record.value())
-                  .filter(known::add)
+                  .filter(decision -> decision.windowMs() >= firstMs && known.add(decision))
                   .ifPresent(decision -> found.add(decision.windowMs()));
             }
             return found.size() < windows;
