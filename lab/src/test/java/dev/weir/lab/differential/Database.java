@@ -126,6 +126,7 @@ public final class Database implements AutoCloseable {
     return answers;
   }
 
+  /** It rounds what it ranks by, since DuckDB can give equal deviations a different last digit. */
   private static String select(RandomQuery query, String taken) {
     String over =
         query
@@ -133,7 +134,9 @@ public final class Database implements AutoCloseable {
             .map(
                 top ->
                     "PARTITION BY end_ms, passes%s %s"
-                        .formatted(top.byRegion() ? ", region" : "", top.orderBy()))
+                        .formatted(
+                            top.byRegion() ? ", region" : "",
+                            top.orderBy("ROUND(m" + top.column() + "::DOUBLE, 9)")))
             .orElse("");
     return """
         SELECT *, RANK() OVER places AS first_place, COUNT(*) OVER places AS last_place

@@ -95,6 +95,23 @@ class DifferentialTest {
                 assertThat(score.covered()).as(kind).isGreaterThanOrEqualTo(CONFIDENCE));
   }
 
+  /** What an invalid event counts as is Weir's own rule, so only the verifier can judge. */
+  @Test
+  void theVerifierAgreesAboutInvalidEvents() {
+    Random random = new Random(SEED);
+    SaleLog log = new SaleLog(random, 40);
+    log.sales.replaceAll(sale -> random.nextInt(50) == 0 ? sale.invalid() : sale);
+    for (int round = 0; round < 16 * JOBS; round++) {
+      RandomJob drawn = new RandomJob(random, 3, 2, 40);
+      Job job = JobFile.parse(drawn.toString());
+      Reading reading = List.of(Reading.values()).get(round % Reading.values().length);
+      List<byte[]> records =
+          log.resultsOf(job, random, () -> random.nextBoolean() ? reading : Reading.EXACT);
+
+      assertThat(log.verify(job, records).violations()).as("job %d:%n%s", round, drawn).isEmpty();
+    }
+  }
+
   /** Each pane is read in one of some ways, at random. */
   private void run(Comparison comparison, int jobs, int eventsPerSecond, List<Reading> readings)
       throws Exception {

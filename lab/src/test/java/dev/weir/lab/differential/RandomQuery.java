@@ -32,8 +32,8 @@ record RandomQuery(
   /** The first rows by one column, in each window or in each region of it. */
   record Top(int limit, int column, boolean descending, boolean byRegion) {
 
-    String orderBy() {
-      return "ORDER BY m" + column + (descending ? " DESC NULLS LAST" : " ASC NULLS FIRST");
+    String orderBy(String value) {
+      return "ORDER BY " + value + (descending ? " DESC NULLS LAST" : " ASC NULLS FIRST");
     }
   }
 
@@ -208,7 +208,7 @@ record RandomQuery(
                 "SELECT * FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end%s %s) AS place FROM (%s)) WHERE place <= %d"
                     .formatted(
                         first.byRegion() ? ", region" : "",
-                        first.orderBy(),
+                        first.orderBy("m" + first.column()),
                         aggregate,
                         first.limit()))
         .orElse(aggregate);

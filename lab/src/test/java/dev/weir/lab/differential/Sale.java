@@ -67,6 +67,11 @@ public record Sale(
     return new Sale(shop, region, paid, qty, price, delta, tip, soldMs, stampMs);
   }
 
+  /** The same sale with a quantity that the job does not allow. */
+  Sale invalid() {
+    return new Sale(shop, region, paid, -1, price, delta, tip, soldMs, arrivedMs);
+  }
+
   public byte[] key() {
     return (shop + "|" + region).getBytes(UTF_8);
   }

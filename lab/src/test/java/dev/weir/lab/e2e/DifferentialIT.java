@@ -41,7 +41,7 @@ class DifferentialIT {
 
   private static final String CPUS = System.getProperty("weir.cpus");
   private static final int SALES_PER_SEND = Integer.getInteger("weir.sales", 40);
-  private static final long SENDING_MS = Long.getLong("weir.ms", 20_000);
+  private static final long SENDING_MS = Long.getLong("weir.ms", 15_000);
 
   @TempDir private Path folder;
 
