@@ -78,8 +78,13 @@ public final class CursorGroup {
     this.scanners = scanners;
     this.pace = pace;
     this.maySkip = maySkip;
-    partials = new OpenPartials(scanners, cursors, ids, sink);
+    partials = new OpenPartials(scanners, cursors, ids, this::headStart, sink);
     periodMs = Math.max(SHORTEST_PERIOD_MS, schedule.windowLengthMs() / MOST_PER_WINDOW);
+  }
+
+  private double headStart(long windowMs, long eventsRead) {
+    return pace.headStart(
+        cursors, windowMs, eventsRead, scanners.allocation.areKeysHashed(), tickedMs);
   }
 
   void add(PartitionCursor cursor) {
@@ -333,12 +338,17 @@ public final class CursorGroup {
         Math.abs(nowMs - sentMs) >= Math.max(periodMs, LONGEST_PERIOD_MS) - Reader.TICK_MS;
     long windowMs = ready.stream().mapToLong(PartitionCursor::windowMs).min().orElse(0);
     boolean isAboutToSend = isClosing(nowMs) && nowMs < schedule.sendByMs(windowMs);
-    // Reservoirs are sized anew only in a new partial.
-    boolean resizes = !decodesAll() && scanners.sizedWithoutPlan;
-    return (isPeriodOver && !isAboutToSend && (isOld || resizes || partials.isAnyWorthSending()))
+    return (isPeriodOver
+            && !isAboutToSend
+            && (isOld || wantsNewReservoirs() || partials.isAnyWorthSending()))
         || (nowMs - sentMs > schedule.roundMs() && partials.isAnyFull())
         || ready.stream()
             .anyMatch(c -> c.hasUnreportedOffsets() && isSilent(c, nowMs - Reader.TICK_MS));
+  }
+
+  /** Reservoirs are sized anew only in a new partial. */
+  private boolean wantsNewReservoirs() {
+    return !decodesAll() && (scanners.sizedWithoutPlan || partials.wantsHeadStart());
   }
 
   private boolean isClosing(long nowMs) {

@@ -58,6 +58,9 @@ final class LoadShedder {
   /** A backlog is worked off before it is this many times as old as the lag allowed at a close. */
   private static final double OLDEST_BACKLOG = 1.55;
 
+  /** The share of the lag allowed at a close that a reader in a lasting overload aims at. */
+  private static final double USUAL_LAG = 0.33;
+
   /** A reader decodes everything again once that would take less than this share of its time. */
   private static final double EXACT_FITS_BELOW = 0.85;
 
@@ -175,6 +178,22 @@ final class LoadShedder {
     double backlogMs = backlog / throughput.eventsPerMs(true);
     boolean exactFits = load < EXACT_FITS_BELOW && backlogMs < (double) schedule.readerLagMs();
     decodesAll = decodesAll ? !isBehind || load <= 1 : exactFits;
+  }
+
+  /** The {@linkplain HeadStartPlanner level} at which a window's reservoirs should be now. */
+  double headStart(
+      List<PartitionCursor> cursors, long windowMs, long read, boolean keysAreHashed, long nowMs) {
+    if (decodesAll || fixedDueMs != null) {
+      return 0;
+    }
+    double left = 0;
+    for (PartitionCursor cursor : cursors) {
+      left += cursor.leftOf(windowMs);
+    }
+    double dueMs = (double) schedule.endMs(windowMs) + USUAL_LAG * (double) schedule.readerLagMs();
+    double leftMs = Math.max((double) schedule.roundMs(), dueMs - (double) nowMs);
+    var outlook = new HeadStartPlanner.Outlook((double) read, 1 + left, leftMs, keysAreHashed);
+    return new HeadStartPlanner(throughput).level(outlook);
   }
 
   /** How many offsets a cursor gets in one round. */
@@ -319,7 +338,8 @@ final class LoadShedder {
       double latestMs = (double) schedule.readerLagMs();
       double wantedMs = skips ? lagMs(cursor, nowMs) / 2 : latestMs;
       dueMs =
-          (double) cursor.windowEndMs() + Math.min(latestMs, Math.max(0.33 * latestMs, wantedMs));
+          (double) cursor.windowEndMs()
+              + Math.min(latestMs, Math.max(USUAL_LAG * latestMs, wantedMs));
     }
     return Math.max(schedule.roundMs() / 4.0, dueMs - (double) nowMs);
   }

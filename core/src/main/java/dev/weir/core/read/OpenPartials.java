@@ -21,6 +21,14 @@ final class OpenPartials {
     void send(BatchScanner.Output output, boolean isLast);
   }
 
+  /** Chooses the {@linkplain HeadStartPlanner level} at which a window's next partial begins. */
+  interface HeadStart {
+    double level(long windowMs, long eventsRead);
+  }
+
+  /** A partial is ended early for a head start that is this many times its level. */
+  private static final double WORTH_A_NEW_PARTIAL = 1.25;
+
   /** Each open window may hold a table of all strata. */
   private static final int MOST_WINDOWS = 4;
 
@@ -51,6 +59,7 @@ final class OpenPartials {
   private final List<PartitionCursor> cursors;
   private final LongSupplier ids;
   private final long source;
+  private final HeadStart headStart;
   private final Sink sink;
   private final TreeMap<Long, Window> windows = new TreeMap<>();
 
@@ -59,7 +68,13 @@ final class OpenPartials {
    *
    * @param cursors the cursor group's own list, which it keeps up to date
    */
-  OpenPartials(ScannerPool scanners, List<PartitionCursor> cursors, LongSupplier ids, Sink sink) {
+  OpenPartials(
+      ScannerPool scanners,
+      List<PartitionCursor> cursors,
+      LongSupplier ids,
+      HeadStart headStart,
+      Sink sink) {
+    this.headStart = headStart;
     this.scanners = scanners;
     this.cursors = cursors;
     this.ids = ids;
@@ -72,7 +87,7 @@ final class OpenPartials {
     boolean reads = cursor.gaps < MOST_GAPS && scanners.decodableNow.test(batch);
     if (!reads) { // It took time all the same.
       cursor.pace.read(batch.nextOffset() - batch.baseOffset());
-      scanners.throughput.count(batch.events(), 0, true);
+      scanners.throughput.count(batch.events(), 0);
     }
     return reads;
   }
@@ -88,7 +103,7 @@ final class OpenPartials {
     BatchScanner scanner = scanner(cursor.windowMs());
     long decodedBefore = scanner.eventsDecoded();
     scanner.read(cursor.partition(), batch, decodesAll);
-    count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore);
+    count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
     scanners.rehearsal.offer(batch);
   }
 
@@ -96,13 +111,18 @@ final class OpenPartials {
     BatchScanner scanner = scanner(cursor.windowMs());
     long decodedBefore = scanner.eventsDecoded();
     scanner.readInRange(cursor.partition(), batch, decodesAll);
-    count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore);
+    count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
   }
 
-  private void count(PartitionCursor cursor, EventBatch batch, boolean decodesAll, long decoded) {
+  private void count(
+      PartitionCursor cursor, EventBatch batch, boolean decodesAll, long decoded, double level) {
     scanners.read += batch.events();
     scanners.decoded += decoded;
-    scanners.throughput.count(batch.events(), decoded, decodesAll);
+    if (decodesAll) {
+      scanners.throughput.count(batch.events(), decoded);
+    } else {
+      scanners.throughput.countSampled(batch.events(), decoded, level);
+    }
     cursor.pace.read(batch.nextOffset() - batch.baseOffset());
   }
 
@@ -143,9 +163,29 @@ final class OpenPartials {
   private BatchScanner scanner(long windowMs) {
     Window window = window(windowMs);
     if (window.scanner == null) {
-      window.scanner = scanners.borrow(windowMs);
+      window.scanner = scanners.borrow();
+      begin(window.scanner, windowMs);
+      if (window.scanner.level() == 0) {
+        scanners.throughput.expectRefill();
+      }
     }
     return window.scanner;
+  }
+
+  private void begin(BatchScanner scanner, long windowMs) {
+    scanners.begin(scanner, windowMs);
+    scanner.assume(headStart.level(windowMs, scanner.eventsInWindow()));
+  }
+
+  /** Whether a new partial would have a much greater head start than the open one has. */
+  boolean wantsHeadStart() {
+    return windows.values().stream()
+        .map(window -> window.scanner)
+        .anyMatch(
+            s ->
+                s != null
+                    && headStart.level(s.windowMs(), s.eventsInWindow())
+                        > WORTH_A_NEW_PARTIAL * s.level());
   }
 
   /** Whether they must be sent now, to keep memory bounded. */
@@ -204,7 +244,7 @@ final class OpenPartials {
         window.spans.clear();
         scanners.strata = Math.max(window.scanner.strata(), scanners.strata / 2);
         if (stays) { // Its reservoirs carry on into the next partial.
-          scanners.begin(window.scanner, windowMs);
+          begin(window.scanner, windowMs);
         }
       }
       if (!stays && windows.remove(windowMs).scanner != null) {

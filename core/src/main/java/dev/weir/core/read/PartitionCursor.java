@@ -305,6 +305,14 @@ public final class PartitionCursor {
     return (double) backlog() + eventsPerSecond() * toComeMs / 1e3;
   }
 
+  /** The same for any window. */
+  double leftOf(long someWindowMs) {
+    if (someWindowMs == windowMs) {
+      return leftOfWindow();
+    }
+    return someWindowMs < windowMs ? 0 : eventsPerSecond() * (double) windowLengthMs / 1e3;
+  }
+
   /** Starts to pass a range of {@link #passable} offsets, of which it will read {@code length}. */
   void beginArc(long range, long length) {
     arc =

@@ -360,12 +360,11 @@ public final class Reader {
       scanners.throughput.tick((double) (nowMs - tickedMs), busyShare);
     }
     tickedMs = nowMs;
-    double spare = scanners.throughput.spareDecodesPerMs(live.eventsPerSecond() / 1e3);
-    scanners.spareDecodes = spare * (double) schedule.windowLengthMs();
+    double windowMs = (double) schedule.windowLengthMs();
+    double arriving = live.eventsPerSecond() * windowMs / 1e3;
+    scanners.spareDecodes = Math.max(0, scanners.throughput.spareDecodes(arriving, windowMs));
     double affordable = 1e3 * scanners.throughput.eventsPerMs(false) / (1 + live.eventsPerSecond());
     scanners.keptShare = live.isSkipping(nowMs) ? Math.min(1, affordable) : 1;
-    scanners.isOverloaded =
-        !live.decodesAll() && scanners.throughput.isOverloadedBy(live.eventsPerSecond() / 1e3);
     keepUp(nowMs);
     if (setup.keepsOrder()) {
       rereadIfStuck(nowMs);

@@ -22,12 +22,6 @@ final class ScannerPool implements SampleAllocation {
   /** With no plan at all, a reservoir is sized as if no other reader had any of its stratum. */
   private static final double LEAST_OF_A_GUESS = 0.1;
 
-  /**
-   * The {@linkplain #headStart head start} in an overload. Groups still meet the target if their
-   * traffic falls to about this share, as at the end of a fivefold burst.
-   */
-  private static final double HEAD_START = 1 / 6.0;
-
   final ThroughputEstimator throughput = new ThroughputEstimator();
 
   final SamplingWarmUp rehearsal;
@@ -50,9 +44,6 @@ final class ScannerPool implements SampleAllocation {
    */
   double keptShare = 1;
 
-  /** Whether events arrive about as fast as the reader can sample them, or faster. */
-  boolean isOverloaded;
-
   /** Whether the latest partial has reservoirs that may be far too large. */
   boolean sizedWithoutPlan;
 
@@ -73,11 +64,9 @@ final class ScannerPool implements SampleAllocation {
     return setup.decoder().gainsByShedding();
   }
 
-  BatchScanner borrow(long windowMs) {
-    BatchScanner scanner = spare.isEmpty() ? new BatchScanner(setup) : spare.pop();
-    begin(scanner, windowMs);
-    throughput.expectRefill();
-    return scanner;
+  /** Lends a scanner, in which the caller must {@link #begin} a partial. */
+  BatchScanner borrow() {
+    return spare.isEmpty() ? new BatchScanner(setup) : spare.pop();
   }
 
   void begin(BatchScanner scanner, long windowMs) {
@@ -102,11 +91,6 @@ final class ScannerPool implements SampleAllocation {
   @Override
   public double rowShare() {
     return keptShare;
-  }
-
-  @Override
-  public double headStart() {
-    return isOverloaded ? HEAD_START : 0;
   }
 
   void giveBack(BatchScanner scanner) {

@@ -27,8 +27,6 @@ final class ThroughputEstimator {
 
   private static final double TELLING_VARIANCE = 0.01;
 
-  private static final double NEARLY_ALL = 0.95;
-
   /** An exponentially weighted moving average. */
   private static final class Mean {
     private final double halfLifeMs;
@@ -55,6 +53,8 @@ final class ThroughputEstimator {
   private final Mean decodedNow = new Mean(0.5, SHORT_HALF_LIFE_MS);
   private final Mean decodedUsually = new Mean(1, LONG_HALF_LIFE_MS);
 
+  private final Mean reservoirCapacity = new Mean(0, HALF_LIFE_MS);
+
   // The regression: x is the share decoded in a tick, and y the time that an event took.
   private final Mean x = new Mean(0, LONG_HALF_LIFE_MS);
   private final Mean y = new Mean(0, LONG_HALF_LIFE_MS);
@@ -67,12 +67,23 @@ final class ThroughputEstimator {
   // In the present tick.
   private long events;
   private long decoded;
-  private boolean sampled;
+  private long sampled;
+  private double decodedTimesLevel;
 
-  void count(int eventsRead, long eventsDecoded, boolean decodesAll) {
+  void count(int eventsRead, long eventsDecoded) {
     events += eventsRead;
     decoded += eventsDecoded;
-    sampled |= !decodesAll;
+  }
+
+  /**
+   * The same for events that were sampled.
+   *
+   * @param level how many events of their window the reservoirs have seen or assumed
+   */
+  void countSampled(int eventsRead, long eventsDecoded, double level) {
+    count(eventsRead, eventsDecoded);
+    sampled += eventsRead;
+    decodedTimesLevel += (double) eventsDecoded * level;
   }
 
   /**
@@ -92,13 +103,14 @@ final class ThroughputEstimator {
       regress(share, eventMs, countedMs);
       recentEventMs.add(eventMs, (double) events, countedMs);
       recentlyDecoded.add(share, (double) events, countedMs);
-      if (sampled) {
+      if (sampled > 0) {
+        reservoirCapacity.add(decodedTimesLevel / (double) sampled, (double) sampled, countedMs);
         decodedNow.add(share, (double) events, countedMs);
         decodedUsually.add(share, (double) events, countedMs);
       }
     }
-    events = decoded = 0;
-    sampled = false;
+    events = decoded = sampled = 0;
+    decodedTimesLevel = 0;
   }
 
   private void regress(double share, double eventMs, double elapsedMs) {
@@ -133,17 +145,23 @@ final class ThroughputEstimator {
     return speedAt(decodesAll ? 1 : Math.min(falling, decodedUsually.value));
   }
 
-  /** Whether sampling so many events would take all of its time, or nearly. */
-  boolean isOverloadedBy(double eventsPerMs) {
-    return eventsPerMs > NEARLY_ALL * speedAt(Math.min(decodedNow.value, decodedUsually.value));
+  /** How many decodes it has time for, beside scanning so many events. It may be negative. */
+  double spareDecodes(double events, double inMs) {
+    return (speedAt(0) * inMs - events) / decodeScans;
   }
 
-  /** How many decodes in a millisecond it has time for, beside scanning so many events. */
-  double spareDecodesPerMs(double eventsPerMs) {
-    return Math.max(0, speedAt(0) - eventsPerMs) / decodeScans;
+  /** The share of events that it would decode, if that were to take a given share of its work. */
+  double shareDecodedAt(double shareOfWork) {
+    return shareOfWork / (1 - shareOfWork) / decodeScans;
   }
 
-  private double speedAt(double shareDecoded) {
+  /** C, where a window's event number n is decoded with a probability of about C/n. */
+  double reservoirCapacity() {
+    return reservoirCapacity.value;
+  }
+
+  /** Its speed if it decodes a given share of the events. */
+  double speedAt(double shareDecoded) {
     double scanMs = recentEventMs.value / (1 + decodeScans * recentlyDecoded.value);
     return 1 / (scanMs * (1 + decodeScans * shareDecoded));
   }

@@ -49,6 +49,11 @@ public final class BatchScanner {
   private boolean sampledAny;
   private int block;
   private long blockBytes;
+  private double firstLevel;
+
+  // The events that it read in the window before this one, and in this one's earlier partials.
+  private long eventsInLastWindow;
+  private long eventsBefore;
 
   public BatchScanner(Setup setup) {
     CompiledJob layout = setup.layout();
@@ -71,6 +76,28 @@ public final class BatchScanner {
     reset(windowMs, room);
   }
 
+  /**
+   * Gives the reservoirs of a partial that has just begun a {@linkplain PpsReservoir head start}.
+   * Each takes its usual share of so many of the window's events to have come.
+   */
+  public void assume(double events) {
+    double known = (double) (eventsInLastWindow + eventsBefore);
+    if (events > (double) eventsBefore && known > 0) {
+      firstLevel = events;
+      strata.headStart(events / known);
+    }
+  }
+
+  /** The events that it has read in this window, in all partials. */
+  public long eventsInWindow() {
+    return eventsBefore + eventsRead;
+  }
+
+  /** The same, with those that the reservoirs assume. */
+  public double level() {
+    return firstLevel + (double) eventsRead;
+  }
+
   /** Starts a recorded partial again. See {@link SamplingRecord#replay}. */
   void begin(SamplingRecord samplingRecord) {
     strata.beginPartial(
@@ -85,6 +112,12 @@ public final class BatchScanner {
     if (isInBlock()) {
       blockSums.clear();
     }
+    eventsBefore += eventsRead;
+    if (newWindowMs != windowMs) {
+      eventsInLastWindow = eventsBefore;
+      eventsBefore = 0;
+    }
+    firstLevel = (double) eventsBefore;
     windowMs = newWindowMs;
     room = newRoom;
     openRanges.clear();

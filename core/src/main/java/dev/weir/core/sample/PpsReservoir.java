@@ -15,10 +15,10 @@ import dev.weir.core.wire.WireWriter;
  * about capacity·(1 + ln(n/capacity)) decodes, not capacity.
  *
  * <p>Most of those decodes come at the start of a window, which an overloaded reader cannot afford.
- * It gives the reservoir a <i>head start</i>: the threshold begins as if a share of the last
- * window's events had already come, and the assumed events are withdrawn as real ones replace them.
- * Weights still come from the threshold in force, so a group that falls short of its head start
- * gets a wider bound, and never a wrong one.
+ * It gives the reservoir a <i>head start</i>: the threshold is set as if more of the window's
+ * events had already come, and the assumed events are withdrawn as real ones replace them. Weights
+ * still come from the threshold in force, so a group that falls short of its head start gets a
+ * wider bound, and never a wrong one.
  *
  * <p>A textbook reservoir (Vitter, 1985) holds a fixed number of items, and evicts one to admit
  * another. This one admits events with the same falling probability, about capacity/n. But the
@@ -33,10 +33,11 @@ public final class PpsReservoir {
   private double sizeSoFar;
   private double eventsSoFar;
 
-  // The head start, and how much of it is counted in the two sums above.
+  // How much of those two sums is assumed, and what they really were in the last window.
+  private double assumedSize;
   private double assumedEvents;
-  private double assumedEventSize;
-  private double paddingEvents;
+  private double lastSize;
+  private double lastEvents;
 
   /**
    * Sets the capacity that a plan has chosen.
@@ -100,22 +101,28 @@ public final class PpsReservoir {
   /**
    * Starts a new window.
    *
-   * @param headStart the share of the last window's events that this one is assumed to reach
+   * @param followsLast whether the window that it has seen is the last that its scanner read
    */
-  void empty(double headStart) {
-    assumedEventSize = typicalSize();
-    assumedEvents = Math.floor(headStart * (eventsSoFar - paddingEvents));
-    sizeSoFar = eventsSoFar = paddingEvents = 0;
+  void empty(boolean followsLast) {
+    lastSize = followsLast ? sizeSoFar - assumedSize : 0;
+    lastEvents = followsLast ? eventsSoFar - assumedEvents : 0;
+    sizeSoFar = eventsSoFar = assumedSize = assumedEvents = 0;
   }
 
   /**
-   * Counts as seen the assumed events that have not come yet, and no others. This can lower the
-   * threshold, so it is done only between partials.
+   * Replaces its head start. This can lower the threshold, so it is done only between partials.
+   *
+   * @param factor the window is taken to have reached at least this many times what the reservoir
+   *     has really seen, in this window and the last together
    */
-  void pad() {
-    double wanted = Math.max(0, assumedEvents - (eventsSoFar - paddingEvents));
-    fill((wanted - paddingEvents) * assumedEventSize, wanted - paddingEvents);
-    paddingEvents = wanted;
+  void pad(double factor) {
+    double size = sizeSoFar - assumedSize;
+    double events = eventsSoFar - assumedEvents;
+    // Whole numbers, since that is how they are recorded for replay.
+    sizeSoFar = Math.max(size, Math.floor(factor * (lastSize + size)));
+    eventsSoFar = Math.max(events, Math.floor(factor * (lastEvents + events)));
+    assumedSize = sizeSoFar - size;
+    assumedEvents = eventsSoFar - events;
   }
 
   void write(WireWriter out) {

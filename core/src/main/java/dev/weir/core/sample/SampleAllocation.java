@@ -17,11 +17,6 @@ public interface SampleAllocation {
     return 1;
   }
 
-  /** The share of its last window's events that a reservoir assumes this window to reach. */
-  default double headStart() {
-    return 0;
-  }
-
   /** Whether a shard's capacities rest on an earlier window, and are not only a guess. */
   default boolean hasPlan(int shard) {
     return true;

@@ -76,6 +76,8 @@ final class StratumTable {
   private long touched;
 
   private long windowMs;
+  private long earlierWindowMs;
+  private double headStart;
   private int roomLeft;
   private boolean shrankRows;
   private SampleAllocation allocation;
@@ -103,12 +105,19 @@ final class StratumTable {
     } else if (windowMs > lastWindowMs) {
       retain(cell -> cell.windowMs >= lastWindowMs);
     }
+    earlierWindowMs = windowMs == lastWindowMs ? earlierWindowMs : lastWindowMs;
+    headStart = 0;
     this.windowMs = windowMs;
     this.roomLeft = room;
     this.allocation = allocation;
     this.recorded = recorded;
     record.cutTo(0);
     shrankRows = false;
+  }
+
+  /** Sets the factor for {@link PpsReservoir#pad}, before any cell has entered the partial. */
+  void headStart(double factor) {
+    headStart = factor;
   }
 
   /**
@@ -242,9 +251,9 @@ final class StratumTable {
       PpsReservoir reservoir = cell.reservoirs[channel];
       if (recorded == null) {
         if (cell.windowMs != windowMs) {
-          reservoir.empty(isRecent(cell) ? allocation.headStart() : 0);
+          reservoir.empty(cell.windowMs == earlierWindowMs);
         }
-        reservoir.pad();
+        reservoir.pad(headStart);
         allocation.size(reservoir, cell.stratum, cell.shard, channel, cell.keyed);
       } else if (recorded.remaining() > 0) {
         reservoir.read(recorded);
@@ -268,11 +277,6 @@ final class StratumTable {
     cell.entry = entered.size();
     entered.add(cell);
     return cell;
-  }
-
-  /** Two scanners may take turns, so a cell's last window can be two before this one. */
-  private boolean isRecent(StratumCell cell) {
-    return Math.abs(windowMs - cell.windowMs) <= 2 * layout.job().windowLengthMs();
   }
 
   private int rowCapacity() {

@@ -16,34 +16,33 @@ class PpsReservoirTest {
 
   @Test
   void aHeadStartBeginsAtTheThresholdOfAShareOfTheLastWindow() {
-    reservoir.empty(0.25);
-    reservoir.pad();
+    reservoir.empty(true);
+    reservoir.pad(0.25);
 
     assertThat(reservoir.threshold()).isEqualTo(thresholdAfter(15_000));
   }
 
   @Test
   void assumedEventsGiveWayToRealOnesAtEachPartial() {
-    reservoir.empty(0.25);
-    reservoir.pad();
+    reservoir.empty(true);
+    reservoir.pad(0.25);
 
-    see(10_000);
-    reservoir.pad();
-    assertThat(reservoir.threshold()).isEqualTo(thresholdAfter(15_000));
+    see(12_000);
+    reservoir.pad(0.25);
+    assertThat(reservoir.threshold()).isEqualTo(thresholdAfter(18_000));
 
-    see(10_000);
-    reservoir.pad();
-    assertThat(reservoir.threshold()).isEqualTo(thresholdAfter(20_000));
+    reservoir.pad(0);
+    assertThat(reservoir.threshold()).isEqualTo(thresholdAfter(12_000));
   }
 
   @Test
   void assumedEventsDoNotCountTowardsTheNextHeadStart() {
-    reservoir.empty(0.25);
-    reservoir.pad();
+    reservoir.empty(true);
+    reservoir.pad(0.25);
     see(400);
 
-    reservoir.empty(0.25);
-    reservoir.pad();
+    reservoir.empty(true);
+    reservoir.pad(0.25);
 
     assertThat(reservoir.threshold()).isEqualTo(thresholdAfter(100));
   }

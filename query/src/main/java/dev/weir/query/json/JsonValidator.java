@@ -15,6 +15,7 @@ public final class JsonValidator {
   private static final String MALFORMED = "malformed JSON";
 
   private final FieldNameMatcher names;
+  private final MemberNamePredictor predictor = new MemberNamePredictor();
   private final int[] valueStarts;
 
   /** For each open object or array, the byte that closes it. */
@@ -37,6 +38,7 @@ public final class JsonValidator {
     if (at >= end || buffer[at] != '{') {
       return "not a JSON object";
     }
+    predictor.beginEvent();
     int depth = 0;
     while (true) { // Each turn begins at a value and ends at the next one.
       byte first = buffer[at];
@@ -60,11 +62,10 @@ public final class JsonValidator {
         }
         needsComma = true;
       }
-      if (needsComma) {
+      if (closers[depth - 1] == '}') {
+        at = leadIn(buffer, at, end, needsComma, depth == 1);
+      } else if (needsComma) {
         at = JsonTokens.sign(',', buffer, at, end);
-      }
-      if (at != JsonTokens.BAD && closers[depth - 1] == '}') {
-        at = name(buffer, at, end, depth == 1);
       }
       if (at == JsonTokens.BAD || at >= end) {
         return MALFORMED;
@@ -72,20 +73,35 @@ public final class JsonValidator {
     }
   }
 
-  /** Skips a member's name and its colon. */
-  private int name(byte[] buffer, int quote, int end, boolean topLevel) {
+  /** Skips to a member's value, over any comma, its name and the colon. */
+  private int leadIn(byte[] buffer, int start, int end, boolean needsComma, boolean topLevel) {
+    boolean beginsRight = (buffer[start] == ',') == needsComma;
+    int at = beginsRight ? predictor.skipPredicted(buffer, start, end) : JsonTokens.BAD;
+    if (at == JsonTokens.BAD) {
+      return unpredictedLeadIn(buffer, start, end, needsComma, topLevel);
+    }
+    at = JsonTokens.skipSpace(buffer, at, end);
+    if (topLevel && predictor.field() != FieldNameMatcher.NONE) {
+      valueStarts[predictor.field()] = at;
+    }
+    return at;
+  }
+
+  private int unpredictedLeadIn(
+      byte[] buffer, int start, int end, boolean needsComma, boolean topLevel) {
+    int quote = needsComma ? JsonTokens.sign(',', buffer, start, end) : start;
     int at =
-        quote < end && buffer[quote] == '"'
+        quote != JsonTokens.BAD && quote < end && buffer[quote] == '"'
             ? JsonTokens.string(buffer, quote, end)
             : JsonTokens.BAD;
-    if (at == JsonTokens.BAD) {
+    if (at == JsonTokens.BAD || (at = JsonTokens.sign(':', buffer, at, end)) == JsonTokens.BAD) {
       return JsonTokens.BAD;
     }
-    at = JsonTokens.sign(':', buffer, at, end);
-    int field = topLevel ? names.find(buffer, quote, end) : FieldNameMatcher.NONE;
-    if (field != FieldNameMatcher.NONE) {
+    int field = names.find(buffer, quote, end);
+    if (topLevel && field != FieldNameMatcher.NONE) {
       valueStarts[field] = at;
     }
+    predictor.learn(buffer, start, at, field);
     return at;
   }
 }

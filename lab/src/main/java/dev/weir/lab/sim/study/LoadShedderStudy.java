@@ -8,7 +8,6 @@ import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.tools.traffic.BurstSchedule;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -37,8 +36,6 @@ public final class LoadShedderStudy extends Study {
 
   @Option(names = "--phases", split = ",", description = "When in a window steps come, in ms.")
   private List<Long> phases = List.of(5_000L, 0L, 2_500L, 7_500L, 9_700L);
-
-  private final List<String> misses = new ArrayList<>();
 
   @Override
   void run() {
@@ -80,7 +77,6 @@ public final class LoadShedderStudy extends Study {
       }
     }
     print(table);
-    misses.forEach(miss -> print("Known miss: " + miss));
     int columns = budgets.size();
     budgets.addAll(lags);
     String caption = readers + " readers, with the plan 3 s late. ./weir simulate controller";
@@ -135,34 +131,22 @@ public final class LoadShedderStudy extends Study {
     return BurstResponseTrace.of(config.withPlanDelayMs(planDelayMs), WINDOWS, cluster -> {});
   }
 
-  /**
-   * A tight reader met these aims by shrinking its planned reservoirs. Readers no longer do that,
-   * so it must skip. The misses are printed, and {@code journal/simulator-costs.md} explains them.
-   */
-  private void admit(boolean met, String miss) {
-    if (!met) {
-      misses.add(miss);
-    }
-  }
-
   private void judge(Case each, BurstResponseTrace response) {
     String where = " in " + each.name();
     demand(response.report().passed(), response.report().breaches() + where);
     demand(response.windowsMissed() == 0, "a window was late or incomplete" + where);
-    BiConsumer<Boolean, String> aim =
-        each.fleet().equals(ReaderFleet.TIGHT) ? this::admit : this::demand;
     if (!each.fleet().equals(ReaderFleet.UNDERSIZED) && each.bursts().factor() <= 5) {
-      aim.accept(response.summary().goodByGroup() >= 0.99, "answers were not good" + where);
+      demand(response.summary().goodByGroup() >= 0.99, "answers were not good" + where);
     }
     if (each.aim().compareTo(Aim.NO_RINGING) >= 0) {
       demand(response.mostSwitches() == 1, "a reader went back and forth" + where);
       demand(response.windowsUntilExact() <= 2, "not exact again within two windows" + where);
-      aim.accept(response.unsteadiness() <= 1.1, "the keep probability was unsteady" + where);
+      demand(response.unsteadiness() <= 1.1, "the keep probability was unsteady" + where);
       demand(response.summary().longestDelayMs() < 1000, "a result took a second" + where);
-      aim.accept(response.worstLagS() < 1, "a reader fell a second behind" + where);
+      demand(response.worstLagS() < 1, "a reader fell a second behind" + where);
     }
     if (each.aim() == Aim.QUICK_SETTLING) {
-      aim.accept(response.settlingS() <= 1, "a reader took over a second to settle" + where);
+      demand(response.settlingS() <= 1, "a reader took over a second to settle" + where);
     }
   }
 }
