@@ -86,7 +86,8 @@ target took 97% of the CPU before bytes had a price, and takes about 106% now. T
 its reservoirs, and gave good answers with a lag of 0.96 to 1.11 s. The new one skips: 67 to 83% of
 answers are good, and the lag is 1.25 to 1.42 s. No window is late or incomplete. Shrinking planned
 reservoirs was tried, and [lost at full size](clock-ends-reading.md). So the study prints these as known
-misses, and holds a fleet at 42%, which needs 97% now, to the old aims.
+misses, and holds a fleet at 42%, which needs 97% now, to the old aims. [A head start for
+reservoirs](decodes-before-skipping.md) later met those aims for the tight fleet too, and the study demands them again.
 
 ### Faults
 

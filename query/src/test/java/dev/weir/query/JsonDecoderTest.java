@@ -175,6 +175,34 @@ class JsonDecoderTest {
     }
   }
 
+  @Test
+  void whatEarlierEventsTaughtOfNamesNeverChangesAVerdict() {
+    String usual =
+        "{" + STRATUM + ",'a':{'cost_micros':1,'b':[2,{'c':3}]}, 'cost_micros' :7,'d':{}}";
+    Stream.Builder<String> variants = Stream.builder();
+    for (int at = 0; at < usual.length(); at++) {
+      variants.add(usual.substring(0, at));
+      for (String other : new String[] {"", " ", ",", ":", "'", "{", "}", "[", "]", "x"}) {
+        variants.add(usual.substring(0, at) + other + usual.substring(at));
+        variants.add(usual.substring(0, at) + other + usual.substring(at + 1));
+      }
+    }
+    variants
+        .build()
+        .map(text -> Slice.of(text.replace('\'', '"')))
+        .forEach(
+            slice -> {
+              JsonDecoder taught = new JsonDecoder(job);
+              assertThat(verdict(taught, Slice.of(usual.replace('\'', '"')))).isEqualTo("7");
+              assertThat(verdict(taught, slice)).isEqualTo(verdict(new JsonDecoder(job), slice));
+            });
+  }
+
+  private String verdict(JsonDecoder by, Slice slice) {
+    String problem = by.decode(slice.buffer(), slice.start(), slice.length(), event);
+    return problem != null ? problem : Long.toString(event.number(COST));
+  }
+
   private static Slice event(String members) {
     return Slice.of(("{" + STRATUM + "," + members + "}").replace('\'', '"'));
   }

@@ -63,11 +63,14 @@ final class HeadStartPlanner {
     }
     DoubleUnaryOperator decodesAt = level -> decodes(window.read(), window.left(), level);
     double keptShare = throughput.shareDecodedAt(DECODING_WORTH_KEEPING);
+    double wanted = SPARE_USED * spare;
+    if (decodesAt.applyAsDouble(WITHIN_TARGET * all) <= spare) {
+      return lowestLevel(decodesAt, wanted, SAFE * all, WITHIN_TARGET * all);
+    }
     // Exact counts are worth a cut twice as deep as the width of bounds alone would justify.
     boolean mayMissTarget = !window.keysAreHashed() && spare >= keptShare * window.left() / 2;
-    double highest = (mayMissTarget ? MOST : WITHIN_TARGET) * all;
-    if (decodesAt.applyAsDouble(highest) <= spare) {
-      return lowestLevel(decodesAt, SPARE_USED * spare, SAFE * all, highest);
+    if (mayMissTarget && decodesAt.applyAsDouble(MOST * all) <= spare) {
+      return lowestLevel(decodesAt, wanted, WITHIN_TARGET * all, MOST * all);
     }
     double toRead = Math.min(window.left(), throughput.speedAt(keptShare) * window.leftMs());
     double allRead = window.read() + toRead;
