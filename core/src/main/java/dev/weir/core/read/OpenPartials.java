@@ -104,7 +104,10 @@ final class OpenPartials {
     long decodedBefore = scanner.eventsDecoded();
     scanner.read(cursor.partition(), batch, decodesAll);
     count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
-    scanners.rehearsal.offer(batch);
+    if (decodesAll) { // A reader that samples has no time to spare, and is running that code
+      // anyway.
+      scanners.rehearsal.offer(batch);
+    }
   }
 
   void readInRange(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {
