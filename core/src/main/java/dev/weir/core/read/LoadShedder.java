@@ -247,7 +247,9 @@ final class LoadShedder {
       return WORTH_SKIPPING;
     }
     double recoverableMs =
-        Math.min(0.45 * (double) schedule.deadlineMs(), slackMs() + RECOVERABLE_LAG * leftMs(cursor, nowMs));
+        Math.min(
+            0.45 * (double) schedule.deadlineMs(),
+            slackMs() + RECOVERABLE_LAG * leftMs(cursor, nowMs));
     double evidence = Math.min(1, lagMs(cursor, nowMs) / recoverableMs);
     return SURELY_SHORT + (WORTH_SKIPPING - SURELY_SHORT) * evidence * evidence;
   }
