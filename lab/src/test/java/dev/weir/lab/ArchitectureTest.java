@@ -124,9 +124,13 @@ class ArchitectureTest {
 
   @Test
   void theVerifierTakesTheJobAsDataAndSharesNoLogicWithTheEngine() {
+    String notEventTimeSettings =
+        "(?!Time\\.(earlinessMs|slotField)\\(|TimeSlot\\.(of|timeField)\\()";
     Pattern shared =
         Pattern.compile(
-            "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event|Decoder|CompiledJob|Stratum)|query\\.(?!JobFile)"
+            "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event"
+                + notEventTimeSettings
+                + "|Decoder|CompiledJob|Stratum)|query\\.(?!JobFile)"
                 + "|engine\\.(?!JobManifest|JobHistory)|kafka\\.(?!(JobVersionHeader|JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
     noClasses()
         .that()

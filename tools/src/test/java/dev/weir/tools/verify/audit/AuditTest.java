@@ -268,9 +268,11 @@ class AuditTest {
   @Test
   void everyBreachHasALieThatProvesIt() {
     Stream<ContractBreach> others =
-        Stream.concat(
-            TotalsAuditTest.lies().map(TotalsAuditTest.Lie::breach),
-            ComposedAuditTest.lies().map(ComposedAuditTest.Lie::breach));
+        Stream.of(
+                TotalsAuditTest.lies().map(TotalsAuditTest.Lie::breach),
+                ComposedAuditTest.lies().map(ComposedAuditTest.Lie::breach),
+                Stream.of(CutMarkAuditTest.BREACH))
+            .flatMap(breaches -> breaches);
 
     assertThat(Stream.concat(lies().map(Lie::breach), others)).contains(ContractBreach.values());
   }
