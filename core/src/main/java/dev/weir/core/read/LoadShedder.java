@@ -225,6 +225,7 @@ final class LoadShedder {
     long passable = cursor.passable();
     double range = quota / keep;
     if (skips && (double) passable < range / 2 && mayAwaitMorePassable(cursor, nowMs)) {
+      cursor.pace.awaitInput(nowMs);
       return Turn.WAIT;
     } else if (!skips || passable == 0) {
       // One batch is enough to learn where the log ends, and to let the cursor skip.

@@ -42,6 +42,7 @@ final class TurnHistory {
   private double idleAtTurnMs;
   private boolean leftMore;
   private long readInTurn;
+  private long caughtUpMs = Long.MAX_VALUE;
 
   private long lastIntervalMs;
 
@@ -87,17 +88,27 @@ final class TurnHistory {
     // time, so this turn says nothing of its broker.
     boolean tells =
         round.skips() || round.idleMs() - idleAtTurnMs > TELLING_IDLE_SHARE * (double) intervalMs;
+    long workedMs = Math.min(nowMs, caughtUpMs) - turnMs;
     double kept = Math.pow(MEMORY, intervalMs / round.lengthMs());
     if (!wasPause) {
       read = kept * read + (leftMore && tells ? (double) readInTurn : 0);
       expected =
-          kept * expected + (leftMore && tells ? round.offsetsPerMs() * (double) intervalMs : 0);
+          kept * expected + (leftMore && tells ? round.offsetsPerMs() * (double) workedMs : 0);
     }
     idleAtTurnMs = round.idleMs();
     lastIntervalMs = turnMs == 0 ? 0 : intervalMs;
     turnMs = nowMs;
     readInTurn = 0;
+    caughtUpMs = Long.MAX_VALUE;
     leftMore = leavesMore;
+  }
+
+  /**
+   * Notes that it has caught up. If its wait for input counted against it, a cursor would seem able
+   * to read only the share that it keeps, and having begun to skip it would never stop.
+   */
+  void awaitInput(long nowMs) {
+    caughtUpMs = Math.min(caughtUpMs, nowMs);
   }
 
   /** Notes that it was made to wait, so that the present turn does not count against it. */
