@@ -118,8 +118,17 @@ public final class Composer {
     for (QueryComposer query : queries.values()) {
       query.add(paneMs, panes);
       closed.addAll(query.close(nextPaneMs, demand));
+      if (hasNoSuccessor(query)) {
+        closed.addAll(query.closeForGood(nextPaneMs, demand));
+      }
     }
     return closed;
+  }
+
+  /** Whether the version has just ended, and the next composes no query of this name. */
+  private boolean hasNoSuccessor(QueryComposer query) {
+    Version next = versions.at(nextPaneMs);
+    return next.firstMs() != version.firstMs() && !next.layout().job().composes(query.name());
   }
 
   /** Does what it can of the next closes now, so that they are quicker. */

@@ -38,6 +38,9 @@ final class QueryComposer {
 
   private long nextEndMs;
 
+  /** The end of the last pane that it will be given, once that has come. */
+  private long untilMs = Long.MAX_VALUE;
+
   /** The next window's slices before its last slide, added up ahead of its close; or null. */
   private Slice olderPart;
 
@@ -84,7 +87,7 @@ final class QueryComposer {
     }
   }
 
-  private String name() {
+  String name() {
     return shape.query.name();
   }
 
@@ -202,6 +205,16 @@ final class QueryComposer {
     return closed;
   }
 
+  /**
+   * Closes the windows that have ended by the query's last pane, and would still have taken events.
+   * They are flagged as missing input.
+   */
+  List<ComposedWindow> closeForGood(long paneEndMs, Composer.Demand demand) {
+    untilMs = paneEndMs;
+    return close(
+        composition.closeMs(paneEndMs), (any, wasInexact) -> demand.wants(paneEndMs, wasInexact));
+  }
+
   private Optional<ComposedWindow> closeWindow(long endMs, Predicate<Boolean> isWanted) {
     long startMs = windows.startOf(endMs);
     if (isCumulative()) {
@@ -221,7 +234,7 @@ final class QueryComposer {
   private Optional<ComposedWindow> window(long startMs, long endMs, Predicate<Boolean> isWanted) {
     long closeMs = composition.closeMs(endMs);
     PaneInputCounts drawnOn = history.drawnOnBy(endMs);
-    if (history.firstPaneMs(endMs) < sinceMs) {
+    if (history.firstPaneMs(endMs) < sinceMs || closeMs > untilMs) {
       drawnOn.missUncounted();
     }
     if (!isWanted.test(drawnOn.recounted || drawnOn.missing > 0)) {

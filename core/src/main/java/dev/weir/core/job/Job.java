@@ -193,6 +193,12 @@ public record Job(
         .orElseThrow();
   }
 
+  /** Whether it has a composed query of this name. */
+  public boolean composes(String name) {
+    return queries.stream()
+        .anyMatch(query -> query.composition().isPresent() && query.name().equals(name));
+  }
+
   /** The start of the window that holds a time. */
   public long windowOf(long timeMs) {
     return WindowArithmetic.floor(timeMs, windowLengthMs);

@@ -73,6 +73,10 @@ public record PublicationLedger(
     return published.entrySet().stream().mapToLong(run -> run.getValue() - run.getKey()).sum();
   }
 
+  public boolean isSealed() {
+    return publishedUntilMs() == END_OF_TIME_MS;
+  }
+
   public PublicationLedger plus(long windowMs, long windowEndMs, long newResumeOffset) {
     NavigableMap<Long, Long> runs = new TreeMap<>(published);
     Long endOfNext = runs.remove(windowEndMs);

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerLog;
 import dev.weir.core.wire.Fragments;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.Arrays;
@@ -39,6 +40,7 @@ final class ComposerConsumer implements AutoCloseable {
           -1);
 
   private final KafkaSettings kafka;
+  private final JobHistoryFollower history;
   private final ComposerTopics topics;
 
   /** For each partition that it follows, the offset after the last record heard. */
@@ -49,7 +51,8 @@ final class ComposerConsumer implements AutoCloseable {
   private long latestClosedMs;
   private boolean inDoubt = true;
 
-  ComposerConsumer(KafkaSettings kafka, ComposerTopics topics) {
+  ComposerConsumer(KafkaSettings kafka, ComposerTopics topics, JobHistoryFollower history) {
+    this.history = history;
     this.kafka = kafka;
     this.topics = topics;
     heardTo.put(topics.ledger(), 0L);
@@ -94,6 +97,7 @@ final class ComposerConsumer implements AutoCloseable {
         inDoubt |= wentBack;
         hearLedger(record, listener);
       } else {
+        history.covering(record);
         int feed = topics.feedOf(record.topic(), record.partition());
         listener.pane(feed, record.offset(), record.value());
       }

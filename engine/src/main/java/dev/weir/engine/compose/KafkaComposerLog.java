@@ -48,7 +48,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     this.context = context;
     this.topics = topics;
 
-    consumer = new ComposerConsumer(context.kafka(), topics);
+    consumer = new ComposerConsumer(context.kafka(), topics, context.history());
     heardMs = nowMs();
   }
 

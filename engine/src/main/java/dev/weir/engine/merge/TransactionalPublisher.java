@@ -92,7 +92,12 @@ public final class TransactionalPublisher implements AutoCloseable {
     send(topics.decisions(), TopicNames.resultKey(), decision.toBytes());
     send(topics.ledger(), LEDGER_KEY.getBytes(UTF_8), ledger.toBytes());
     List<Future<RecordMetadata>> sent = new ArrayList<>();
-    pane.forEach(record -> sent.add(send(topics.panes(), null, record)));
+    // A composer must know where a version ends before it takes that version's last pane.
+    int newestVersion = topics.jobVersion() + (ledger.isSealed() ? 1 : 0);
+    for (byte[] record : pane) {
+      var toPanes = new ProducerRecord<byte[], byte[]>(topics.panes(), shard, null, record);
+      sent.add(producer.send(JobVersionHeader.mark(toPanes, newestVersion)));
+    }
     records.forEach(record -> sent.add(send(topics.results(), null, record)));
     producer.flush();
     return KafkaFutures.await(sent.get(sent.size() - 1)).timestamp();

@@ -40,6 +40,8 @@ import org.slf4j.LoggerFactory;
 final class JobBootstrap {
 
   private static final Logger LOG = LoggerFactory.getLogger(JobBootstrap.class);
+  private static final String A_BROKER = "a Kafka broker to answer";
+  private static final String THE_TOPICS = "Kafka to serve the job's topics";
   private static final Duration ANSWER_TIME = Duration.ofSeconds(3);
 
   /**
@@ -67,6 +69,21 @@ final class JobBootstrap {
   private final Optional<JobHistory> existing;
   private boolean waitedForInput;
 
+  /**
+   * The latest version of the job that runs in a namespace, if there is one. It waits for Kafka.
+   */
+  static Optional<Job> runningJob(
+      KafkaSettings kafka, Admin admin, TopicNames topics, StartupRetrier retrier) {
+    retrier.waitFor(A_BROKER, () -> kafka.liveBrokers(admin, ANSWER_TIME));
+    try {
+      return retrier
+          .waitFor(THE_TOPICS, () -> JobManifest.read(kafka, topics))
+          .map(JobManifest::job);
+    } catch (AuthorizationException e) {
+      return Optional.empty(); // Making the topics will meet the same refusal, and explain it.
+    }
+  }
+
   /** Returns once Kafka answers, and the input topic exists and is fit to read. */
   JobBootstrap(KafkaSettings kafka, Admin admin, Job job, StartupRetrier retrier) {
     this.kafka = kafka;
@@ -86,7 +103,7 @@ final class JobBootstrap {
   }
 
   private List<Integer> awaitBrokers() {
-    return retrier.waitFor("a Kafka broker to answer", () -> kafka.liveBrokers(admin, ANSWER_TIME));
+    return retrier.waitFor(A_BROKER, () -> kafka.liveBrokers(admin, ANSWER_TIME));
   }
 
   private List<TopicPartitionInfo> inputPartitions() {
@@ -341,6 +358,6 @@ final class JobBootstrap {
   }
 
   private <T> T persist(Supplier<T> call) {
-    return retrier.waitFor("Kafka to serve the job's topics", call);
+    return retrier.waitFor(THE_TOPICS, call);
   }
 }

@@ -69,15 +69,14 @@ public final class Node implements AutoCloseable {
 
   private final CompletableFuture<Void> failure = new CompletableFuture<>();
   private final Deque<Runnable> closers = new ArrayDeque<>();
-  private final Job job;
+  private final WindowCloseTimeRecorder closeTimes = new WindowCloseTimeRecorder();
+
   private JobHistoryFollower history;
   private LogClock clock;
   private NoteSender notes;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
 
-  private Node(Job job) {
-    this.job = job;
-  }
+  private Node() {}
 
   /**
    * Waits for Kafka and the input topic, and returns once the node is running.
@@ -85,7 +84,7 @@ public final class Node implements AutoCloseable {
    * @param excuses hears, as a sentence, what it is waiting for
    */
   public static Node start(Options options, MeterRegistry meters, Consumer<String> excuses) {
-    Node node = new Node(JobFile.parse(options.jobFile()));
+    Node node = new Node();
     try {
       node.open(options, meters, new StartupRetrier(excuses));
     } catch (RuntimeException e) {
@@ -96,11 +95,15 @@ public final class Node implements AutoCloseable {
   }
 
   private void open(Options options, MeterRegistry meters, StartupRetrier retrier) {
-
+    Job given = JobFile.parse(options.jobFile());
     KafkaSettings kafka = options.kafka();
-    TopicNames topics = new TopicNames(job.namespace());
+    TopicNames topics = new TopicNames(given.namespace());
     Admin admin = kafka.admin();
     closers.push(() -> admin.close(Duration.ZERO));
+    Job job =
+        options.mayChangeJob()
+            ? given
+            : JobBootstrap.runningJob(kafka, admin, topics, retrier).orElse(given);
     JobBootstrap bootstrap = new JobBootstrap(kafka, admin, job, retrier);
     bootstrap.requireJoinable();
     bootstrap.createFirstTopics();
@@ -113,7 +116,7 @@ public final class Node implements AutoCloseable {
     bootstrap.createShardedTopics(agreed);
     history = new JobHistoryFollower(kafka, topics, agreed);
     closers.push(new WorkerThread("history", history, failure)::close);
-    WindowCloseTimeRecorder closeTimes = new WindowCloseTimeRecorder();
+
     notes =
         new NoteSender(
             options.name(),
@@ -127,38 +130,49 @@ public final class Node implements AutoCloseable {
         new StartupJobFileHandler(kafka, admin, history, clock::nowMs, jobFile);
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
       bootstrap.requireRecordOfResults(agreed);
-      JobManifest latest = agreed.latest();
-      InputSettingsWatcher input =
-          new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
-      closers.push(new WorkerThread("input", input, failure)::abandon);
-
-      var setup = new InputSetup(kafka, history, clock, input, options.name(), failure);
-      InputSource source =
-          retrier.waitFor("Kafka to serve the input", () -> InputSources.open(setup));
-      closers.push(source::close);
-      NodeContext context =
-          new NodeContext(
-              options.name(),
-              new CompiledJob(agreed.job(latest)),
-              latest,
-              history,
-              options.exact(),
-              kafka,
-              topics.ofVersion(latest.jobVersion()),
-              admin,
-              producer,
-              producer,
-              clock,
-              input,
-              source,
-              closeTimes,
-              meters,
-              failure);
+      NodeContext context = context(options, admin, producer, meters, retrier);
       work(context, options, bootstrap.sessionTimeoutMs(), request);
       closers.push(
           context.start("topics", new JobTopicWatcher(context, bootstrap.ownTopics()))::abandon);
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
+  }
+
+  /**
+   * Opens the input, which all versions share. Each pipeline makes its own context from this one.
+   */
+  private NodeContext context(
+      Options options,
+      Admin admin,
+      Producer<byte[], byte[]> producer,
+      MeterRegistry meters,
+      StartupRetrier retrier) {
+    KafkaSettings kafka = options.kafka();
+    JobManifest latest = history.get().latest();
+    Job job = history.get().job(latest);
+    InputSettingsWatcher input = new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
+    closers.push(new WorkerThread("input", input, failure)::abandon);
+    var setup = new InputSetup(kafka, history, clock, input, options.name(), failure);
+    InputSource source =
+        retrier.waitFor("Kafka to serve the input", () -> InputSources.open(setup));
+    closers.push(source::close);
+    return new NodeContext(
+        options.name(),
+        new CompiledJob(job),
+        latest,
+        history,
+        options.exact(),
+        kafka,
+        new TopicNames(job.namespace(), latest.jobVersion()),
+        admin,
+        producer,
+        producer,
+        clock,
+        input,
+        source,
+        closeTimes,
+        meters,
+        failure);
   }
 
   private void work(

@@ -58,7 +58,9 @@ final class QueryCatalog {
   private void open(int number) {
     Version version = versions.get(number - 1);
     if (number > 1) {
-      job(number - 1).queries().forEach(query -> history(query).endAt(version.firstWindowMs));
+      job(number - 1)
+          .queries()
+          .forEach(query -> history(query).endAt(version.firstWindowMs, version.job));
     }
     for (Query query : version.job.queries()) {
       long firstEndMs =

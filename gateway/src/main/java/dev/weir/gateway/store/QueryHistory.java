@@ -64,10 +64,13 @@ final class QueryHistory {
     firstPositionMs = firstEndMs - schedule.slideMs();
   }
 
-  /** Notes where the job's next version begins, which has the windows that close after that. */
-  void endAt(long timeMs) {
-    endPositionMs =
-        schedule.windows().endAfter(timeMs - schedule.latenessMs()) - schedule.slideMs();
+  /**
+   * Notes where the job's next version begins. If that composes a query of this name, it takes over
+   * the windows that are still open.
+   */
+  void endAt(long timeMs, Job next) {
+    long openMs = next.composes(query.name()) ? schedule.latenessMs() : 0;
+    endPositionMs = schedule.windows().endAfter(timeMs - openMs) - schedule.slideMs();
   }
 
   Job job() {

@@ -86,12 +86,7 @@ record JobVersion(JobHistory history, JobManifest manifest) {
         JsonRecords.parse(record.value(), JsonNode.class).orElse(MissingNode.getInstance());
     int named = Math.min(JobVersionHeader.of(record), history.versions().size());
     JobManifest writer = history.versions().get(named - 1);
-    boolean isComposed =
-        history.job(writer).queries().stream()
-            .anyMatch(
-                query ->
-                    query.composition().isPresent()
-                        && query.name().equals(json.path("query").asText()));
+    boolean isComposed = history.job(writer).composes(json.path("query").asText());
     return manifest.equals(isComposed ? writer : history.at(json.path("window_end").asLong() - 1));
   }
 }
