@@ -246,7 +246,9 @@ final class QueryComposer {
             totals(),
             drawnOn,
             history.between(startMs, endMs),
-            history.between(closeMs - windows.slideMs(), closeMs)));
+            endMs - windows.slideMs() <= startedMs
+                ? drawnOn
+                : history.between(closeMs - windows.slideMs(), closeMs)));
   }
 
   void write(WireWriter out) {

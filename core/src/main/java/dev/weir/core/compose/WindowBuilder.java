@@ -64,7 +64,8 @@ final class WindowBuilder {
    *
    * @param drawnOn the panes that can hold its events
    * @param during the panes from its start to its end
-   * @param sinceLast the panes since the window before it closed
+   * @param sinceLast the panes since the window before it closed; for the first, all that it draws
+   *     on
    */
   ComposedWindow build(
       long endMs,

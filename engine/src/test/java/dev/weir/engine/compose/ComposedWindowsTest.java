@@ -99,9 +99,15 @@ class ComposedWindowsTest {
   void eachEventThatMissedAWindowOrHadAWildTimeIsReportedOnce() {
     OrderStream stream = new OrderStream(select(WINDOWS.get(4)), false, 24, 200, 2);
 
+    long reportedToMs = FIRST_PANE_MS;
+
     for (ComposedWindow window : stream.run(30, pane -> Reading.EXACT)) {
+      long fromMs = reportedToMs;
+      reportedToMs = window.closeMs();
       List<Order> arrived =
-          stream.orders.stream().filter(o -> o.paneMs() == window.closeMs() - 2000).toList();
+          stream.orders.stream()
+              .filter(o -> fromMs <= o.paneMs() && o.paneMs() < window.closeMs())
+              .toList();
       assertThat(window.eventsLate())
           .isPositive()
           .isEqualTo(

@@ -68,7 +68,7 @@ public final class Comparison {
                 groupingBy(each -> each.path("query").asText() + "@" + each.path("window_end")));
     for (RandomQuery query : job.queries) {
       database
-          .answers(job, query, panes)
+          .answers(job, query, panes, startedMs)
           .forEach(
               (endMs, answer) -> {
                 String name = query.name() + "@" + endMs;

@@ -29,7 +29,9 @@ public final class Database implements AutoCloseable {
    */
   record Row(List<Double> values, boolean passes, long firstPlace, long lastPlace) {}
 
-  /** A window, with the sales that came too late or with a wild time during its last slide. */
+  /**
+   * A window, with the sales that came too late or with a wild time since the one before it closed.
+   */
   record Answer(long startMs, Map<List<String>, Row> rows, long late, long wild) {}
 
   /** The panes that a job has read. */
@@ -49,7 +51,8 @@ public final class Database implements AutoCloseable {
   }
 
   /** By its end, each window all of whose sales arrive in some panes. */
-  Map<Long, Answer> answers(RandomJob job, RandomQuery query, Panes panes) throws SQLException {
+  Map<Long, Answer> answers(RandomJob job, RandomQuery query, Panes panes, long startedMs)
+      throws SQLException {
     RandomQuery.Window window = query.window();
     long latenessMs = window.isInEventTime() ? 1000L * job.latenessS : 0;
     long earlinessMs = window.isInEventTime() ? 1000L * job.earlinessS : 0;
@@ -57,7 +60,11 @@ public final class Database implements AutoCloseable {
     String wild =
         "(%s IS NULL OR %1$s >= (log_time // %d + 1) * %2$d + %d)"
             .formatted(window.time(), panes.lengthMs(), earlinessMs);
-    Map<Long, Answer> answers = windows(query, wild, latenessMs);
+    String reportedFrom =
+        "CASE WHEN w.end_ms - %d <= %d THEN (w.start_ms - %d) // %d * %4$d ELSE w.end_ms + %d - %1$d END"
+            .formatted(
+                1000L * window.slideS(), startedMs, earlinessMs, panes.lengthMs(), latenessMs);
+    Map<Long, Answer> answers = windows(query, wild, reportedFrom, latenessMs);
     String taken =
         "%s >= w.start_ms AND %1$s < w.end_ms AND log_time < w.end_ms + %d AND NOT %s"
             .formatted(window.time(), latenessMs, wild);
@@ -98,14 +105,16 @@ public final class Database implements AutoCloseable {
   }
 
   /** A sale is late if a window that ends after its time had closed when it came. */
-  private Map<Long, Answer> windows(RandomQuery query, String wild, long latenessMs)
-      throws SQLException {
+  private Map<Long, Answer> windows(
+      RandomQuery query, String wild, String reportedFrom, long latenessMs) throws SQLException {
     String sql =
         """
         SELECT w.start_ms, w.end_ms,
-               COUNT(log_time) FILTER (WHERE NOT %1$s AND %2$s < w.end_ms - %3$d), COUNT(log_time) FILTER (WHERE %1$s)
+               COUNT(log_time) FILTER (WHERE NOT %1$s AND %2$s < w.end_ms
+                 AND w.end_ms - (w.end_ms - %2$s - 1) // %3$d * %3$d + %6$d <= log_time),
+               COUNT(log_time) FILTER (WHERE %1$s)
         FROM windows w LEFT JOIN (SELECT s.* FROM sales s%4$s WHERE %5$s)
-          ON log_time >= w.end_ms + %6$d - %3$d AND log_time < w.end_ms + %6$d
+          ON log_time >= %7$s AND log_time < w.end_ms + %6$d
         GROUP BY ALL"""
             .formatted(
                 wild,
@@ -113,7 +122,8 @@ public final class Database implements AutoCloseable {
                 1000L * query.window().slideS(),
                 query.lookup(),
                 query.where(),
-                latenessMs);
+                latenessMs,
+                reportedFrom);
     Map<Long, Answer> answers = new TreeMap<>();
     try (Statement statement = duck.createStatement();
         ResultSet result = statement.executeQuery(sql)) {

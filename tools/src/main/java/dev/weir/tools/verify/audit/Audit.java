@@ -219,8 +219,8 @@ public final class Audit {
       }
       if (query.isInEventTime()
           && answer.isWhollyExact()
-          && answers.showsExact(query, truth.lastSlide(answer.endMs()))) {
-        checks.checkUnplaced(truth.unplaced(answer.endMs()));
+          && answers.showsExact(query, truth.reportedAtMost(answer.endMs()))) {
+        checks.checkUnplaced(truth);
       }
     }
     return AccuracyScorecard.of(answer, exact, counts.events());

@@ -157,7 +157,7 @@ final class RecountAudit {
       new ValueChecks(recount, found, new BoundCoverage()).check(truth.answer(endMs), true);
       checks.checkCounts(truth.counts(endMs));
       if (recount.query().isInEventTime()) {
-        checks.checkUnplaced(truth.unplaced(endMs));
+        checks.checkUnplaced(truth);
       }
     }
     for (AuditReport.Violation violation : found.violations()) {

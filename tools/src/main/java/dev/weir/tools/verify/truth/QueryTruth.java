@@ -42,7 +42,16 @@ public final class QueryTruth {
         endMs + schedule.latenessMs());
   }
 
-  /** The panes whose late and wild events a window reports. Each pane has one such window. */
+  /**
+   * The most panes whose late and wild events a window may report. A query's first window reports
+   * all that it draws on, and the census does not say whether its own first is that one.
+   */
+  public WindowRange reportedAtMost(long endMs) {
+    boolean mayBeFirst = endMs <= schedule.firstEndMs(census.span().fromMs());
+    return mayBeFirst ? arrivals(endMs) : lastSlide(endMs);
+  }
+
+  /** The panes whose late and wild events any window reports. Each pane has one such window. */
   public WindowRange lastSlide(long endMs) {
     long closeMs = endMs + schedule.latenessMs();
     return new WindowRange(closeMs - schedule.slideMs(), closeMs);
@@ -107,11 +116,11 @@ public final class QueryTruth {
     return times.contains(timeMs) && (schedule.overlaps() || !missedItsFirstWindow(timeMs, paneMs));
   }
 
-  /** For a query in event time, what arrived during a window's {@link #lastSlide}. */
-  public Unplaced unplaced(long endMs) {
+  /** For a query in event time, what arrived in some panes. */
+  public Unplaced unplaced(WindowRange arrivals) {
     long late = 0;
     long wild = 0;
-    for (var pane : panes(lastSlide(endMs)).entrySet()) {
+    for (var pane : panes(arrivals).entrySet()) {
       for (var group : pane.getValue().groups(query).entrySet()) {
         String time = group.getKey().get(group.getKey().size() - 1);
         if (isWild(time, pane.getKey())) {
