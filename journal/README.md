@@ -22,6 +22,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Handing a partition over without an overlap](handover.md)
 - [Disturbing one node near a close](disturbances.md)
 - [When is a window closed?](window-clock.md)
+- [Windows by arrival, for a topic that producers stamp](windows-by-arrival.md)
 - [The peek: probe for names instead of walking the event](peek.md)
 - [The scan's data: a gate beside each key](scan-layout.md)
 - [A fetch client of Weir's own](fetch-client.md)

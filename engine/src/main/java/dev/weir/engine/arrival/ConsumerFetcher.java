@@ -232,8 +232,6 @@ final class ConsumerFetcher implements AutoCloseable {
     if (next != null) {
       read.add(records.records(partition.name), next.offset());
       partition.position = read.nextOffset();
-    } else if (waitedMs == 0) {
-      return;
     }
     partition.waitedMs += waitedMs;
     OptionalLong lag = consumer.currentLag(partition.name);
@@ -241,7 +239,8 @@ final class ConsumerFetcher implements AutoCloseable {
         Math.max(
             partition.position + lag.orElse(0), knownEnd.applyAsLong(partition.name.partition()));
     // What comes first may have been fetched long ago, so it waits a moment for something newer.
-    boolean isAtEnd = lag.isPresent() && partition.position >= end && partition.waitedMs >= POLL_MS;
+    boolean hasWaited = System.nanoTime() - partition.wantedNs >= POLL_MS * 1_000_000;
+    boolean isAtEnd = lag.isPresent() && partition.position >= end && hasWaited;
     if (isAtEnd || read.bytes() >= partition.wantedBytes) {
       finish(partition, read.finish(end, -1));
     } else if (partition.waitedMs >= PATIENCE_MS) {

@@ -224,6 +224,10 @@ public final class TimeRangeRecount {
     unfound.computeIfPresent(windowMs, (w, left) -> left - batch.nextOffset() + batch.baseOffset());
   }
 
+  private boolean isBeforeCuts(long windowMs) {
+    return manifest.byArrival() && windowMs < history.first().firstWindowMs();
+  }
+
   /** Does nothing if there are no such windows. They come oldest first. */
   private void refuse(List<Long> windowsMs, UnrecountableReason why) {
     if (!windowsMs.isEmpty()) {
@@ -234,7 +238,9 @@ public final class TimeRangeRecount {
               .formatted(
                   Instant.ofEpochMilli(windowsMs.get(0)),
                   Instant.ofEpochMilli(windowsMs.get(windowsMs.size() - 1) + job.windowLengthMs()),
-                  why.explanation()));
+                  isBeforeCuts(windowsMs.get(0))
+                      ? "windows by arrival exist only since the job began"
+                      : why.explanation()));
     }
   }
 }
