@@ -91,6 +91,40 @@ class WindowsByArrivalIT {
     }
   }
 
+  @Test
+  void eventTimeFollowsTheProducersTimestampsAndCountsTheLateAndTheWild() throws Exception {
+    String byRecordTime =
+        JobFile.defaultText().replace("TUMBLE(", "TUMBLE(record_time, ") + "\nlateness: 10s\n";
+    try (Site site = new Site(folder, "60s", byRecordTime);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      long firstMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis() - 40_000);
+      for (int event = 0; event < 400; event++) {
+        send(producer, site, firstMs + event * 10L);
+        if (event == 300) {
+          send(producer, site, firstMs + 5); // Out of order, and in time.
+          send(producer, site, firstMs - 60_000);
+          send(producer, site, firstMs + WILD_MS);
+        }
+      }
+      producer.flush();
+
+      site.startNode("--exact", "--start", "earliest");
+      site.awaitWindowsPast(firstMs + 20_000);
+
+      List<ResultRecord> results = site.results(site.topics().results());
+      assertThat(results.stream().filter(ResultRecord::isRow))
+          .extracting(row -> row.json().at("/measures/impressions/high").asLong())
+          .containsExactly(201L, 200L);
+      assertThat(total(results, "events_late")).isOne();
+      assertThat(total(results, "events_wild")).isOne();
+    }
+  }
+
+  private static long total(List<ResultRecord> results, String count) {
+    return results.stream().mapToLong(record -> record.json().path(count).asLong()).sum();
+  }
+
   private static void send(KafkaProducer<String, String> producer, Site site, long stampMs) {
     var unused = producer.send(new ProducerRecord<>(site.input(), 0, stampMs, null, EVENT));
   }
