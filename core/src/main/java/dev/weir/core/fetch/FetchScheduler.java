@@ -344,13 +344,13 @@ final class FetchScheduler {
         long endsAt =
             log.recordedOffset(cursor.partition(), cursor.windowEndMs()).orElse(Long.MAX_VALUE);
         if (cursor.position() > endsAt) {
-          truncate(cursor, endsAt); // Its partials hold events that belong to the next window.
+          truncate(cursor, endsAt, Loss.PAST_CUT);
         } else if (deliver(arrival, meanwhile, untilMs) && fetched.endsInCorruption()) {
           lose(cursor, fetched.resumeOffset(arrival.fetch().offset()), Loss.CORRUPT);
         }
       }
       case OUT_OF_RANGE -> outOfRange.add(cursor);
-      case DIVERGED -> truncate(cursor, fetched.visibleEnd());
+      case DIVERGED -> truncate(cursor, fetched.visibleEnd(), Loss.TRUNCATED);
       case RETRY -> {}
     }
   }
@@ -396,7 +396,10 @@ final class FetchScheduler {
             Before before = asked.get(cursor);
             Place place = places.get(cursor.partition());
             // A slow broker's answer may come after another's, or after the partition has moved.
+            
             if (place != null
+                && (cursor.isLocated()
+                    || !place.wasTruncatedAway())
                 && cursorGroup.awaits(cursor, before.position(), false)
                 && (cursor.isLocated() || cursor.windowMs() == before.windowMs())) {
               connectionState.moreWaits = true;
@@ -420,7 +423,7 @@ final class FetchScheduler {
     } else if (cursor.position() < place.logStart()) {
       lose(cursor, place.logStart(), Loss.DELETED);
     } else if (cursor.position() > place.visibleEnd()) {
-      truncate(cursor, place.visibleEnd());
+      truncate(cursor, place.visibleEnd(), Loss.TRUNCATED);
     }
     cursor.sawEnd(place.visibleEnd(), log.nowMs());
   }
@@ -430,8 +433,8 @@ final class FetchScheduler {
     cursor.lost(resumeAt, log.nowMs());
   }
 
-  private void truncate(PartitionCursor cursor, long keptTo) {
-    losses.lost(cursor.partition(), keptTo, cursor.position(), Loss.TRUNCATED);
+  private void truncate(PartitionCursor cursor, long keptTo, Loss why) {
+    losses.lost(cursor.partition(), keptTo, cursor.position(), why);
     cursor.truncated(keptTo, log.nowMs());
   }
 }

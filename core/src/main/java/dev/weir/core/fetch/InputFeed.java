@@ -14,7 +14,9 @@ public final class InputFeed {
   public enum Loss {
     CORRUPT,
     DELETED,
-    TRUNCATED
+    TRUNCATED,
+    /** They were added to a window before its cut was recorded, and the cut lies before them. */
+    PAST_CUT
   }
 
   /** Is told of offsets that cannot be read, whose windows will be missing input. */

@@ -45,6 +45,11 @@ public interface InputLog {
     public Place(long offset, long stampMs, long logStart, long visibleEnd) {
       this(offset, stampMs, logStart, visibleEnd, false);
     }
+
+    /** Whether it is a cut that the log no longer reaches, and so no place to start reading. */
+    boolean wasTruncatedAway() {
+      return isRecorded && offset > visibleEnd;
+    }
   }
 
   /**

@@ -199,6 +199,13 @@ final class ReaderThread implements WorkerThread.Task {
               to,
               partition,
               why == InputFeed.Loss.CORRUPT ? "corrupt" : "deleted before they were read");
+      case PAST_CUT ->
+          LOG.warn(
+              "Offsets {} to {} of partition {} were read into a window that was then cut before"
+                  + " them, so it will be missing input. Is a broker's or a producer's clock ahead?",
+              from,
+              to,
+              partition);
       case TRUNCATED ->
           LOG.warn(
               "Partition {} has lost offsets {} to {}, so their windows will be missing input."
