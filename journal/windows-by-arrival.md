@@ -1,0 +1,77 @@
+# Windows by arrival, for a topic that producers stamp
+
+**Problem.** Weir refused any topic without `LogAppendTime`, which is nearly every topic that somebody
+already has. Its proofs also rested on a probe topic with chosen replicas, and on Kafka's non-public
+classes. The plan was to read the end offsets at each boundary and record them once. That left open
+where the difference should live, how a reader can read a window before its cut exists, and what to do
+with a boundary that nobody saw.
+
+## Where the difference lives
+
+Readers, rescue, the count of unread input and the capacity probe already asked the log through one
+interface, `InputLog`. Recounts were moved onto it. `CutInputLog` implements it over a consumer and the
+cuts: it stamps each batch with an estimate of its arrival, and puts a batch of no offsets at each cut,
+which closes an idle window as a later record would. The core needed two additions. A place may be
+*recorded*, and so need no earlier batch to confirm it. And a cursor checks that it has not passed its cut.
+Replay needs no cuts at all, since sampling records name offsets.
+
+## Reading before the cut
+
+| Option | |
+|---|---|
+| Read a window only once it is cut | Ten seconds of work in the 0.7 s after the close |
+| Record safe offsets ten times a second | No clock is trusted, but each node then writes or reads all day, and every read lags a round trip |
+| **Trust the log's clock to 0.1 s, and check** | An offset that could be read 0.1 s before the boundary lies before any end read after it. If that ever fails, the cut shows it, and the window is withdrawn |
+
+The cut is the last stable offset, and not the high watermark. So an open transaction never holds a
+window up, and its events arrive when they become readable.
+
+## A boundary that nobody saw
+
+| Option | |
+|---|---|
+| Flag the windows `missing_input` | Nothing is missing. Totals would stay open for ever, a job's first window would always be flagged, and `--start earliest` could not work |
+| Put the whole outage in one window | In event time, nearly all of it would be late |
+| **Cut by producers' timestamps, and say so** | Right whenever their clocks are, and totals are exact even when they are not |
+
+A broker's search by time stops at the first record that is stamped late enough, so one record from
+the future spoils it until that record expires. Its answer is used only if the record belongs to the
+next window. Otherwise the offsets are bisected on the median of five records.
+
+## What it costs
+
+The pacing job with `--exact` and no recounts, 8 partitions, 41 campaigns and one Kafka 3.9.1 broker.
+The figure is events for each CPU-second of the whole node, over the last 40 s of an 80 s steady load.
+The two nodes of each pair ran at the same time, on a machine with several times more work than cores,
+so read the ratios.
+
+| Load and node | `KafkaConsumer` | Weir's fetcher | Ratio |
+|---|---|---|---|
+| 300,000 a second, 8 reader threads | 436,000 | 803,000 | 0.54 |
+| 300,000 a second, 1 thread | 486,000, and behind | 997,000 | 0.49 |
+| 200,000 a second, 1 thread | 493,000 | 880,000 | 0.56 |
+| 1,000 a second, 8 threads | 0.19 cores | 0.16 cores | |
+@MORE@
+
+That is about 0.9 µs more for each event, where [fetching alone](fetch-client.md) had suggested 0.26.
+In a profile, the consumer's parsing and the copy of each record each took 18% of the samples in Java.
+The copy is slow because a response's objects have left the cache by the time that they are scanned.
+
+**What did not help.** Responses of 1 MB in place of 8 MB, to stay in the cache, gave 421,000 against
+473,000. Ending a read as soon as it reaches the log's end gave 493,000 against 492,000, and was kept
+for making fewer requests. Letting the optimising compiler have the consumer's hot methods gave 486,000
+after 442,000, in runs at different times, which is within this machine's noise.
+
+## What was tried on it
+
+| Trial | Result |
+|---|---|
+| kcat writes to a topic that a default Kafka 3.9.1 broker creates; then `init` and `run` | The first row came 8.4 s after `init` began |
+| A fivefold burst to 500,000 a second on 0.4 CPU | 66 to 72% of offsets were skipped by seeking. Every window was out within 0.4 s, 99.6% of bounds held, and replay was identical |
+| Three nodes, one with a clock 37 s ahead, and three Kafka 4.4 brokers. The cutting node was killed 0.5 s before a boundary, and then paused over one | Another node cut at 126 and 144 ms. The results were exact, and out within 0.3 s |
+| In that run, all nodes paused for 3 s and later killed for 22 s; two partitions added; a broker paused, and another killed | `verify` passed on 6,000,001 events. Each missed boundary was marked. The two broker faults each made one window late, by 1.3 and 2.3 s |
+| Transactions on 120 partitions and three nodes of 0.5 CPU, with one node paused and one killed at a close | Both were rescued, and no input was missing. `verify` passed, and replay was identical. The generator could not keep its schedule |
+| A log truncated under a dead broker; the topic created again; records deleted under a paused node; panes changed from 4 s to 3 s | Each loss was `missing_input`, and its windows were refused a recount. Later windows were exact |
+
+**Not done.** The simulator has no windows by arrival, so the seeded fault runs do not cover them.
+Gateways still follow the job's own results with Weir's fetcher, which works on Kafka 3.9.
