@@ -51,7 +51,6 @@ so read the ratios.
 | 300,000 a second, 1 thread | 486,000, and behind | 997,000 | 0.49 |
 | 200,000 a second, 1 thread | 493,000 | 880,000 | 0.56 |
 | 1,000 a second, 8 threads | 0.19 cores | 0.16 cores | |
-@MORE@
 
 That is about 0.9 µs more for each event, where [fetching alone](fetch-client.md) had suggested 0.26.
 In a profile, the consumer's parsing and the copy of each record each took 18% of the samples in Java.

@@ -396,10 +396,9 @@ final class FetchScheduler {
             Before before = asked.get(cursor);
             Place place = places.get(cursor.partition());
             // A slow broker's answer may come after another's, or after the partition has moved.
-            
+
             if (place != null
-                && (cursor.isLocated()
-                    || !place.wasTruncatedAway())
+                && (cursor.isLocated() || !place.wasTruncatedAway())
                 && cursorGroup.awaits(cursor, before.position(), false)
                 && (cursor.isLocated() || cursor.windowMs() == before.windowMs())) {
               connectionState.moreWaits = true;

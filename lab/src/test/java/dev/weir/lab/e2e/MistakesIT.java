@@ -25,9 +25,10 @@ class MistakesIT {
   @Test
   void sqlThatCannotBeBounded() {
     try (Site site = new Site(folder)) {
-      Path job = site.write("max.yaml", JobFile.defaultText().replace("SUM(", "MAX("));
+      Path job =
+          site.write("distinct.yaml", JobFile.defaultText().replace("SUM(", "COUNT(DISTINCT "));
 
-      assertExplained(site.start("run", "--data-dir", folder, "--job", job), "MAX");
+      assertExplained(site.start("run", "--data-dir", folder, "--job", job), "DISTINCT");
     }
   }
 
