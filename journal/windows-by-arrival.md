@@ -56,9 +56,14 @@ That is about 0.9 µs more for each event, where [fetching alone](fetch-client.m
 In a profile, the consumer's parsing and the copy of each record each took 18% of the samples in Java.
 The copy is slow because a response's objects have left the cache by the time that they are scanned.
 
+The gap is wider under overload, since the consumer's cost is paid for every event that is read, decoded
+or not. With 0.4 CPU each and windows of 6 to 8.6 million events, the consumer read 1.8 to 1.9 million of a
+window and the fetcher 5.6 to 6.9 million. Both skipped the rest, and were on time.
+
 **What did not help.** Responses of 1 MB in place of 8 MB, to stay in the cache, gave 421,000 against
 473,000. Ending a read as soon as it reaches the log's end gave 493,000 against 492,000, and was kept
-for making fewer requests. Letting the optimising compiler have the consumer's hot methods gave 486,000
+for making fewer requests. Fetches of 256 KB for a partition in place of 1 MB, so that a seek wastes less, read
+8% fewer events under overload. Letting the optimising compiler have the consumer's hot methods gave 486,000
 after 442,000, in runs at different times, which is within this machine's noise.
 
 ## What was tried on it
@@ -70,6 +75,7 @@ after 442,000, in runs at different times, which is within this machine's noise.
 | Three nodes, one with a clock 37 s ahead, and three Kafka 4.4 brokers. The cutting node was killed 0.5 s before a boundary, and then paused over one | Another node cut at 126 and 144 ms. The results were exact, and out within 0.3 s |
 | In that run, all nodes paused for 3 s and later killed for 22 s; two partitions added; a broker paused, and another killed | `verify` passed on 6,000,001 events. Each missed boundary was marked. The two broker faults each made one window late, by 1.3 and 2.3 s |
 | Transactions on 120 partitions and three nodes of 0.5 CPU, with one node paused and one killed at a close | Both were rescued, and no input was missing. `verify` passed, and replay was identical. The generator could not keep its schedule |
+| `--start earliest` on two hours of data in 4 partitions, with one timestamp 50 minutes ahead | The node was running after 21 s, and all 720 windows were out within 52 s. Every whole window had its 200 events |
 | A log truncated under a dead broker; the topic created again; records deleted under a paused node; panes changed from 4 s to 3 s | Each loss was `missing_input`, and its windows were refused a recount. Later windows were exact |
 
 **Not done.** The simulator has no windows by arrival, so the seeded fault runs do not cover them.

@@ -1,0 +1,39 @@
+package dev.weir.engine.arrival;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.cut.Cut;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CutJsonTest {
+  /** Cuts are kept for a week, so every later version must go on reading this. */
+  private static final String STORED =
+      "{\"version\":1,\"after\":10000,\"boundary\":20000,\"taken_at\":20004,"
+          + "\"by_timestamps\":false,\"node\":\"a\",\"topic_id\":\"id\",\"partition_count\":3,"
+          + "\"partitions\":[0,2],\"offsets\":[17,5],\"leader_epochs\":[0,4],\"truncated\":[2]}";
+
+  @Test
+  void theStoredFormIsWrittenAndRead() {
+    List<Cut.End> ends = List.of(new Cut.End(0, 17, 0, false), new Cut.End(2, 5, 4, true));
+    Cut cut = new Cut(10_000, 20_000, 20_004, false, "a", "id", 3, ends);
+
+    assertThat(new String(CutJson.write(cut), UTF_8)).isEqualTo(STORED);
+    assertThat(CutJson.parse(STORED.getBytes(UTF_8))).contains(cut);
+  }
+
+  @Test
+  void junkIsPassedOver() {
+    assertThat(
+            List.of(
+                "",
+                "null",
+                "{\"version\":1}",
+                STORED.replace("[0,2]", "[0,3]"),
+                STORED.replace("[17,5]", "[17]"),
+                STORED.replace("[17,5]", "[17,null]"),
+                STORED.replace("\"version\":1", "\"version\":2")))
+        .allMatch(junk -> CutJson.parse(junk.getBytes(UTF_8)).isEmpty());
+  }
+}
