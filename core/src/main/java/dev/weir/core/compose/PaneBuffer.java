@@ -1,6 +1,6 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.wire.Fragments;
+import dev.weir.core.wire.MessageFragments;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -27,7 +27,7 @@ final class PaneBuffer {
 
   private final long mostBytes;
   private final NavigableMap<Long, Held> held = new TreeMap<>();
-  private Fragments fragments = new Fragments();
+  private MessageFragments fragments = new MessageFragments();
   private long bytes;
   private long nextOffset;
   private long wantedMs;
@@ -98,7 +98,7 @@ final class PaneBuffer {
     releasedPaneMs = NONE;
     releasedOffset = NONE;
     settledBeforeMs.clear();
-    fragments = new Fragments();
+    fragments = new MessageFragments();
     return OptionalLong.of(nextOffset);
   }
 

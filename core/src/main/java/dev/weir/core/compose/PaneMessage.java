@@ -4,7 +4,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.UnsampledJob;
-import dev.weir.core.wire.Fragments;
+import dev.weir.core.wire.MessageFragments;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.List;
@@ -84,11 +84,11 @@ public final class PaneMessage {
     return Pane.parse(layout, pane);
   }
 
-  /** The values of its records, which {@link Fragments} joins again. */
+  /** The values of its records, which {@link MessageFragments} joins again. */
   public List<byte[]> toRecords() {
     WireWriter out =
         new WireWriter(pane.length + 64).number(VERSION).number(versionMs).number(paneMs);
-    return Fragments.split(out.text(need.name()).number(settledBeforeMs).bytes(pane).seal());
+    return MessageFragments.split(out.text(need.name()).number(settledBeforeMs).bytes(pane).seal());
   }
 
   public static Optional<PaneMessage> parse(byte[] joined) {

@@ -1,5 +1,6 @@
 package dev.weir.core.cut;
 
+import dev.weir.core.job.WindowArithmetic;
 import java.util.function.LongUnaryOperator;
 
 /**
@@ -14,7 +15,7 @@ public record CutSchedule(long firstWindowMs, LongUnaryOperator paneLengthAt) {
 
   /** The latest boundary that is not after a time. */
   public long boundaryBy(long timeMs) {
-    return timeMs - Math.floorMod(timeMs, paneLengthAt.applyAsLong(timeMs));
+    return WindowArithmetic.floor(timeMs, paneLengthAt.applyAsLong(timeMs));
   }
 
   public long boundaryAfter(long timeMs) {

@@ -49,10 +49,6 @@ public record Windows(Kind kind, long sizeMs, long slideMs, long offsetMs) {
     return new Windows(Kind.CUMULATE, sizeMs, stepMs, 0);
   }
 
-  public Windows withOffset(long otherOffsetMs) {
-    return new Windows(kind, sizeMs, slideMs, otherOffsetMs);
-  }
-
   public long sliceMs() {
     return gcd(sizeMs, slideMs);
   }

@@ -10,13 +10,16 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * The partials that a cursor group of cursors is filling, one for each window that any of them is
- * in. A partial is sent with a span for every cursor that put events in it, so the checkpoints of
- * all the cursors move together.
+ * The partials that a cursor group is filling, one for each window that any of them is in. A
+ * partial is sent with a span for every cursor that put events in it, so the checkpoints of all the
+ * cursors move together.
  */
 final class OpenPartials {
 
-  /** Takes finished partials. The cursors' checkpoints hold once the last of a batch is saved. */
+  /**
+   * Takes finished partials. The cursors' checkpoints become valid once the last partial of a call
+   * is saved.
+   */
   interface Sink {
     void send(BatchScanner.Output output, boolean isLast);
   }
@@ -29,19 +32,20 @@ final class OpenPartials {
   /** A partial is ended early for a head start that is this many times its level. */
   private static final double WORTH_A_NEW_PARTIAL = 1.25;
 
-  /** Each open window may hold a table of all strata. */
+  /** Limits the open windows, since each may hold a table of all strata. */
   private static final int MOST_WINDOWS = 4;
 
   /** Sending a stratum, and merging it, costs about as much as reading a few events. */
   private static final int EVENTS_WORTH_A_STRATUM = 300;
 
-  // How many blocks a window's sampled ranges make. More give narrower bounds, but a partial has an
-  // entry for each stratum in each block, so their number falls as strata grow.
+  // The most blocks into which a window's sampled ranges are grouped. More give narrower bounds,
+  // but a partial has an entry for each stratum in each block, so their number falls as strata
+  // grow.
   private static final int MOST_BLOCKS = 50;
   private static final int FEWEST_BLOCKS = 20;
   private static final int BLOCK_ENTRIES = 100_000;
 
-  /** Each gap costs a span. After so many, a cursor leaves the rest of its window unread. */
+  /** Each gap costs a span. After this many, a cursor leaves the rest of its window unread. */
   private static final int MOST_GAPS = 100;
 
   private static final long MOST_DETAIL_BYTES = 4 << 20;
@@ -50,7 +54,7 @@ final class OpenPartials {
     final List<OffsetSpan> spans = new ArrayList<>();
     BatchScanner scanner;
 
-    // The offsets in its sampled ranges: so far, and when the present block of them began.
+    // The offsets in its sampled ranges: so far, and when the current block began.
     long offsetsInRanges;
     long blockFrom;
   }
@@ -92,7 +96,9 @@ final class OpenPartials {
     return reads;
   }
 
-  /** Ends a sampled range so that what was read of it stands for nothing else. */
+  /**
+   * Ends a sampled range without weighting what was read of it, so that the rest counts as missing.
+   */
   void abandonRange(PartitionCursor cursor, CircularSample arc) {
     if (arc.read() > 0) {
       scanner(cursor.windowMs()).endRange(cursor.partition(), arc.rangeFrom(), arc.read(), 0);
@@ -191,7 +197,7 @@ final class OpenPartials {
                         > WORTH_A_NEW_PARTIAL * s.level());
   }
 
-  /** Whether they must be sent now, to keep memory bounded. */
+  /** Whether the partials must be sent now, to keep memory bounded. */
   boolean areTooMany() {
     return windows.size() > MOST_WINDOWS;
   }

@@ -5,7 +5,7 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
 
 /**
- * A place in one partition, and the window that it is in. It does no I/O: the host asks the log
+ * A position in one partition, and the window that it is in. It does no I/O: the host asks the log
  * what the cursor needs to know, and reports back.
  *
  * <p>A cursor moves in two ways. It takes the batch at its position, or it passes a whole range of
@@ -19,7 +19,10 @@ public final class PartitionCursor {
     static final Searched NOTHING = new Searched(-1, 0, false, false);
   }
 
-  /** A wild timestamp closes windows no faster than the clock does, beyond this. */
+  /**
+   * A timestamp that is further ahead of the clock than this closes windows only as fast as the
+   * clock advances.
+   */
   private static final long MOST_AHEAD_MS = 60_000;
 
   final PartitionGrowthTracker arrivals = new PartitionGrowthTracker();
@@ -46,7 +49,7 @@ public final class PartitionCursor {
   /** Whether the present leader has confirmed that its log leads up to the position. */
   private boolean isConfirmed;
 
-  // The span in hand.
+  // The span that is being read.
   private long from;
   private int epochBeforeFrom;
   private boolean opens;
@@ -55,10 +58,16 @@ public final class PartitionCursor {
   /** Windows that start at or before this may have lost events that nobody counted. */
   private long blindUntilMs = -1;
 
-  /** Where the log was last cut back to. Batches before that say nothing of when the loss ended. */
+  /**
+   * The offset to which the log was last truncated. Batches before it do not show when the loss
+   * ended.
+   */
   private long cutAt;
 
-  /** Whether the last window was closed at this one's start, so no older batch should follow. */
+  /**
+   * Whether the last window was closed exactly at this one's start, in which case no batch with an
+   * older stamp should follow.
+   */
   private boolean startWasProven;
 
   private long readToMs;
@@ -71,12 +80,12 @@ public final class PartitionCursor {
     startAt(at);
   }
 
-  /** Says where its events and spans go from now on. Its span in hand must be empty. */
+  /** Sets the partials to which it reports from now on. Its current span must be empty. */
   void reportTo(OpenPartials newPartials) {
     partials = newPartials;
   }
 
-  /** Ends the span in hand, and carries on elsewhere. */
+  /** Ends the current span, and continues from a checkpoint. */
   void moveTo(Checkpoint at) {
     endSpan();
     startAt(at);
@@ -132,7 +141,10 @@ public final class PartitionCursor {
     return position != Checkpoint.UNLOCATED;
   }
 
-  /** The offsets that were visible when it last heard from the log, and are not passed. */
+  /**
+   * How many offsets it has not yet passed, of those that were visible when it last heard from the
+   * log.
+   */
   public long backlog() {
     return isLocated() ? Math.max(0, arrivals.visibleEnd() - position) : 0;
   }
@@ -167,7 +179,7 @@ public final class PartitionCursor {
   }
 
   /**
-   * Gives an unlocated cursor its place.
+   * Gives an unlocated cursor its position.
    *
    * @param offset the first stamped at or after the window's start, or any earlier one
    * @param logStart the first offset that the log still holds
@@ -175,7 +187,8 @@ public final class PartitionCursor {
   public void located(long offset, long logStart, long nowMs) {
     position = Math.max(offset, logStart);
     if (logStart > 0 && offset <= logStart) {
-      blindUntilMs = nowMs; // What came just before is gone, and may have been in this window.
+      // The records just before this were deleted, and may have been in this window.
+      blindUntilMs = nowMs;
     }
     beginSpan(true);
   }
@@ -189,7 +202,7 @@ public final class PartitionCursor {
   /**
    * Reads the batch at its position.
    *
-   * @return false if it was not taken, and neither will any after it be
+   * @return false if the batch was not taken, in which case no later one will be either
    */
   boolean take(EventBatch batch, boolean decodesAll, long nowMs) {
     isConfirmed = true;
@@ -275,8 +288,9 @@ public final class PartitionCursor {
   }
 
   /**
-   * How many offsets from its position are known to be in the window. None is before it has seen
-   * the window's first batch, or while the leader's log may differ from the one that it has read.
+   * How many offsets from its position are known to be in the window, and so may be skipped. That
+   * is 0 until it has seen the window's first batch, and while the leader's log may differ from the
+   * one that it has read.
    */
   long passable() {
     return isSearchUsable() ? Math.max(0, searched.until() - position) : 0;
@@ -292,7 +306,9 @@ public final class PartitionCursor {
     return searched.windowMs() == windowMs && isLocated() && !isAtStart() && isSameLog;
   }
 
-  /** About how many offsets of its window it has yet to pass, whether or not they have come. */
+  /**
+   * About how many offsets of its window it has not yet passed, including those still to arrive.
+   */
   double leftOfWindow() {
     long heardMs = arrivals.heardMs();
     if (knowsWindowEnd() && position <= searched.until()) {
@@ -326,7 +342,7 @@ public final class PartitionCursor {
   }
 
   /**
-   * Reads what a batch has of the arc's present piece.
+   * Reads the part of a batch that lies in the arc's current piece.
    *
    * @return whether that piece goes on after the batch
    */
@@ -353,7 +369,10 @@ public final class PartitionCursor {
     return batch.nextOffset() < pieceEnd;
   }
 
-  /** Passes the arc's range with as much as has been read, or forgets the arc if nothing has. */
+  /**
+   * Ends the arc, and moves past its range, weighting what was read. If nothing was read, it
+   * forgets the arc.
+   */
   public void endArc() {
     CircularSample ended = arc;
     arc = null;
@@ -365,7 +384,10 @@ public final class PartitionCursor {
     leaveRange();
   }
 
-  /** An arc with a hole is no sample of its range, so all that it has not read is left unread. */
+  /**
+   * Gives up the arc, and leaves the rest of its range unread. An arc with a hole is not a valid
+   * sample.
+   */
   private void abandonArc() {
     CircularSample ended = arc;
     arc = null;
@@ -433,7 +455,7 @@ public final class PartitionCursor {
     beginSpan(true);
   }
 
-  /** Hands the span in hand to its window's partial, if it has anything to say. */
+  /** Adds the current span to its window's partial, unless it has nothing to report. */
   void endSpan() {
     if (arc != null && arc.read() > 0) {
       endArc();
@@ -444,7 +466,7 @@ public final class PartitionCursor {
     }
   }
 
-  /** Tells mergers that the window is still being read, when there is nothing else to tell. */
+  /** Tells mergers that the window is still being read, when there is nothing else to report. */
   void remind() {
     partials.add(windowMs, span(false));
     beginSpan(isAtStart());
@@ -476,7 +498,7 @@ public final class PartitionCursor {
   }
 
   /**
-   * Notes that everything before the span in hand has been sent. A successor must find a loss, or
+   * Notes that everything before the current span has been sent. A successor must find a loss, or
    * the window's start, for itself.
    */
   void markReported() {

@@ -13,10 +13,12 @@ import java.util.function.Predicate;
 /** Lends scanners to a reader's open windows, and counts what they all read. */
 final class ScannerPool implements SampleAllocation {
 
-  /** Two windows are open at a close. A scanner that is used again still has its strata's names. */
+  /**
+   * Two windows are open at a close. Reusing a scanner saves building its table of strata again.
+   */
   private static final int MOST_SPARE = 2;
 
-  /** A reservoir decodes about so many times its capacity in a window. */
+  /** A reservoir decodes about this many times its capacity in a window. */
   private static final double DECODES_PER_CAPACITY = 4;
 
   /** With no plan at all, a reservoir is sized as if no other reader had any of its stratum. */

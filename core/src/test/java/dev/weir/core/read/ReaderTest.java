@@ -336,10 +336,10 @@ class ReaderTest {
         .isNotEqualTo(samplingRecordOf(block(1, 6, window(0))).checksum());
   }
 
-  private static SamplingRecord samplingRecordOf(EventBatch block) {
+  private static SamplingRecord samplingRecordOf(EventBatch batch) {
     BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.LAYOUT));
     scanner.begin(window(0), 1, new LatestSamplePlans(Toy.LAYOUT, 1));
-    scanner.read(0, block, true);
+    scanner.read(0, batch, true);
     OffsetSpan span = new OffsetSpan(0, 0, 6, true, true, false);
     return scanner.finish(new Partial.Header(1, 1, window(0), List.of(span))).samplingRecord();
   }
@@ -555,7 +555,7 @@ class ReaderTest {
   /** The contract's definition of where a window starts; the log's end if it has not. */
   private static long firstOffset(List<EventBatch> log, long timeMs) {
     return log.stream()
-        .filter(block -> block.timestampMs() >= timeMs)
+        .filter(batch -> batch.timestampMs() >= timeMs)
         .mapToLong(EventBatch::baseOffset)
         .findFirst()
         .orElse(log.get(log.size() - 1).nextOffset());

@@ -10,8 +10,8 @@ import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.failover.Claim;
 import dev.weir.core.failover.Heartbeat;
+import dev.weir.core.failover.LedgerClaim;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.job.Windows;
@@ -80,7 +80,9 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
         new RecordKind(
             "pane", Pane.of(pane).toBytes(), bytes -> Pane.parse(counting.layout, bytes)),
         new RecordKind(
-            "pane message", new Fragments().join(fragment, 0).orElseThrow(), PaneMessage::parse),
+            "pane message",
+            new MessageFragments().join(fragment, 0).orElseThrow(),
+            PaneMessage::parse),
         new RecordKind(
             "composer ledger",
             new ComposerLedger(window(1), List.of("q")).toBytes(),
@@ -97,7 +99,8 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
             "ledger", PublicationLedger.startingAt(window(0)).toBytes(), PublicationLedger::parse),
         new RecordKind(
             "plan", SamplePlan.of(new long[] {9}, true, 2, List.of()).toBytes(), SamplePlan::parse),
-        new RecordKind("claim", new Claim("node").toBytes(2), bytes -> Claim.parse(bytes, 2)),
+        new RecordKind(
+            "claim", new LedgerClaim("node").toBytes(2), bytes -> LedgerClaim.parse(bytes, 2)),
         new RecordKind(
             "heartbeat", new Heartbeat("node", true, window(1)).toBytes(), Heartbeat::parse),
         new RecordKind(

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerLog;
-import dev.weir.core.wire.Fragments;
+import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
@@ -153,7 +153,7 @@ final class ComposerConsumer implements AutoCloseable {
   /** It keeps asking for the end, since a new snapshot may erase the one in hand. */
   Optional<byte[]> latestSnapshot() {
     TopicPartition snapshots = topics.snapshots();
-    Fragments fragments = new Fragments();
+    MessageFragments fragments = new MessageFragments();
     Optional<byte[]> latest = Optional.empty();
     Consumer<byte[], byte[]> reader = kafka.consumer(SETTINGS);
     try {

@@ -7,7 +7,7 @@ import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerLog;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
-import dev.weir.core.wire.Fragments;
+import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.DecisionsTopicReader;
@@ -177,7 +177,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   public void save(byte[] snapshot) {
     producer.beginTransaction();
     int number = 0;
-    for (byte[] fragment : Fragments.split(snapshot)) {
+    for (byte[] fragment : MessageFragments.split(snapshot)) {
       send(topics.snapshots(), Integer.toString(number++).getBytes(UTF_8), fragment);
     }
     producer.commitTransaction();

@@ -3,8 +3,8 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
-import dev.weir.core.failover.Claim;
 import dev.weir.core.failover.Heartbeat;
+import dev.weir.core.failover.LedgerClaim;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.PublicationLedger;
@@ -194,7 +194,7 @@ final class ShardConsumer implements AutoCloseable {
   private void hearLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
     newLedgerIn(record).ifPresent(listener::published);
     if (isKeyed(record, TransactionalPublisher.CLAIM_KEY)) {
-      Claim.parse(record.value(), format)
+      LedgerClaim.parse(record.value(), format)
           .ifPresent(claim -> listener.claimed(claim.node(), record.offset()));
     }
   }

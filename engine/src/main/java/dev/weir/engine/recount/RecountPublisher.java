@@ -3,13 +3,13 @@ package dev.weir.engine.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.PaneMessage;
-import dev.weir.core.failover.Claim;
+import dev.weir.core.failover.LedgerClaim;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
-import dev.weir.core.wire.Fragments;
+import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.JobVersionHeader;
@@ -68,7 +68,7 @@ final class RecountPublisher implements AutoCloseable {
   private final int shards;
   private final TopicPartition ledger;
   private final List<TopicPartition> results;
-  private final List<Fragments> paneFragments;
+  private final List<MessageFragments> paneFragments;
   private final Producer<byte[], byte[]> producer;
   private final KafkaConsumer<byte[], byte[]> follower;
 
@@ -91,7 +91,7 @@ final class RecountPublisher implements AutoCloseable {
     ledger = new TopicPartition(topics.recountLedger(), 0);
     results =
         IntStream.range(0, shards).mapToObj(s -> new TopicPartition(topics.results(), s)).toList();
-    paneFragments = Stream.generate(Fragments::new).limit(shards).toList();
+    paneFragments = Stream.generate(MessageFragments::new).limit(shards).toList();
     hasEstimatedRows = new boolean[shards];
     needs = new Need[shards];
     Arrays.fill(needs, Need.NONE);
@@ -120,7 +120,9 @@ final class RecountPublisher implements AutoCloseable {
     producer.initTransactions();
     producer.beginTransaction();
     Future<RecordMetadata> sent =
-        send(CLAIM, new Claim(context.node()).toBytes(context.history().get().latest().format()));
+        send(
+            CLAIM,
+            new LedgerClaim(context.node()).toBytes(context.history().get().latest().format()));
     producer.commitTransaction();
     long claim = KafkaFutures.await(sent).offset();
     recountsId = recountsId(reader);

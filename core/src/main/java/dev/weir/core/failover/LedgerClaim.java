@@ -7,7 +7,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Optional;
 
 /** The record in a ledger that says who has taken the right to write it. */
-public record Claim(String node) {
+public record LedgerClaim(String node) {
 
   private static final int VERSION = 1;
 
@@ -22,11 +22,12 @@ public record Claim(String node) {
   }
 
   /** Empty if it is corrupt, or not of this format. */
-  public static Optional<Claim> parse(byte[] bytes, int jobFormat) {
+  public static Optional<LedgerClaim> parse(byte[] bytes, int jobFormat) {
     if (jobFormat < FIRST_VERSIONED_FORMAT) {
-      return Optional.ofNullable(bytes).map(name -> new Claim(new String(name, UTF_8)));
+      return Optional.ofNullable(bytes).map(name -> new LedgerClaim(new String(name, UTF_8)));
     }
     return WireReader.parse(
-        bytes, in -> in.number() == VERSION ? new Claim(new String(in.bytes(), UTF_8)) : null);
+        bytes,
+        in -> in.number() == VERSION ? new LedgerClaim(new String(in.bytes(), UTF_8)) : null);
   }
 }

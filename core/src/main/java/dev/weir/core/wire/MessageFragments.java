@@ -9,7 +9,7 @@ import java.util.Optional;
  * Carries a message of any length in consecutive records. An instance joins the records of one
  * partition, and passes over whatever is not a whole message.
  */
-public final class Fragments {
+public final class MessageFragments {
 
   private static final int MOST_BYTES = 512 << 10;
 
