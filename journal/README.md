@@ -48,6 +48,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [How much of a broker's fault is Kafka's own](broker-faults.md)
 - [What each fault cost](fault-costs.md)
 - [What may be trusted of Kafka?](trusting-kafka.md)
+- [Changing a running job, and upgrading it](changing-a-job.md)
 
 ## Recounts
 

@@ -61,7 +61,12 @@ final class DoctorCommand implements Callable<Integer> {
         topic == null && manifest.isPresent() ? manifest.get().job().topic() : likelyInput;
     boolean byArrival = manifest.map(JobManifest::byArrival).orElse(true);
     int shards = manifest.map(JobManifest::shards).orElse(1);
-    List<TopicSpec> own = new ArrayList<>(TopicSpec.all(topics, shards, byArrival));
+    List<TopicSpec> own =
+        new ArrayList<>(
+            TopicSpec.all(
+                topics.ofVersion(manifest.map(JobManifest::jobVersion).orElse(1)),
+                shards,
+                byArrival));
     if (manifest.isPresent() && manifest.get().job().composes()) {
       own.addAll(TopicSpec.ofComposers(topics, shards));
     }
