@@ -43,6 +43,7 @@ class SheddingTest {
   private long pauseAtMs = Long.MAX_VALUE;
   private long pauseMs;
   private long halfSpeedUntilMs;
+  private long slowLinkUntilMs;
   private long fetchedOffsets;
   private long ids;
   private Predicate<EventBatch> decodable = batch -> true;
@@ -89,6 +90,17 @@ class SheddingTest {
 
     assertThat(partials()).allMatch(partial -> partial.ranges().isEmpty());
     assertOnTime();
+  }
+
+  @Test
+  void aReaderThatHadToSkipStopsOnceItsLinkIsFastAgain() {
+    slowLinkUntilMs = window(1) + 2000;
+    play(new Random(1), 0, 1.3);
+
+    assertThat(partials()).anyMatch(partial -> !partial.ranges().isEmpty());
+    assertThat(partials())
+        .filteredOn(partial -> partial.windowMs() == window(2))
+        .allMatch(partial -> partial.ranges().isEmpty());
   }
 
   @Test
@@ -220,7 +232,7 @@ class SheddingTest {
         double tookMs = (double) fetch(reader, live, cursor) / (speed * EVENTS_PER_MS);
         tookMs *= nowMs < halfSpeedUntilMs ? 2 : 1;
         busyMs += tookMs;
-        nowMs += tookMs;
+        nowMs += tookMs * (nowMs < slowLinkUntilMs ? 1.7 : 1);
         if (nowMs >= pauseAtMs) {
           nowMs += pauseMs;
           pauseAtMs = Long.MAX_VALUE;
