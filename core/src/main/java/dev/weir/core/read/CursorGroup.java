@@ -160,6 +160,10 @@ public final class CursorGroup {
     return pace.decodesAll();
   }
 
+  boolean hasSkippedSince(long timeMs) {
+    return pace.hasSkippedSince(timeMs);
+  }
+
   boolean isSkipping(long nowMs) {
     return pace.isSkipping(nowMs);
   }

@@ -61,6 +61,9 @@ final class LoadShedder {
   /** The share of the lag allowed at a close that a reader in a lasting overload aims at. */
   private static final double USUAL_LAG = 0.33;
 
+  /** A turn wastes a batch and a half, so it reads at least this many. */
+  private static final double LEAST_BATCHES = 2;
+
   /** A reader decodes everything again once that would take less than this share of its time. */
   private static final double EXACT_FITS_BELOW = 0.85;
 
@@ -91,7 +94,11 @@ final class LoadShedder {
 
   /** Whether it has skipped offsets in the last few rounds. */
   boolean isSkipping(long nowMs) {
-    return nowMs - skippedMs < 5 * schedule.roundMs();
+    return hasSkippedSince(nowMs - 5 * schedule.roundMs());
+  }
+
+  boolean hasSkippedSince(long timeMs) {
+    return skippedMs > timeMs;
   }
 
   /** A cursor that skipped only a little of the last window tries to read the next in full. */
@@ -127,7 +134,7 @@ final class LoadShedder {
       needed += needs[i];
       soonestMs = Math.min(soonestMs, leftMs);
     }
-    roundMs = Math.min(longestRoundMs, Math.max(schedule.roundMs() / 4.0, soonestMs / 4));
+    roundMs = Math.min(longestRoundMs, Math.max(shortestRoundMs(), soonestMs / 4));
     double speed = lastingSpeed(ready.get(0));
     for (int i = 0; i < needs.length; i++) {
       ready.get(i).pace.share = Math.max(needs[i] / needed, LEAST_SHARE / needs.length);
@@ -216,7 +223,7 @@ final class LoadShedder {
    * @param fit the share of its quota that its connection can carry in a round
    */
   Turn plan(PartitionCursor cursor, double fit, long nowMs) {
-    double quota = Math.max(fit * quota(cursor), cursor.arrivals.blockOffsets());
+    double quota = Math.max(fit * quota(cursor), LEAST_BATCHES * cursor.arrivals.blockOffsets());
     if (!isBehind(cursor, nowMs)) {
       return new Turn(1 + (long) quota, 1 + (long) quota);
     }
@@ -284,7 +291,7 @@ final class LoadShedder {
     }
     // The older a backlog, the sooner it must go; but after a pause it is not all thinned at once.
     double ageMs = (double) (nowMs - cursor.readToMs());
-    double withinMs = Math.max(OLDEST_BACKLOG * soonMs - ageMs, 0.4 * ageMs);
+    double withinMs = Math.max(OLDEST_BACKLOG * soonMs - ageMs, 0.7 * ageMs);
     return Math.min(keep, lasting * withinMs / (1 + (double) cursor.backlog()));
   }
 
@@ -319,6 +326,11 @@ final class LoadShedder {
         + (double) (nowMs - cursor.arrivals.heardMs());
   }
 
+  /** Shorter rounds would spend a small node's last moments before a close on their fixed costs. */
+  private double shortestRoundMs() {
+    return schedule.roundMs() / 2.0;
+  }
+
   /** The lag that is tolerated before a cursor counts as behind. */
   private double slackMs() {
     return fixedDueMs != null ? 0 : schedule.readerLagMs() / 2.0;
@@ -344,6 +356,6 @@ final class LoadShedder {
           (double) cursor.windowEndMs()
               + Math.min(latestMs, Math.max(USUAL_LAG * latestMs, wantedMs));
     }
-    return Math.max(schedule.roundMs() / 4.0, dueMs - (double) nowMs);
+    return Math.max(shortestRoundMs(), dueMs - (double) nowMs);
   }
 }

@@ -100,6 +100,7 @@ public final class Reader {
   private final CursorGroup rescue;
 
   private long settledBeforeMs;
+  private boolean sharesCoreWithPublisher;
   private long tickedMs;
   private long beginMs;
   private long endMs = Long.MAX_VALUE;
@@ -278,7 +279,7 @@ public final class Reader {
     boolean isRescueStuck = nowMs - Math.max(rescueBeganMs, rescue.deliveredMs()) > 2 * roundMs;
     rescue.choose(cursor -> !isOwnFirst, roundMs / 4, nowMs);
     boolean hasBegun = nowMs >= beginMs;
-    live.choose(c -> hasBegun && (c.windowMs() <= rescuedMs || isRescueStuck), roundMs, nowMs);
+    live.choose(c -> hasBegun && (c.windowMs() <= rescuedMs || isRescueStuck) && !givesWay(c, nowMs), roundMs, nowMs);
 
     boolean isSpare = live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
     boolean isLatesTurn =
@@ -311,6 +312,21 @@ public final class Reader {
         && cursor.windowEndMs() != closedMs
         && settledBeforeMs < closedMs
         && nowMs - closedMs < Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 5);
+  }
+
+  /** Says whether a merger that publishes results has no other core than this reader's. */
+  public void shareCoreWithPublisher(boolean shares) {
+    sharesCoreWithPublisher = shares;
+  }
+
+  /**
+   * A reader that skips would take half of the CPU that the last window's merge is waiting for. It
+   * loses nothing by beginning the next window after that, since the work is the same.
+   */
+  private boolean givesWay(PartitionCursor cursor, long nowMs) {
+    return sharesCoreWithPublisher
+        && live.hasSkippedSince(cursor.windowMs() - schedule.readerLagMs())
+        && isOtherWindowClosing(cursor, nowMs);
   }
 
   /** Whether it is time to {@link #readPast} whatever holds up a cursor that can see no more. */

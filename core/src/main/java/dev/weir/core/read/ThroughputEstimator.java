@@ -14,6 +14,7 @@ final class ThroughputEstimator {
 
   private static final double HALF_LIFE_MS = 500;
   private static final double SHORT_HALF_LIFE_MS = 150;
+  private static final double STEADY_HALF_LIFE_MS = 2000;
   private static final double LONG_HALF_LIFE_MS = 10_000;
 
   /** A longer tick was a pause, which says nothing of the speed after it. */
@@ -48,6 +49,10 @@ final class ThroughputEstimator {
   private final Mean recentEventMs = new Mean(0.005, HALF_LIFE_MS);
 
   private final Mean recentlyDecoded = new Mean(1, HALF_LIFE_MS);
+
+  // The same two, over a few seconds.
+  private final Mean steadyEventMs = new Mean(0.005, STEADY_HALF_LIFE_MS);
+  private final Mean steadilyDecoded = new Mean(1, STEADY_HALF_LIFE_MS);
 
   // The share decoded while sampling.
   private final Mean decodedNow = new Mean(0.5, SHORT_HALF_LIFE_MS);
@@ -102,6 +107,8 @@ final class ThroughputEstimator {
       double eventMs = Math.max(1e-3, shareOfTick * countedMs) / (double) events;
       regress(share, eventMs, countedMs);
       recentEventMs.add(eventMs, (double) events, countedMs);
+      steadyEventMs.add(eventMs, (double) events, countedMs);
+      steadilyDecoded.add(share, (double) events, countedMs);
       recentlyDecoded.add(share, (double) events, countedMs);
       if (sampled > 0) {
         reservoirCapacity.add(decodedTimesLevel / (double) sampled, (double) sampled, countedMs);
@@ -142,7 +149,9 @@ final class ThroughputEstimator {
             * (elapsedShare < 1
                 ? elapsedShare * StrictMath.log(elapsedShare) / (elapsedShare - 1)
                 : 1);
-    return speedAt(decodesAll ? 1 : Math.min(falling, decodedUsually.value));
+    double share = decodesAll ? 1 : Math.min(falling, decodedUsually.value);
+    // A close or a collection slows the last half second, and says little of the seconds to come.
+    return Math.max(speedAt(share), speedAt(share, steadyEventMs, steadilyDecoded));
   }
 
   /** How many decodes it has time for, beside scanning so many events. It may be negative. */
@@ -162,7 +171,11 @@ final class ThroughputEstimator {
 
   /** Its speed if it decodes a given share of the events. */
   double speedAt(double shareDecoded) {
-    double scanMs = recentEventMs.value / (1 + decodeScans * recentlyDecoded.value);
+    return speedAt(shareDecoded, recentEventMs, recentlyDecoded);
+  }
+
+  private double speedAt(double shareDecoded, Mean eventMs, Mean decodedInThose) {
+    double scanMs = eventMs.value / (1 + decodeScans * decodedInThose.value);
     return 1 / (scanMs * (1 + decodeScans * shareDecoded));
   }
 

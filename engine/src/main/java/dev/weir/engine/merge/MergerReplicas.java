@@ -6,7 +6,7 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** A node's merger role: two threads for each shard of which it has a replica. For any thread. */
@@ -25,7 +25,7 @@ public final class MergerReplicas implements AutoCloseable {
   private final NodeContext context;
   private final MergerMetrics metrics;
   private final long startedMs;
-  private final Map<Integer, Running> running = new TreeMap<>();
+  private final Map<Integer, Running> running = new ConcurrentSkipListMap<>();
 
   // Started with the first shard, since a node may never have one.
   private WindowOffsetLookups offsetLookups;
@@ -96,6 +96,11 @@ public final class MergerReplicas implements AutoCloseable {
 
   public synchronized List<Integer> publishing() {
     return shards().stream().filter(shard -> running.get(shard).replica().state().leads()).toList();
+  }
+
+  /** Whether it publishes any shard. This never blocks, so a reader thread may ask. */
+  public boolean isPublishing() {
+    return running.values().stream().anyMatch(each -> each.replica().state().leads());
   }
 
   public synchronized double rowsKeptShare() {

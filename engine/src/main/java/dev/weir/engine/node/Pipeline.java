@@ -47,8 +47,8 @@ final class Pipeline implements LivePipelineState, AutoCloseable {
     context = node.ofVersion(version, control, bulk);
     plans = new SamplePlanFollower(context);
     closers.push(context.start("plans", plans)::close);
-    readerThreads = new ReaderThreads(context, cpu, plans);
     replicas = new MergerReplicas(context);
+    readerThreads = new ReaderThreads(context, cpu, plans, replicas::isPublishing);
     warmUp = new JitWarmUp(context, cpu, plans, isWarm);
     closers.push(context.start("warm-up", warmUp)::close);
     membership = new GroupMembership(context, offer, readerThreads, replicas, plans, warmUp);

@@ -25,6 +25,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
@@ -45,6 +46,7 @@ final class ReaderThread implements WorkerThread.Task {
    * What a node's reader threads share.
    *
    * @param readerThreads how many are in use
+   * @param publishes whether a merger on this node publishes results
    * @param room how many strata a partial may hold
    * @param onSaved hears of checkpoints that may be committed
    */
@@ -52,6 +54,7 @@ final class ReaderThread implements WorkerThread.Task {
       CpuLimit cpu,
       IntSupplier readerThreads,
       Supplier<LatestSamplePlans> plans,
+      BooleanSupplier publishes,
       int room,
       Consumer<Map<Integer, Checkpoint>> onSaved,
       long outboxBytes) {}
@@ -222,6 +225,7 @@ final class ReaderThread implements WorkerThread.Task {
     LatestSamplePlans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
     reader.endAt(endMs.getAsLong());
+    reader.shareCoreWithPublisher(shared.cpu().cpus() <= 1 && shared.publishes().getAsBoolean());
     reader.tick(tickedMs, busyShare);
     stats = reader.stats();
     demand =

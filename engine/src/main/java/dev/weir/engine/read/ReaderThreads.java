@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -58,14 +59,19 @@ public final class ReaderThreads implements AutoCloseable {
   private final Map<Integer, Checkpoint> handedOver = new HashMap<>();
   private volatile int readerThreadsInUse = 1;
 
-  public ReaderThreads(NodeContext context, CpuLimit cpu, Supplier<LatestSamplePlans> plans) {
+  /**
+   * Starts with no thread.
+   *
+   * @param publishes whether a merger on this node publishes results
+   */
+  public ReaderThreads(NodeContext context, CpuLimit cpu, Supplier<LatestSamplePlans> plans, BooleanSupplier publishes) {
     this.context = context;
     mostReaderThreads = readerThreadsFor(cpu.cpus());
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostReaderThreads;
     int room = roomFor(context.layout(), context.manifest().shards(), mostReaderThreads);
     shared =
         new ReaderThread.Shared(
-            cpu, () -> readerThreadsInUse, plans, room, this::reached, outboxBytes);
+            cpu, () -> readerThreadsInUse, plans, publishes, room, this::reached, outboxBytes);
   }
 
   private static int readerThreadsFor(double cpus) {

@@ -34,7 +34,7 @@ final class DryRun implements AutoCloseable {
   DryRun(
       NodeContext real, CpuLimit cpu, Supplier<LatestSamplePlans> plans, List<Integer> partitions) {
     context = real.withProducer(new DiscardingProducer(this::keep));
-    readerThreads = new ReaderThreads(context, cpu, plans);
+    readerThreads = new ReaderThreads(context, cpu, plans, () -> false);
     Checkpoint now = Checkpoint.startOf(context.layout().job().windowOf(context.clock().nowMs()));
     partitions.forEach(partition -> readerThreads.assign(partition, now));
   }
