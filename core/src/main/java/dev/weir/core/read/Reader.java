@@ -279,7 +279,10 @@ public final class Reader {
     boolean isRescueStuck = nowMs - Math.max(rescueBeganMs, rescue.deliveredMs()) > 2 * roundMs;
     rescue.choose(cursor -> !isOwnFirst, roundMs / 4, nowMs);
     boolean hasBegun = nowMs >= beginMs;
-    live.choose(c -> hasBegun && (c.windowMs() <= rescuedMs || isRescueStuck) && !givesWay(c, nowMs), roundMs, nowMs);
+    live.choose(
+        c -> hasBegun && (c.windowMs() <= rescuedMs || isRescueStuck) && !givesWay(c, nowMs),
+        roundMs,
+        nowMs);
 
     boolean isSpare = live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
     boolean isLatesTurn =

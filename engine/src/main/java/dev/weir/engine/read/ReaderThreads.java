@@ -64,7 +64,11 @@ public final class ReaderThreads implements AutoCloseable {
    *
    * @param publishes whether a merger on this node publishes results
    */
-  public ReaderThreads(NodeContext context, CpuLimit cpu, Supplier<LatestSamplePlans> plans, BooleanSupplier publishes) {
+  public ReaderThreads(
+      NodeContext context,
+      CpuLimit cpu,
+      Supplier<LatestSamplePlans> plans,
+      BooleanSupplier publishes) {
     this.context = context;
     mostReaderThreads = readerThreadsFor(cpu.cpus());
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostReaderThreads;
