@@ -63,7 +63,7 @@ first sentence of its comment, and 184 were changed. The misses had three causes
 
 Many variables still bore the names that their classes had before the first round, such as `pace` for a
 `LoadShedder` and `founding` for a `JobBootstrap`. Those were renamed too, and about 500 comments were
-rewritten. Words that the formulas define, such as arm, reach and phantom, stay in the glossary.
+rewritten. An *arc* became a circular sample, and a *layout* a compiled job. Words that the formulas define, such as arm, reach and phantom, stay in the glossary.
 
 ## Old names
 
@@ -147,3 +147,21 @@ The second round moved `engine.kafka` to `kafka` and `engine.log` to `kafka.log`
 | `query.format` | ValueReader → `FullEventReader` |
 | `query.json` | Escapes → `JsonEscapes`, IllegalValue → `IllegalValueLocation`, LongWords → `SwarBytes`, NameFourGrams → `MemberNameFourGrams` |
 | `query.sql` | Schema → `SqlTableSchema`, Grouping → `GroupByFields` |
+
+Classes that were written during that round were read in the same way:
+
+| Package | Renamed |
+|---|---|
+| `core.compose` | Absence → `AbsentGroupAllowance`, Arrivals → `PaneInputCounts`, ArrivalHistory → `PaneInputHistory`, Slice → `SliceTotals`, Pane → `PaneResult`, PaneShape → `PaneColumns`, RowValue → `IntervalValue` |
+| `core.cut` | PlacedBatch → `ArrivalTimedBatch` |
+| `core.failover` | Claim → `LedgerClaim` |
+| `core.job` | Windows → `WindowSpec` |
+| `core.wire` | Fragments → `MessageFragments` |
+| `engine.arrival` | PartitionRead → `PolledBatchCollector`, ArrivalInput → `ArrivalWindowInput` |
+| `engine.node` | PatientProducers → `RetryingProducers`, JobFileRequest → `StartupJobFileHandler` |
+| `engine.recount` | LiveWork → `LivePipelineState`, BilledRange → `VersionedRecountRange`, ComposedBill → `ComposedRangeRecount` |
+| `gateway.store` | Horizons → `RetentionHorizons` |
+| `query` | SlotFinder → `EventTimeSlotFinder`, TableSettings → `TableSettingsParser` |
+| `query.binary` | BinaryMembers → `BinaryMemberReader` |
+| `query.sql` | Variance → `VarianceRewriter`, FlinkSpelling → `FlinkSyntaxRewriter`, LookupRow → `LookupRowFormula`, LookupColumn → `LookupColumnFormula` |
+| `tools.traffic` | Example → `ExampleJob` |

@@ -27,11 +27,11 @@ public final class Toy {
   public static final long WINDOW_MS = 10_000;
   public static final long FIRST_MS = 1_800_000_000_000L;
   public static final long CAP = 1_000_000;
-  public static final CompiledJob LAYOUT = layout(WINDOW_MS);
+  public static final CompiledJob COMPILED = compiled(WINDOW_MS);
 
   private Toy() {}
 
-  public static CompiledJob layout(long windowMs) {
+  public static CompiledJob compiled(long windowMs) {
     Measure sum = Measure.of("sum", new Aggregate(0, Condition.ALWAYS));
     Query query = new Query("toy", List.of(), Condition.ALWAYS, List.of(sum), 0.01, 0.95, 2000);
     List<Field> fields = List.of(Field.integer("offset", 0, CAP));
@@ -62,9 +62,9 @@ public final class Toy {
     return (double) LongStream.range(from, to).sum();
   }
 
-  public static BatchScanner.Setup scanning(CompiledJob layout) {
+  public static BatchScanner.Setup scanning(CompiledJob compiled) {
     return new BatchScanner.Setup(
-        layout, new OffsetDecoder(), 1, 1, (partition, offset, why) -> {});
+        compiled, new OffsetDecoder(), 1, 1, (partition, offset, why) -> {});
   }
 
   public static EventBatch block(long from, long to, long timestampMs) {
@@ -82,8 +82,8 @@ public final class Toy {
   }
 
   public static Partial partial(Partial.Header header) {
-    BatchScanner scanner = new BatchScanner(scanning(LAYOUT));
-    scanner.begin(header.windowMs(), 1, new LatestSamplePlans(LAYOUT, 1));
+    BatchScanner scanner = new BatchScanner(scanning(COMPILED));
+    scanner.begin(header.windowMs(), 1, new LatestSamplePlans(COMPILED, 1));
     for (OffsetSpan span : header.spans()) {
       scanner.read(span.partition(), block(span.from(), span.to(), header.windowMs()), true);
     }

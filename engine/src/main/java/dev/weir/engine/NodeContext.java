@@ -19,7 +19,7 @@ import org.apache.kafka.clients.producer.Producer;
  */
 public record NodeContext(
     String node,
-    CompiledJob layout,
+    CompiledJob compiled,
     JobManifest manifest,
     JobHistoryFollower history,
     boolean exact,
@@ -39,7 +39,7 @@ public record NodeContext(
   public NodeContext withProducer(Producer<byte[], byte[]> other) {
     return new NodeContext(
         node,
-        layout,
+        compiled,
         manifest,
         history,
         exact,

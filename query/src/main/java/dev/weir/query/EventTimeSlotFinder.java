@@ -4,7 +4,7 @@ import dev.weir.core.job.Decoder.KafkaRecord;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlot;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import java.util.Arrays;
 
 /**
@@ -16,7 +16,7 @@ final class EventTimeSlotFinder {
   private static final int NEAR_SLICES = 64;
 
   private final EventTime rule;
-  private final Windows windows;
+  private final WindowSpec windows;
   private final int timeField;
   private final long sliceMs;
   private final long paneLengthMs;

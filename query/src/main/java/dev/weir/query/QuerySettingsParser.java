@@ -5,7 +5,7 @@ import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RowExpression;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.query.message.SpellingSuggestions;
 import dev.weir.query.sql.SqlException;
 import dev.weir.query.sql.SqlQuery;
@@ -61,7 +61,7 @@ final class QuerySettingsParser {
 
   /** Whether a pane's result is already the query's, so that it needs no second stage. */
   private static boolean isPane(Composition query, long paneMs) {
-    return query.equals(Composition.of(query.stated(), Windows.tumble(paneMs)));
+    return query.equals(Composition.of(query.stated(), WindowSpec.tumble(paneMs)));
   }
 
   private static Optional<Long> wholeSeconds(JobFileSetting file, String name) {

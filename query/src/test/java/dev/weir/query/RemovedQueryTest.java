@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.JobVersions;
-import dev.weir.core.compose.Pane;
+import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Result;
 import java.util.ArrayList;
@@ -53,7 +53,7 @@ class RemovedQueryTest {
     while (composer.nextPaneMs() < CHANGED_MS) {
       var pane =
           new Result(composer.nextPaneMs(), 0, 0, 0, 0, OptionalLong.of(0), 0, 0, List.of(empty));
-      closed.addAll(composer.add(List.of(Pane.of(pane))));
+      closed.addAll(composer.add(List.of(PaneResult.of(pane))));
     }
     return closed.stream().filter(each -> each.endMs() > START_MS).toList();
   }

@@ -7,7 +7,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.RowCondition;
 import dev.weir.core.job.RowExpression;
 import dev.weir.core.job.TopN;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -35,7 +35,7 @@ final class CompositionExplanation {
     return explanation.lines;
   }
 
-  private void describeWindows(Windows windows) {
+  private void describeWindows(WindowSpec windows) {
     String size = JobExplanation.duration(windows.sizeMs());
     String slide = JobExplanation.duration(windows.slideMs());
     String shape =

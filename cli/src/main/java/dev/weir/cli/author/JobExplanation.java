@@ -8,7 +8,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RowExpression;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.query.Decoders;
 import java.math.BigDecimal;
@@ -17,22 +17,22 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
-/** Says in words what a job will do under load, from the layout that its nodes would use. */
+/** Says in words what a job will do under load, from the compiled job that its nodes would use. */
 public final class JobExplanation {
 
   private final Job job;
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final List<String> lines = new ArrayList<>();
 
   private JobExplanation(Job job) {
     this.job = job;
-    layout = new CompiledJob(job);
+    compiled = new CompiledJob(job);
   }
 
   public static String of(Job job) {
     JobExplanation explanation = new JobExplanation(job);
     explanation.describeJob();
-    explanation.layout.outputs().forEach(explanation::describeQuery);
+    explanation.compiled.outputs().forEach(explanation::describeQuery);
     return String.join("\n", explanation.lines);
   }
 
@@ -69,7 +69,7 @@ public final class JobExplanation {
     Composition composition =
         query
             .composition()
-            .orElseGet(() -> Composition.of(query, Windows.tumble(job.windowLengthMs())));
+            .orElseGet(() -> Composition.of(query, WindowSpec.tumble(job.windowLengthMs())));
     Query stated = composition.stated();
     lines.add("");
     lines.add(
@@ -141,7 +141,7 @@ public final class JobExplanation {
   private String describe(Aggregate aggregate, CompiledJob.Output output) {
     CompiledJob.Source source = output.sources().get(output.sourceOf().get(aggregate));
     if (aggregate.field() == Aggregate.COUNT) {
-      return job.keyGivesStratum() && layout.terms().get(source.term()).knownFromKey()
+      return job.keyGivesStratum() && compiled.terms().get(source.term()).knownFromKey()
           ? "a count, taken from the keys, so exact until ranges are skipped."
           : "a count, estimated from the events that are decoded.";
     }

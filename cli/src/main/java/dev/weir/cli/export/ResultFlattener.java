@@ -14,7 +14,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.kafka.JsonRecords;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -104,7 +104,7 @@ public final class ResultFlattener {
     if (byArrival) {
       copy(Type.STRING, "cut_by");
     }
-    sharesStarts = ResultSchedule.of(job, query).windows().kind() == Windows.Kind.CUMULATE;
+    sharesStarts = ResultSchedule.of(job, query).windows().kind() == WindowSpec.Kind.CUMULATE;
     schema = withSchema ? Optional.of(schema()) : Optional.empty();
   }
 

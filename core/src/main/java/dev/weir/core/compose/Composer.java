@@ -43,8 +43,8 @@ public final class Composer {
   private long nextPaneMs;
 
   /** For a job that is never changed, and whose first pane starts at this time. */
-  public Composer(CompiledJob layout, int shards, long firstPaneMs) {
-    this(JobVersions.of(layout, firstPaneMs), shards);
+  public Composer(CompiledJob compiled, int shards, long firstPaneMs) {
+    this(JobVersions.of(compiled, firstPaneMs), shards);
   }
 
   public Composer(JobVersions versions, int shards) {
@@ -56,7 +56,7 @@ public final class Composer {
     this.shards = shards;
     this.mostBytes = mostBytes;
     Version first = versions.at(0);
-    begin(first, first.firstMs() + Composition.leadInMs(first.layout().job()));
+    begin(first, first.firstMs() + Composition.leadInMs(first.compiled().job()));
   }
 
   /** The windows that end by {@code startedMs} are not owed. */
@@ -65,9 +65,11 @@ public final class Composer {
     nextPaneMs = next.firstMs();
     queries = new LinkedHashMap<>();
     List<CompiledJob.Output> composed =
-        next.layout().outputs().stream().filter(o -> o.query().composition().isPresent()).toList();
+        next.compiled().outputs().stream()
+            .filter(o -> o.query().composition().isPresent())
+            .toList();
     for (CompiledJob.Output output : composed) {
-      PaneShape shape = new PaneShape(next.layout(), output);
+      PaneColumns shape = new PaneColumns(next.compiled(), output);
       queries.put(
           output.query().name(),
           new QueryComposer(shape, shards, mostBytes / composed.size(), nextPaneMs, startedMs));
@@ -101,19 +103,19 @@ public final class Composer {
   /** Begins at a later pane. Only the windows that open from then on will be right. */
   public void skipTo(long paneMs) {
     advanceTo(paneMs);
-    nextPaneMs = Math.max(nextPaneMs, version.layout().job().windowOf(paneMs));
+    nextPaneMs = Math.max(nextPaneMs, version.compiled().job().windowOf(paneMs));
     queries.values().forEach(query -> query.skipTo(nextPaneMs));
   }
 
   /** Takes every shard's result for the next pane, and gives the windows that close with it. */
-  public List<ComposedWindow> add(List<Pane> panes) {
+  public List<ComposedWindow> add(List<PaneResult> panes) {
     return add(panes, Demand.ALL);
   }
 
   /** The same, for only some windows. */
-  public List<ComposedWindow> add(List<Pane> panes, Demand demand) {
+  public List<ComposedWindow> add(List<PaneResult> panes, Demand demand) {
     long paneMs = nextPaneMs();
-    nextPaneMs = paneMs + version.layout().job().windowLengthMs();
+    nextPaneMs = paneMs + version.compiled().job().windowLengthMs();
     List<ComposedWindow> closed = new ArrayList<>();
     for (QueryComposer query : queries.values()) {
       query.add(paneMs, panes);
@@ -128,7 +130,7 @@ public final class Composer {
   /** Whether the version has just ended, and the next composes no query of this name. */
   private boolean hasNoSuccessor(QueryComposer query) {
     Version next = versions.at(nextPaneMs);
-    return next.firstMs() != version.firstMs() && !next.layout().job().composes(query.name());
+    return next.firstMs() != version.firstMs() && !next.compiled().job().composes(query.name());
   }
 
   /** Does what it can of the next closes now, so that they are quicker. */

@@ -119,7 +119,7 @@ public final class ComposerReplica {
 
   /** False while all is published and the job's latest version has no composed query. */
   public boolean hasWork() {
-    return composer == null || !inHand.isEmpty() || composer.version().layout().job().composes();
+    return composer == null || !inHand.isEmpty() || composer.version().compiled().job().composes();
   }
 
   private void restore(Optional<byte[]> snapshot) {
@@ -168,13 +168,13 @@ public final class ComposerReplica {
 
   private boolean addNextPane() {
     inbox.follow(composer, log);
-    Optional<List<Pane>> next = inbox.next(log.nowMs());
+    Optional<List<PaneResult>> next = inbox.next(log.nowMs());
     if (next.isEmpty()) {
       return false;
     }
     panesSinceSnapshot++;
     bytesUntilSnapshot -= inbox.bytesOfNext();
-    inHandClosedMs = composer.nextPaneMs() + composer.version().layout().job().windowLengthMs();
+    inHandClosedMs = composer.nextPaneMs() + composer.version().compiled().job().windowLengthMs();
     long beganMs = log.nowMs();
     inHand = composer.add(next.get(), this::isWanted);
     // The leader needs about as long as this replica did to build the windows, and as long again to
@@ -184,7 +184,7 @@ public final class ComposerReplica {
   }
 
   private boolean isWanted(long paneEndMs, boolean wasInexact) {
-    Job.Recounts setting = setup.versions().at(paneEndMs - 1).layout().job().recounts();
+    Job.Recounts setting = setup.versions().at(paneEndMs - 1).compiled().job().recounts();
     boolean needsRecount = wasInexact && setting != Job.Recounts.OFF;
     return paneEndMs > publishedToMs && (needsRecount || !setup.ofRecounts());
   }

@@ -5,7 +5,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.RowCondition;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.ExactTotals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ public final class ExactWindows {
   public record Period(long fromMs, long toMs, Map<List<String>, List<BigDecimal>> rows) {}
 
   private final Composition composition;
-  private final Windows windows;
+  private final WindowSpec windows;
   private final long firstEndMs;
   private final long lastEndMs;
 

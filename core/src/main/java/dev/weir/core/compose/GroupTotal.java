@@ -34,10 +34,10 @@ final class GroupTotal {
 
   private static final int MOMENTS = 3;
 
-  private final PaneShape shape;
+  private final PaneColumns shape;
   private final double[] sums;
 
-  /** By measure, the largest {@linkplain Absence allowance}. */
+  /** By measure, the largest {@linkplain AbsentGroupAllowance allowance}. */
   private final double[] allowances;
 
   /** For each ratio: Σa, Σar and Σar². */
@@ -48,7 +48,7 @@ final class GroupTotal {
   /** The shard whose panes would have the group's rows, or the number of shards if any might. */
   int shard;
 
-  GroupTotal(PaneShape shape, int shard) {
+  GroupTotal(PaneColumns shape, int shard) {
     this.shape = shape;
     this.shard = shard;
     sums = BoundAccumulator.zero(shape.measures());
@@ -59,7 +59,7 @@ final class GroupTotal {
   }
 
   /** About how much of the heap one takes, with its entry in a map. */
-  static int bytes(PaneShape shape) {
+  static int bytes(PaneColumns shape) {
     GroupTotal any = new GroupTotal(shape, 0);
     return 180
         + 52 * any.extremes.length
@@ -86,7 +86,7 @@ final class GroupTotal {
           answer.armOfVariance(ofPane, measure));
     }
     for (int i = 0; i < shape.ratios.size(); i++) {
-      PaneShape.Ratio ratio = shape.ratios.get(i);
+      PaneColumns.Ratio ratio = shape.ratios.get(i);
       addRatio(
           i,
           row.get(ratio.measure()),
@@ -132,7 +132,7 @@ final class GroupTotal {
   }
 
   /** Allows for a pane in which the group had no row, and yet may have had events. */
-  void allowFor(Absence absence) {
+  void allowFor(AbsentGroupAllowance absence) {
     if (absence.most(0) > 0) {
       Arrays.setAll(extremes, this::extremeWithUnseen);
     }
@@ -175,7 +175,7 @@ final class GroupTotal {
           eventsMissing > 0 ? offTarget(sum, eventsMissing * shape.caps[measure]) : sum;
     }
     for (int i = 0; i < shape.ratios.size(); i++) {
-      PaneShape.Ratio ratio = shape.ratios.get(i);
+      PaneColumns.Ratio ratio = shape.ratios.get(i);
       Bound top = bounds[ratio.top()];
       Bound bottom = bounds[ratio.bottom()];
       Bound divided = Double.isNaN(bottom.low()) ? Bound.UNDEFINED : top.over(bottom);
@@ -198,7 +198,7 @@ final class GroupTotal {
   }
 
   private Bound narrowed(Bound divided, int index, double[] all, double bottom) {
-    PaneShape.Ratio ratio = shape.ratios.get(index);
+    PaneColumns.Ratio ratio = shape.ratios.get(index);
     double r = divided.estimate();
     double arms = moments[MOMENTS * index];
     double spread =
@@ -228,7 +228,7 @@ final class GroupTotal {
     }
   }
 
-  static GroupTotal read(PaneShape shape, WireReader in) {
+  static GroupTotal read(PaneColumns shape, WireReader in) {
     GroupTotal total = new GroupTotal(shape, in.integer());
     Arrays.setAll(total.extremes, i -> new Bound(in.real(), in.real(), in.real()));
     for (double[] values : List.of(total.sums, total.allowances, total.moments)) {

@@ -10,14 +10,14 @@ public interface JobVersions {
    *
    * @param endMs {@link Long#MAX_VALUE} for the latest
    */
-  record Version(long firstMs, long endMs, CompiledJob layout) {}
+  record Version(long firstMs, long endMs, CompiledJob compiled) {}
 
   /** The version that holds at a time. The first also stands for the time before the job began. */
   Version at(long timeMs);
 
   /** For a job that is never changed. */
-  static JobVersions of(CompiledJob layout, long firstPaneMs) {
-    Version only = new Version(firstPaneMs, Long.MAX_VALUE, layout);
+  static JobVersions of(CompiledJob compiled, long firstPaneMs) {
+    Version only = new Version(firstPaneMs, Long.MAX_VALUE, compiled);
     return timeMs -> only;
   }
 }

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** One shard's answer for one pane, and what it says of its errors and of groups without a row. */
 final class PaneAnswer {
 
-  private final PaneShape shape;
+  private final PaneColumns shape;
   private final Result.Answer answer;
   private final int shard;
   private final boolean skipped;
@@ -22,15 +22,15 @@ final class PaneAnswer {
   /** Whether it allows for anything that no draw left out. */
   private final boolean hasWorstCase;
 
-  private final Absence ofAnyGroup;
+  private final AbsentGroupAllowance ofAnyGroup;
 
-  /** By {@linkplain PaneShape#wholeOf whole}, what a part without a row may have. */
-  private final Map<List<String>, List<Absence>> ofParts = new LinkedHashMap<>();
+  /** By {@linkplain PaneColumns#wholeOf whole}, what a part without a row may have. */
+  private final Map<List<String>, List<AbsentGroupAllowance>> ofParts = new LinkedHashMap<>();
 
   /** By group and measure, the sum of its rows' spreads, if those may share a draw and a window. */
   private final Map<List<String>, double[]> spreads = new HashMap<>();
 
-  PaneAnswer(PaneShape shape, Result result, Result.Answer answer) {
+  PaneAnswer(PaneColumns shape, Result result, Result.Answer answer) {
     this.shape = shape;
     this.answer = answer;
     shard = result.shard();
@@ -40,13 +40,13 @@ final class PaneAnswer {
             || (skipped && shape.job.bounds() == Job.Bounds.WORST_CASE)
             || (unlisted(0).together() > 0 && unlisted(0).likely() >= unlisted(0).together());
     ofAnyGroup =
-        new Absence(
+        new AbsentGroupAllowance(
             shape, m -> hasWorstCase ? unlisted(m).each() : unlisted(m).likely(), !hasWorstCase);
     for (Result.Row part : answer.absentParts()) {
-      List<Absence> absences =
+      List<AbsentGroupAllowance> absences =
           ofParts.computeIfAbsent(shape.wholeOf(part.group()), whole -> newAbsences());
-      absences.add(Absence.upTo(shape, part.measures(), !hasWorstCase));
-      absences.removeIf(Absence::isNone);
+      absences.add(AbsentGroupAllowance.upTo(shape, part.measures(), !hasWorstCase));
+      absences.removeIf(AbsentGroupAllowance::isNone);
     }
     if (hasWorstCase && shape.hasSlotInStratum() && !shape.breakdown) {
       allowForOtherSlots();
@@ -63,7 +63,7 @@ final class PaneAnswer {
       ofParts
           .computeIfAbsent(shape.groupOf(row.group()), group -> new ArrayList<>())
           .add(
-              new Absence(
+              new AbsentGroupAllowance(
                   shape,
                   m -> bounds.get(m).isExact() ? 0 : bounds.get(m).high() - bounds.get(m).low(),
                   false));
@@ -100,7 +100,7 @@ final class PaneAnswer {
   }
 
   /** A whole that is known in some slots may still have been missed altogether in others. */
-  private List<Absence> newAbsences() {
+  private List<AbsentGroupAllowance> newAbsences() {
     return new ArrayList<>(shape.hasSlotInStratum() ? List.of(ofAnyGroup) : List.of());
   }
 
@@ -143,7 +143,7 @@ final class PaneAnswer {
    * @param whole null if it is not known
    */
   void allowForAbsent(List<String> whole, GroupTotal total) {
-    List<Absence> ofPart = ofParts.get(whole);
+    List<AbsentGroupAllowance> ofPart = ofParts.get(whole);
     if (ofPart != null) {
       ofPart.forEach(total::allowFor);
     } else {

@@ -20,7 +20,7 @@ final class PaneInbox {
 
   private final int shards;
   private final List<PaneBuffer> feeds = new ArrayList<>();
-  private CompiledJob layout;
+  private CompiledJob compiled;
   private long paneMs;
 
   /** The feeds are read from these offsets on. */
@@ -35,12 +35,12 @@ final class PaneInbox {
   }
 
   /** The next pane, once every shard's is there or is known to be lost. */
-  Optional<List<Pane>> next(long nowMs) {
+  Optional<List<PaneResult>> next(long nowMs) {
     List<PaneBuffer> originals = feeds.subList(0, shards);
     if (!originals.stream().allMatch(feed -> feed.wanted().isPresent() || feed.hasLostWanted())) {
       return Optional.empty();
     }
-    if (feeds.size() == shards || layout.job().recounts() == Job.Recounts.OFF) {
+    if (feeds.size() == shards || compiled.job().recounts() == Job.Recounts.OFF) {
       return Optional.of(IntStream.range(0, shards).mapToObj(this::paneIn).toList());
     }
     if (originals.stream().anyMatch(PaneBuffer::hasLostWanted)) {
@@ -58,22 +58,22 @@ final class PaneInbox {
         : Optional.empty();
   }
 
-  private Pane paneIn(int feed) {
+  private PaneResult paneIn(int feed) {
     return feeds
         .get(feed)
         .wanted()
-        .flatMap(message -> message.pane(layout))
-        .orElseGet(() -> Pane.lost(paneMs, feed % shards));
+        .flatMap(message -> message.pane(compiled))
+        .orElseGet(() -> PaneResult.lost(paneMs, feed % shards));
   }
 
-  private Optional<List<Pane>> unrecountable(UnrecountableReason why) {
-    return Optional.of(List.of(Pane.unrecountable(paneMs, 0, why)));
+  private Optional<List<PaneResult>> unrecountable(UnrecountableReason why) {
+    return Optional.of(List.of(PaneResult.unrecountable(paneMs, 0, why)));
   }
 
   /** Moves on to a composer's next pane. */
   void follow(Composer composer, ComposerLog log) {
     paneMs = composer.nextPaneMs();
-    layout = composer.version().layout();
+    compiled = composer.version().compiled();
     for (int feed = 0; feed < feeds.size(); feed++) {
       int each = feed;
       feeds

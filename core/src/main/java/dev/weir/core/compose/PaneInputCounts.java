@@ -36,14 +36,14 @@ final class PaneInputCounts {
   /** By measure, the most that all the groups without a row add up to. */
   final double[] unlisted;
 
-  PaneInputCounts(PaneShape shape) {
+  PaneInputCounts(PaneColumns shape) {
     unlisted = new double[shape.measures()];
   }
 
   /** From every shard's result for one pane. Only the invalid events add up over shards. */
-  static PaneInputCounts of(PaneShape shape, List<Pane> shards) {
+  static PaneInputCounts of(PaneColumns shape, List<PaneResult> shards) {
     PaneInputCounts all = new PaneInputCounts(shape);
-    for (Pane pane : shards) {
+    for (PaneResult pane : shards) {
       Result result = pane.result();
       all.events = Math.max(all.events, result.events());
       all.decoded = Math.max(all.decoded, result.eventsDecoded());
@@ -64,7 +64,7 @@ final class PaneInputCounts {
     return all;
   }
 
-  private void note(PaneShape shape, Result.Answer answer) {
+  private void note(PaneColumns shape, Result.Answer answer) {
     reasons.addAll(answer.reasons());
     reasons.remove(Result.Reason.ACCURACY);
     for (int measure : shape.sums) {
@@ -100,11 +100,11 @@ final class PaneInputCounts {
     out.number(events).number(decoded).number(unopened).number(unread).number(invalid);
     out.real(missing).real(late).real(wild);
     out.flag(recounted).flag(cutByTimestamps).text(obstacle.map(Enum::name).orElse(null));
-    Pane.write(reasons, out);
+    PaneResult.write(reasons, out);
     Arrays.stream(unlisted).forEach(out::real);
   }
 
-  static PaneInputCounts read(PaneShape shape, WireReader in) {
+  static PaneInputCounts read(PaneColumns shape, WireReader in) {
     PaneInputCounts read = new PaneInputCounts(shape);
     read.events = in.number();
     read.decoded = in.number();
@@ -117,7 +117,7 @@ final class PaneInputCounts {
     read.recounted = in.flag();
     read.cutByTimestamps = in.flag();
     read.obstacle = Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf);
-    read.reasons.addAll(Pane.readReasons(in));
+    read.reasons.addAll(PaneResult.readReasons(in));
     Arrays.setAll(read.unlisted, measure -> in.real());
     return read;
   }

@@ -1,7 +1,7 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.job.Composition;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Iterator;
@@ -17,14 +17,14 @@ import java.util.TreeMap;
  */
 final class PaneInputHistory {
 
-  private final PaneShape shape;
+  private final PaneColumns shape;
   private final Composition composition;
-  private final Windows windows;
+  private final WindowSpec windows;
 
   /** By the start of their first pane. */
   private final NavigableMap<Long, PaneInputCounts> runs = new TreeMap<>();
 
-  PaneInputHistory(PaneShape shape) {
+  PaneInputHistory(PaneColumns shape) {
     this.shape = shape;
     composition = shape.composition;
     windows = composition.windows();

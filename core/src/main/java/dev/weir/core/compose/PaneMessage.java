@@ -10,7 +10,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
 
-/** A {@link Pane} in its topic, with what can be told of it without reading its rows. */
+/** A {@link PaneResult} in its topic, with what can be told of it without reading its rows. */
 public final class PaneMessage {
 
   private static final int VERSION = 1;
@@ -36,10 +36,10 @@ public final class PaneMessage {
    */
   public static PaneMessage of(long versionMs, Result result) {
     return new PaneMessage(
-        versionMs, result.windowMs(), needOf(result), 0, Pane.of(result).toBytes());
+        versionMs, result.windowMs(), needOf(result), 0, PaneResult.of(result).toBytes());
   }
 
-  public static PaneMessage ofRecount(long versionMs, Pane pane) {
+  public static PaneMessage ofRecount(long versionMs, PaneResult pane) {
     return new PaneMessage(versionMs, pane.result().windowMs(), Need.NONE, 0, pane.toBytes());
   }
 
@@ -80,8 +80,8 @@ public final class PaneMessage {
     return pane.length;
   }
 
-  Optional<Pane> pane(CompiledJob layout) {
-    return Pane.parse(layout, pane);
+  Optional<PaneResult> pane(CompiledJob compiled) {
+    return PaneResult.parse(compiled, pane);
   }
 
   /** The values of its records, which {@link MessageFragments} joins again. */

@@ -2,7 +2,7 @@ package dev.weir.core.compose;
 
 import dev.weir.core.job.Composition;
 import dev.weir.core.job.EventTime;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -15,19 +15,19 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Adds panes into the {@linkplain Slice slices} of one query, and slices into its windows. A
+ * Adds panes into the {@linkplain SliceTotals slices} of one query, and slices into its windows. A
  * tumbling window is one slice. A cumulative one folds each slice into its first as it closes, and
  * so only a hopping window keeps many.
  */
 final class QueryComposer {
 
-  private final PaneShape shape;
+  private final PaneColumns shape;
   private final Composition composition;
-  private final Windows windows;
+  private final WindowSpec windows;
   private final int shards;
   private final long bytesPerSlice;
   private final WindowBuilder builder;
-  private final NavigableMap<Long, Slice> slices = new TreeMap<>();
+  private final NavigableMap<Long, SliceTotals> slices = new TreeMap<>();
   private final PaneInputHistory history;
 
   /** The start of the first pane that it was given. */
@@ -42,9 +42,9 @@ final class QueryComposer {
   private long untilMs = Long.MAX_VALUE;
 
   /** The next window's slices before its last slide, added up ahead of its close; or null. */
-  private Slice olderPart;
+  private SliceTotals olderPart;
 
-  QueryComposer(PaneShape shape, int shards, long mostBytes, long sinceMs, long startedMs) {
+  QueryComposer(PaneColumns shape, int shards, long mostBytes, long sinceMs, long startedMs) {
     this.startedMs = startedMs;
     this.shape = shape;
     this.shards = shards;
@@ -54,7 +54,7 @@ final class QueryComposer {
     long endMs = windows.endAfter(0);
     long beyondMs = composition.closeMs(0) + windows.startOf(endMs) - composition.openMs(endMs);
     long heldMs =
-        windows.kind() == Windows.Kind.CUMULATE ? 2 * windows.sliceMs() : windows.sizeMs();
+        windows.kind() == WindowSpec.Kind.CUMULATE ? 2 * windows.sliceMs() : windows.sizeMs();
     bytesPerSlice = mostBytes / ((heldMs + beyondMs - 1) / windows.sliceMs() + 1);
     builder = new WindowBuilder(shape);
     history = new PaneInputHistory(shape);
@@ -71,7 +71,7 @@ final class QueryComposer {
       before.write(state);
       long firstPaneMs = sinceMs;
       read(new WireReader(state.toBytes()));
-      slices.values().forEach(Slice::forgetShards);
+      slices.values().forEach(SliceTotals::forgetShards);
       skipTo(firstPaneMs);
     } else {
       startedMs = Math.max(before.startedMs, sinceMs - before.composition.closeMs(0));
@@ -92,9 +92,9 @@ final class QueryComposer {
   }
 
   /** Takes every shard's result for the next pane. */
-  void add(long paneMs, List<Pane> panes) {
+  void add(long paneMs, List<PaneResult> panes) {
     PaneInputCounts arrivals = PaneInputCounts.of(shape, panes);
-    for (Pane pane : panes) {
+    for (PaneResult pane : panes) {
       pane.answerTo(name())
           .ifPresent(answer -> add(paneMs, new PaneAnswer(shape, pane.result(), answer), arrivals));
     }
@@ -151,7 +151,7 @@ final class QueryComposer {
   }
 
   private boolean isCumulative() {
-    return windows.kind() == Windows.Kind.CUMULATE;
+    return windows.kind() == WindowSpec.Kind.CUMULATE;
   }
 
   /** Slices such that each window which can take events of a pane holds one, and no other does. */
@@ -170,24 +170,24 @@ final class QueryComposer {
   }
 
   /** For changing it. */
-  private Slice slice(long startMs) {
+  private SliceTotals slice(long startMs) {
     if (startMs < nextEndMs - windows.slideMs()) {
       olderPart = null;
     }
-    return slices.computeIfAbsent(startMs, ms -> new Slice(shape, shards, bytesPerSlice));
+    return slices.computeIfAbsent(startMs, ms -> new SliceTotals(shape, shards, bytesPerSlice));
   }
 
   /** Does as much of the next close as it can in advance. That does not change the result. */
   void prepare() {
-    if (olderPart == null && windows.kind() == Windows.Kind.HOP) {
+    if (olderPart == null && windows.kind() == WindowSpec.Kind.HOP) {
       var older = slices.subMap(windows.startOf(nextEndMs), nextEndMs - windows.slideMs());
-      olderPart = Slice.sum(shape, shards, List.copyOf(older.values()));
+      olderPart = SliceTotals.sum(shape, shards, List.copyOf(older.values()));
     }
   }
 
   /** The totals of the next window. Unless it hops, they are all in its first slice by now. */
-  private Slice totals() {
-    if (windows.kind() != Windows.Kind.HOP) {
+  private SliceTotals totals() {
+    if (windows.kind() != WindowSpec.Kind.HOP) {
       return slice(windows.startOf(nextEndMs));
     }
     prepare();
@@ -218,8 +218,8 @@ final class QueryComposer {
   private Optional<ComposedWindow> closeWindow(long endMs, Predicate<Boolean> isWanted) {
     long startMs = windows.startOf(endMs);
     if (isCumulative()) {
-      Slice first = slice(startMs);
-      Map<Long, Slice> others = slices.subMap(startMs, false, endMs, false);
+      SliceTotals first = slice(startMs);
+      Map<Long, SliceTotals> others = slices.subMap(startMs, false, endMs, false);
       others.values().forEach(first::add);
       others.clear();
     }

@@ -32,13 +32,13 @@ final class WindowBuilder {
   private record Source(
       int top, int bottom, int ratio, boolean isNullable, RationalFactor factor) {}
 
-  private final PaneShape shape;
+  private final PaneColumns shape;
   private final Composition composition;
   private final Query stated;
   private final List<Source> sources;
   private final RowSelector selector;
 
-  WindowBuilder(PaneShape shape) {
+  WindowBuilder(PaneColumns shape) {
     this.shape = shape;
     composition = shape.composition;
     stated = composition.stated();
@@ -55,7 +55,7 @@ final class WindowBuilder {
         measure.denominator().isEmpty()
             ? -1
             : composition.paneMeasureOf(top, measure.denominator()),
-        shape.layout.valuesIn(top).isPresent(),
+        shape.compiled.valuesIn(top).isPresent(),
         measure.factor());
   }
 
@@ -69,7 +69,7 @@ final class WindowBuilder {
    */
   ComposedWindow build(
       long endMs,
-      Slice totals,
+      SliceTotals totals,
       PaneInputCounts drawnOn,
       PaneInputCounts during,
       PaneInputCounts sinceLast) {
@@ -137,12 +137,13 @@ final class WindowBuilder {
       }
     }
     GroupTotal any = new GroupTotal(shape, 0);
-    any.allowFor(new Absence(shape, measure -> most[measure], false));
+    any.allowFor(new AbsentGroupAllowance(shape, measure -> most[measure], false));
     return any.bounds(eventsMissing);
   }
 
   /** The window as a merger would give it if it were one pane, with a last row for the unseen. */
-  private Result.Answer paneAnswer(Slice totals, List<Bound> unseen, PaneInputCounts drawnOn) {
+  private Result.Answer paneAnswer(
+      SliceTotals totals, List<Bound> unseen, PaneInputCounts drawnOn) {
     List<Result.Row> rows = new ArrayList<>();
     totals
         .groups()

@@ -26,23 +26,23 @@ public final class LatestSamplePlans implements SampleAllocation {
    */
   private static final float KEYED_COUNT_SHARE = 1 / 64f;
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final int shards;
   private final Map<Integer, SamplePlan> byShard;
   private final float unplannedCapacity;
   private final float keyedCountShare;
   private final boolean keysAreHashed;
 
-  public LatestSamplePlans(CompiledJob layout, int shards) {
-    this(layout, shards, Map.of());
+  public LatestSamplePlans(CompiledJob compiled, int shards) {
+    this(compiled, shards, Map.of());
   }
 
-  private LatestSamplePlans(CompiledJob layout, int shards, Map<Integer, SamplePlan> byShard) {
-    this.layout = layout;
+  private LatestSamplePlans(CompiledJob compiled, int shards, Map<Integer, SamplePlan> byShard) {
+    this.compiled = compiled;
     this.shards = shards;
     this.byShard = byShard;
-    unplannedCapacity = (float) unplannedCapacity(layout);
-    keyedCountShare = keyedCountShare(layout);
+    unplannedCapacity = (float) unplannedCapacity(compiled);
+    keyedCountShare = keyedCountShare(compiled);
     int votes = 0;
     for (SamplePlan plan : byShard.values()) {
       votes += plan.areKeysHashed() ? plan.strata() : -plan.strata();
@@ -51,15 +51,15 @@ public final class LatestSamplePlans implements SampleAllocation {
   }
 
   /** The share of its planned capacity that the count of keyed events gets. */
-  public static float keyedCountShare(CompiledJob layout) {
-    return layout.countsNeedDecodes() ? 1 : KEYED_COUNT_SHARE;
+  public static float keyedCountShare(CompiledJob compiled) {
+    return compiled.countsNeedDecodes() ? 1 : KEYED_COUNT_SHARE;
   }
 
   /**
    * The capacity that the strictest query would need if peeked sizes predicted values perfectly.
    */
-  public static double unplannedCapacity(CompiledJob layout) {
-    return layout.job().queries().stream()
+  public static double unplannedCapacity(CompiledJob compiled) {
+    return compiled.job().queries().stream()
         .mapToDouble(
             q -> ConfidenceConstants.statedForPair(q.confidence()).phantoms() / (AIM * q.target()))
         .max()
@@ -68,12 +68,12 @@ public final class LatestSamplePlans implements SampleAllocation {
 
   /** A copy with one shard's new plan. A plan that was made for another job is ignored. */
   public LatestSamplePlans with(int shard, SamplePlan plan) {
-    if (plan.channels() != layout.channels()) {
+    if (plan.channels() != compiled.channels()) {
       return this;
     }
     Map<Integer, SamplePlan> updated = new HashMap<>(byShard);
     updated.put(shard, plan);
-    return new LatestSamplePlans(layout, shards, updated);
+    return new LatestSamplePlans(compiled, shards, updated);
   }
 
   /** How readers size their reservoirs. */

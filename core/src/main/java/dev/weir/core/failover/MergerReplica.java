@@ -68,7 +68,7 @@ public final class MergerReplica {
    */
   public record Setup(
       String node,
-      CompiledJob layout,
+      CompiledJob compiled,
       Merger.Settings settings,
       long firstWindowMs,
       long startedMs,
@@ -122,7 +122,7 @@ public final class MergerReplica {
     this.replicas = replicas;
     this.log = log;
     this.observer = observer;
-    schedule = new DeadlineSchedule(setup.layout().job());
+    schedule = new DeadlineSchedule(setup.compiled().job());
     detector = new FailureDetector(setup.node());
     backoff = new ElectionBackoff(setup.seed());
     ledgerAtStart = PublicationLedger.startingAt(setup.firstWindowMs());
@@ -159,7 +159,7 @@ public final class MergerReplica {
     OptionalLong end = reply.value();
     if (end.isPresent() && hasReadLedgerTo(end.getAsLong())) {
       log.followPartials(ledgerAtStart.resumeOffset());
-      merger = new Merger(setup.layout(), setup.settings(), ledgerAtStart, 0, setup.startedMs());
+      merger = new Merger(setup.compiled(), setup.settings(), ledgerAtStart, 0, setup.startedMs());
       owedSinceMs = merger.owedSinceMs();
       become(STANDBY);
     }
@@ -239,7 +239,7 @@ public final class MergerReplica {
 
   /** Waits for records, but no longer than to the next step of a close. */
   private void idle(long nowMs) {
-    long openWindowMs = setup.layout().job().windowOf(nowMs);
+    long openWindowMs = setup.compiled().job().windowOf(nowMs);
     long lastEnded = openWindowMs - schedule.windowLengthMs();
     if (!merger.ledger().has(lastEnded) && !schedule.isLate(lastEnded, nowMs)) {
       long countsFromMs = merger.countsFromMs(lastEnded);
@@ -377,7 +377,7 @@ public final class MergerReplica {
   }
 
   public long untilHeartbeatMs(long nowMs) {
-    return Heartbeat.untilNextMs(setup.layout().job(), nowMs, owedSinceMs);
+    return Heartbeat.untilNextMs(setup.compiled().job(), nowMs, owedSinceMs);
   }
 
   /** What to write among the shard's partials now. */

@@ -284,7 +284,7 @@ final class FetchScheduler {
         noteFetched(cursor, each.fetch(), fetched.batches().get(fetched.batches().size() - 1));
       }
       connectionState.moreWaits |=
-          each.fetch().isInArc()
+          each.fetch().isSampled()
               || fetched.nextOffset(each.fetch().offset()) < fetched.visibleEnd();
     }
     connectionState.moreWaits &= progressed;
@@ -304,7 +304,7 @@ final class FetchScheduler {
   private void noteFetched(PartitionCursor cursor, Fetch fetch, EventBatch last) {
     EventBatch before = fetchedTo.get(cursor);
     if (before == null
-        ? cursorGroup.awaits(cursor, fetch.offset(), fetch.isInArc())
+        ? cursorGroup.awaits(cursor, fetch.offset(), fetch.isSampled())
         : before.nextOffset() == fetch.offset()) {
       fetchedTo.put(cursor, last);
     }
@@ -325,7 +325,7 @@ final class FetchScheduler {
     arrivals.sort(Comparator.comparingLong(arrival -> arrival.cursor().windowMs()));
     for (Arrival arrival : arrivals) {
       Fetch fetch = arrival.fetch();
-      if (cursorGroup.awaits(arrival.cursor(), fetch.offset(), fetch.isInArc())
+      if (cursorGroup.awaits(arrival.cursor(), fetch.offset(), fetch.isSampled())
           && log.nowMs() <= untilMs) {
         take(arrival, meanwhile, untilMs);
         cursorGroup.sendDue(log.nowMs());
@@ -368,7 +368,8 @@ final class FetchScheduler {
         attendedAt = batch.nextOffset();
         meanwhile.run();
         nowMs = log.nowMs();
-        if (nowMs > untilMs || !cursorGroup.awaits(cursor, attendedAt, arrival.fetch().isInArc())) {
+        if (nowMs > untilMs
+            || !cursorGroup.awaits(cursor, attendedAt, arrival.fetch().isSampled())) {
           return false;
         }
       }
@@ -382,7 +383,7 @@ final class FetchScheduler {
     List<Question> questions = new ArrayList<>();
     for (Led each : lost) {
       PartitionCursor cursor = each.cursor();
-      cursor.endArc();
+      cursor.endCircularSample();
       asked.put(cursor, new Before(cursor.windowMs(), cursor.position()));
       questions.add(new Question(cursor.partition(), each.leaderEpoch(), cursor.windowMs()));
     }

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  */
 public record Composition(
     Query stated,
-    Windows windows,
+    WindowSpec windows,
     Optional<EventTime> eventTime,
     List<Column> columns,
     RowCondition having,
@@ -43,7 +43,7 @@ public record Composition(
   }
 
   /** The stated measures as they are, in other windows of the log's clock. */
-  public static Composition of(Query stated, Windows windows) {
+  public static Composition of(Query stated, WindowSpec windows) {
     List<Column> columns =
         IntStream.range(0, stated.measures().size())
             .mapToObj(
@@ -64,10 +64,10 @@ public record Composition(
    * @param windows those of all the job's queries
    * @param latenessMs 0 if none of them is in event time
    */
-  public static long paneLengthMs(List<Windows> windows, long latenessMs) {
+  public static long paneLengthMs(List<WindowSpec> windows, long latenessMs) {
     long common = latenessMs;
-    for (Windows each : windows) {
-      common = Windows.gcd(Windows.gcd(common, each.sliceMs()), each.offsetMs());
+    for (WindowSpec each : windows) {
+      common = WindowSpec.gcd(WindowSpec.gcd(common, each.sliceMs()), each.offsetMs());
     }
     long paneMs = Math.min(common, LONGEST_PANE_MS);
     while (common % paneMs != 0 || (common % 1000 == 0 && paneMs % 1000 != 0)) {

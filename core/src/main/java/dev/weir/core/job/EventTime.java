@@ -21,7 +21,7 @@ public record EventTime(int slotField, long latenessMs, long earlinessMs) {
   public static final long WILD = 1_000_000_000;
 
   /** The slot of an event with this time, in the pane that starts at {@code paneMs}. */
-  public long slot(Windows windows, long timeMs, long paneMs, long paneLengthMs) {
+  public long slot(WindowSpec windows, long timeMs, long paneMs, long paneLengthMs) {
     if (timeMs >= paneMs + paneLengthMs + earlinessMs) {
       return WILD;
     }
@@ -31,13 +31,13 @@ public record EventTime(int slotField, long latenessMs, long earlinessMs) {
     }
     // The open cumulative windows hold all their closed slices alike, so one slot does for those.
     long firstEndMs = windows.endAfter(timeMs);
-    boolean inClosedStep = windows.kind() == Windows.Kind.CUMULATE && firstEndMs <= closedToMs;
+    boolean inClosedStep = windows.kind() == WindowSpec.Kind.CUMULATE && firstEndMs <= closedToMs;
     long sliceMs = inClosedStep ? windows.startOf(firstEndMs) : windows.sliceOf(timeMs);
     return (sliceMs - windows.sliceOf(paneMs)) / windows.sliceMs();
   }
 
   /** The start of the slice that a slot stands for, other than {@link #LATE} and {@link #WILD}. */
-  public static long sliceOf(Windows windows, long slot, long paneMs) {
+  public static long sliceOf(WindowSpec windows, long slot, long paneMs) {
     return windows.sliceOf(paneMs) + slot * windows.sliceMs();
   }
 }

@@ -9,7 +9,7 @@ import java.util.Optional;
  *
  * @param timeField the timestamp field that holds an event's time, or {@link #RECORD_TIME}
  */
-public record EventTimeSlot(int timeField, Windows windows, long latenessMs, long earlinessMs)
+public record EventTimeSlot(int timeField, WindowSpec windows, long latenessMs, long earlinessMs)
     implements FieldFormula {
 
   /** In place of a field: the timestamp of the Kafka record. */

@@ -6,7 +6,7 @@ package dev.weir.core.job;
  * @param latenessMs how long after its end a window still takes events; 0 on the log's clock
  * @param leadInMs the job owes no window that ends within this time of its first pane's start
  */
-public record ResultSchedule(Windows windows, long latenessMs, long deadlineMs, long leadInMs) {
+public record ResultSchedule(WindowSpec windows, long latenessMs, long deadlineMs, long leadInMs) {
 
   public static ResultSchedule of(Job job, Query query) {
     return query
@@ -21,7 +21,7 @@ public record ResultSchedule(Windows windows, long latenessMs, long deadlineMs, 
         .orElseGet(
             () ->
                 new ResultSchedule(
-                    Windows.tumble(job.windowLengthMs()),
+                    WindowSpec.tumble(job.windowLengthMs()),
                     0,
                     query.deadlineMs(),
                     Composition.leadInMs(job)));

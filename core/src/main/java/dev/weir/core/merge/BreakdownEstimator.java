@@ -89,7 +89,7 @@ final class BreakdownEstimator {
   /** Small enough that {@link #largestUnlisted} can be read as certain. */
   private static final double CHANCE_OF_ESCAPE = 1e-9;
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final CompiledJob.Output output;
   private final SkippedEvents skippedEvents;
   private final List<Part> parts = new ArrayList<>();
@@ -101,11 +101,11 @@ final class BreakdownEstimator {
   private double eventsKept;
 
   BreakdownEstimator(
-      CompiledJob layout,
+      CompiledJob compiled,
       CompiledJob.Output output,
       List<GroupSums> groups,
       SkippedEvents skippedEvents) {
-    this.layout = layout;
+    this.compiled = compiled;
     this.output = output;
     this.skippedEvents = skippedEvents;
     unassigned = new double[output.sources().size()];
@@ -157,7 +157,7 @@ final class BreakdownEstimator {
       Function<List<String>, Part> newPart) {
     CompiledJob.Source source = output.sources().get(s);
     RatioEstimator whole = group.estimator(s);
-    double cap = layout.cap(source.channel());
+    double cap = compiled.cap(source.channel());
     // Unlike in a ratio estimator, nothing is imputed for a shed event here, so its reach is more
     // than its own size.
     double scale = skippedEvents.events() > 0 ? group.scale(s) : 1 / skippedEvents.leastKeep();
@@ -206,7 +206,7 @@ final class BreakdownEstimator {
 
   private List<String> keyOf(GroupSums group, List<String> labels) {
     List<String> key = new ArrayList<>(group.key());
-    List<Integer> fields = layout.divisions().get(output.sources().get(0).division()).fields();
+    List<Integer> fields = compiled.divisions().get(output.sources().get(0).division()).fields();
     for (int i = 0; i < fields.size(); i++) {
       key.set(output.query().groupBy().indexOf(fields.get(i)), labels.get(i));
     }

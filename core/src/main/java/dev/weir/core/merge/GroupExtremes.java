@@ -14,7 +14,7 @@ import java.util.OptionalLong;
 /** Bounds one MIN or MAX for each row of a window, from the tables of the row's strata. */
 final class GroupExtremes {
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final Measure measure;
   private final int table;
   private final int source;
@@ -28,11 +28,11 @@ final class GroupExtremes {
   private Map<List<String>, Long> seen;
   private OptionalLong perhaps;
 
-  GroupExtremes(CompiledJob layout, CompiledJob.Output output, Measure measure, WindowSums sums) {
-    this.layout = layout;
+  GroupExtremes(CompiledJob compiled, CompiledJob.Output output, Measure measure, WindowSums sums) {
+    this.compiled = compiled;
     this.measure = measure;
-    CompiledJob.Extreme extreme = layout.extremeOf(output.query(), measure.numerator());
-    table = layout.extremes().indexOf(extreme);
+    CompiledJob.Extreme extreme = compiled.extremeOf(output.query(), measure.numerator());
+    table = compiled.extremes().indexOf(extreme);
     source = output.sourceOf().get(measure.numerator());
     labelPlaces =
         extreme.labelFields().stream().mapToInt(output.query().groupBy()::indexOf).toArray();
@@ -48,7 +48,10 @@ final class GroupExtremes {
     Arrays.setAll(labels, i -> key.get(labelPlaces[i]));
     Long own = seen.get(Arrays.asList(labels));
     return ExtremeBounds.of(
-        layout.job(), measure, own == null ? OptionalLong.empty() : OptionalLong.of(own), perhaps);
+        compiled.job(),
+        measure,
+        own == null ? OptionalLong.empty() : OptionalLong.of(own),
+        perhaps);
   }
 
   private void gather(GroupSums next) {
@@ -57,7 +60,7 @@ final class GroupExtremes {
     perhaps =
         allScanned && group.estimator(source).isWhole()
             ? OptionalLong.empty()
-            : OptionalLong.of(ExtremeBounds.mostPossible(layout.job(), measure));
+            : OptionalLong.of(ExtremeBounds.mostPossible(compiled.job(), measure));
     for (StratumSums stratum : group.strata()) {
       ExtremeTable values = stratum.extremes(table);
       values.forEach((labels, value) -> seen.merge(labels, value, Math::max));

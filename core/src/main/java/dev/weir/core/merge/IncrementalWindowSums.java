@@ -14,7 +14,7 @@ import java.util.Set;
  */
 final class IncrementalWindowSums {
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final StratumToGroupCache groupCache;
   private final int room;
   private long windowMs;
@@ -24,19 +24,19 @@ final class IncrementalWindowSums {
   /** Null if it holds no window. */
   private WindowSums sums;
 
-  IncrementalWindowSums(CompiledJob layout, int room) {
-    this.layout = layout;
+  IncrementalWindowSums(CompiledJob compiled, int room) {
+    this.compiled = compiled;
     this.room = room;
-    groupCache = new StratumToGroupCache(layout, room);
+    groupCache = new StratumToGroupCache(compiled, room);
   }
 
   WindowSums emptySums() {
-    return new WindowSums(layout, groupCache, room);
+    return new WindowSums(compiled, groupCache, room);
   }
 
   /** Takes a window's partials so far. Readers begin the next window while this one still waits. */
   void offer(long ofWindowMs, List<Partial> partials) {
-    if (sums == null || ofWindowMs > windowMs + layout.job().windowLengthMs()) {
+    if (sums == null || ofWindowMs > windowMs + compiled.job().windowLengthMs()) {
       windowMs = ofWindowMs;
       offered = 0;
       added = new DisjointPartials(Set.of());

@@ -63,14 +63,14 @@ public record LargestEvents(List<OfGroup> groups) {
     return group.key().hashCode() + 0x9E3779B9 * sum(query, source);
   }
 
-  public static LargestEvents of(CompiledJob layout, WindowSums sums) {
+  public static LargestEvents of(CompiledJob compiled, WindowSums sums) {
     List<OfGroup> all = new ArrayList<>();
-    for (int query = 0; query < layout.outputs().size(); query++) {
-      CompiledJob.Output output = layout.outputs().get(query);
+    for (int query = 0; query < compiled.outputs().size(); query++) {
+      CompiledJob.Output output = compiled.outputs().get(query);
       for (int source = 0; source < output.sources().size(); source++) {
         if (output.sources().get(source).channel() > 0) { // A count's events are all 1.
           for (GroupSums group : sums.groups(output)) {
-            add(all, query, source, group, layout.job().peek());
+            add(all, query, source, group, compiled.job().peek());
           }
         }
       }

@@ -50,13 +50,13 @@ final class LastPartialSums {
   private final double offsets;
   private final double laggingShare;
 
-  LastPartialSums(CompiledJob layout, WindowSums sums) {
+  LastPartialSums(CompiledJob compiled, WindowSums sums) {
     cell =
         new StratumSums(
-            layout, StratumToGroupCache.overflow(), -1, BreakdownRowReservoir.Capacity.LEAST);
+            compiled, StratumToGroupCache.overflow(), -1, BreakdownRowReservoir.Capacity.LEAST);
     this.sums = sums;
     coverage = sums.coverage();
-    terms = layout.terms().size();
+    terms = compiled.terms().size();
     worths = new double[sums.strata().size() * terms];
     projected = new double[worths.length];
     squares = new double[sums.strata().size()];

@@ -75,7 +75,7 @@ public final class Merger {
   /** A result that is ready to publish, except that its late marks are not yet decided. */
   public record Draft(Result result, MergeDecision decision, WindowSums sums, boolean isWhole) {}
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final Settings settings;
   private final DeadlineSchedule schedule;
   private final SamplePlanner planner;
@@ -105,19 +105,19 @@ public final class Merger {
    * @param startedMs when its node started
    */
   public Merger(
-      CompiledJob layout,
+      CompiledJob compiled,
       Settings settings,
       PublicationLedger ledger,
       int partitions,
       long startedMs) {
-    this.layout = layout;
+    this.compiled = compiled;
     this.settings = settings;
     this.ledger = ledger;
     this.partitions = partitions;
-    schedule = new DeadlineSchedule(layout.job());
-    planner = new SamplePlanner(layout);
-    running = new IncrementalWindowSums(layout, settings.room());
-    plan = SamplePlan.of(new long[0], false, layout.channels(), List.of());
+    schedule = new DeadlineSchedule(compiled.job());
+    planner = new SamplePlanner(compiled);
+    running = new IncrementalWindowSums(compiled, settings.room());
+    plan = SamplePlan.of(new long[0], false, compiled.channels(), List.of());
     nextOffset = ledger.resumeOffset();
     this.startedMs = startedMs;
     progressMs = startedMs;
@@ -222,7 +222,7 @@ public final class Merger {
    * late. The wait is short, and most of the time still goes to the backlog.
    */
   private boolean awaitsLiveWindow(long nowMs) {
-    long lastEnded = layout.job().windowOf(nowMs) - schedule.windowLengthMs();
+    long lastEnded = compiled.job().windowOf(nowMs) - schedule.windowLengthMs();
     return !ledger.has(lastEnded)
         && !schedule.isLate(lastEnded, nowMs)
         && nowMs - schedule.endMs(lastEnded) < schedule.windowLengthMs() / 5;
@@ -339,7 +339,7 @@ public final class Merger {
     List<Long> ids = sums.partials().stream().map(partial -> partial.header().id()).toList();
     int shard = settings.shard();
     return new Draft(
-        ResultBuilder.result(layout, windowMs, shard, sums, priorEvidence),
+        ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence),
         new MergeDecision(
             windowMs,
             shard,
@@ -369,7 +369,7 @@ public final class Merger {
     return draft
         .decision()
         .withLate(
-            layout.job().queries().stream()
+            compiled.job().queries().stream()
                 .map(query -> schedule.isLate(windowMs, query.deadlineMs(), nowMs))
                 .toList());
   }
@@ -401,7 +401,7 @@ public final class Merger {
     return ledger
         .plus(windowMs, schedule.endMs(windowMs), resume)
         .reaching(schedule.endMs(windowMs), extents)
-        .remembering(draft == null ? outliers : outliers.after(layout, draft.sums()));
+        .remembering(draft == null ? outliers : outliers.after(compiled, draft.sums()));
   }
 
   /** Takes a committed ledger, its own or another's, and learns from the windows in it. */
@@ -419,7 +419,7 @@ public final class Merger {
         if (window.draft != null && windowMs > learnedWindowMs && window.isWorthLearning()) {
           learnedWindowMs = windowMs;
           plan = planner.learn(window.draft.sums());
-          pastRates = PastStratumRates.of(layout, window.draft.sums());
+          pastRates = PastStratumRates.of(compiled, window.draft.sums());
           rowsKeptShare = window.draft.sums().rowsKeptShare();
         }
       } else if (committed.boundaries().byTime().containsKey(windowMs)) {

@@ -79,10 +79,10 @@ public record OutlierMemory(
   }
 
   /** The memory after one more window. */
-  OutlierMemory after(CompiledJob layout, WindowSums sums) {
+  OutlierMemory after(CompiledJob compiled, WindowSums sums) {
     return new OutlierMemory(
-        sums.skipsAny() ? residualsAfter(layout, sums) : residuals,
-        tails.after(LargestEvents.of(layout, sums)),
+        sums.skipsAny() ? residualsAfter(compiled, sums) : residuals,
+        tails.after(LargestEvents.of(compiled, sums)),
         (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare));
   }
 
@@ -91,10 +91,10 @@ public record OutlierMemory(
     return new OutlierMemory(residuals, tails.after(recount), emptyShare);
   }
 
-  private Map<Integer, Float> residualsAfter(CompiledJob layout, WindowSums sums) {
+  private Map<Integer, Float> residualsAfter(CompiledJob compiled, WindowSums sums) {
     Map<Integer, Float> next = new LinkedHashMap<>(residuals);
-    for (int query = 0; query < layout.outputs().size(); query++) {
-      for (GroupSums group : sums.groups(layout.outputs().get(query))) {
+    for (int query = 0; query < compiled.outputs().size(); query++) {
+      for (GroupSums group : sums.groups(compiled.outputs().get(query))) {
         for (int source = 0; source < group.sources(); source++) {
           learn(next, LargestEvents.key(query, source, group), group.extrapolation(source));
         }

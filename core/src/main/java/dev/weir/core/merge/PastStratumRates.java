@@ -51,11 +51,11 @@ public record PastStratumRates(List<Long> offsetsRead, boolean areKeysHashed, Li
    * The rates after one more window. A partition's rates are replaced if the window covered enough
    * of it.
    */
-  static PastStratumRates of(CompiledJob layout, WindowSums sums) {
+  static PastStratumRates of(CompiledJob compiled, WindowSums sums) {
     OffsetCoverage coverage = sums.coverage();
     PastStratumRates kept = sums.past();
     List<Rate> rates = new ArrayList<>(kept.strata);
-    int terms = layout.terms().size();
+    int terms = compiled.terms().size();
     for (StratumSums stratum : sums.strata()) {
       int home = sums.homes().of(stratum);
       if (sums.pastRate(stratum) == null && !isMostlyUnread(coverage, home)) {

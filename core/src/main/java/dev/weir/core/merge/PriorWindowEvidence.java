@@ -21,8 +21,8 @@ public record PriorWindowEvidence(
     boolean recentInvalid, List<BitSet> plannedTooSmall, List<GroupHistory> histories) {
 
   /** The evidence of a merger that has seen no earlier window. */
-  public static PriorWindowEvidence none(CompiledJob layout) {
-    int queries = layout.outputs().size();
+  public static PriorWindowEvidence none(CompiledJob compiled) {
+    int queries = compiled.outputs().size();
     GroupHistory blank = GroupHistory.none();
     return new PriorWindowEvidence(
         false, Collections.nCopies(queries, new BitSet()), Collections.nCopies(queries, blank));

@@ -41,7 +41,7 @@ public final class ResultBuilder {
   private record Formula(
       int measure, int top, int values, int bottom, RationalFactor scale, GroupExtremes extremes) {}
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final CompiledJob.Output output;
   private final Query query;
   private final WindowSums sums;
@@ -63,8 +63,8 @@ public final class ResultBuilder {
   private boolean anyRowOffTarget;
 
   private ResultBuilder(
-      CompiledJob layout, CompiledJob.Output output, WindowSums sums, Set<Reason> ofWindow) {
-    this.layout = layout;
+      CompiledJob compiled, CompiledJob.Output output, WindowSums sums, Set<Reason> ofWindow) {
+    this.compiled = compiled;
     this.output = output;
     this.sums = sums;
     this.ofWindow = ofWindow;
@@ -74,23 +74,23 @@ public final class ResultBuilder {
     paired = ConfidenceConstants.statedForPair(query.confidence());
     ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
     ofRowOffTarget.addAll(ofWindow);
-    formulas = query.measures().stream().map(m -> formula(layout, m)).toArray(Formula[]::new);
-    caps = output.sources().stream().mapToDouble(s -> layout.cap(s.channel())).toArray();
+    formulas = query.measures().stream().map(m -> formula(compiled, m)).toArray(Formula[]::new);
+    caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
     worstCases = output.sources().stream().mapToDouble(s -> sums.worstCase(s.channel())).toArray();
   }
 
-  private Formula formula(CompiledJob layout, Measure measure) {
+  private Formula formula(CompiledJob compiled, Measure measure) {
     return new Formula(
         query.measures().indexOf(measure),
         output.sourceOf().get(measure.numerator()),
-        layout.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
+        compiled.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
         measure.denominator().map(output.sourceOf()::get).orElse(-1),
         measure.factor(),
-        measure.isExtreme() ? new GroupExtremes(layout, output, measure, sums) : null);
+        measure.isExtreme() ? new GroupExtremes(compiled, output, measure, sums) : null);
   }
 
   public static Result result(
-      CompiledJob layout,
+      CompiledJob compiled,
       long windowMs,
       int shard,
       WindowSums sums,
@@ -104,9 +104,9 @@ public final class ResultBuilder {
       reasons.add(Reason.INVALID_INPUT);
     }
     List<Result.Answer> answers = new ArrayList<>();
-    for (CompiledJob.Output output : layout.outputs()) {
+    for (CompiledJob.Output output : compiled.outputs()) {
       answers.add(
-          new ResultBuilder(layout, output, sums, reasons).answer(priorEvidence, answers.size()));
+          new ResultBuilder(compiled, output, sums, reasons).answer(priorEvidence, answers.size()));
     }
     return new Result(
         windowMs,
@@ -123,13 +123,14 @@ public final class ResultBuilder {
   private Result.Answer answer(PriorWindowEvidence priorEvidence, int number) {
     BitSet tooSmall = priorEvidence.plannedTooSmall().get(number);
     if (sums.coverage().unread() > 0) {
-      unread = new UnreadInputBounds(layout, output, sums, priorEvidence.histories().get(number));
+      unread = new UnreadInputBounds(compiled, output, sums, priorEvidence.histories().get(number));
     }
     Optional<SkippedRangeBounds> skipped = Optional.empty();
     if (sums.skipsAny()) {
       skipped =
           Optional.of(
-              new SkippedRangeBounds(layout, output, sums, priorEvidence.histories().get(number)));
+              new SkippedRangeBounds(
+                  compiled, output, sums, priorEvidence.histories().get(number)));
     }
     if (output.breakdown()) {
       for (BreakdownEstimator.Part part : sums.breakdown(output).parts()) {

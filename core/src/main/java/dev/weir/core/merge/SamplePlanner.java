@@ -50,7 +50,7 @@ public final class SamplePlanner {
     }
   }
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final double unplannedCapacity;
 
   // By query.
@@ -60,19 +60,19 @@ public final class SamplePlanner {
   private boolean lastSkipped;
   private int windowsSinceInvalid = INVALID_MEMORY_WINDOWS;
 
-  public SamplePlanner(CompiledJob layout) {
-    this.layout = layout;
-    unplannedCapacity = LatestSamplePlans.unplannedCapacity(layout);
-    ratioVariance = layout.outputs().stream().map(RatioVarianceHistory::new).toList();
-    shares = layout.outputs().stream().map(PastBreakdownShares::new).toList();
+  public SamplePlanner(CompiledJob compiled) {
+    this.compiled = compiled;
+    unplannedCapacity = LatestSamplePlans.unplannedCapacity(compiled);
+    ratioVariance = compiled.outputs().stream().map(RatioVarianceHistory::new).toList();
+    shares = compiled.outputs().stream().map(PastBreakdownShares::new).toList();
   }
 
   /** The evidence from earlier windows by which this one is flagged or widened. Changes nothing. */
   public PriorWindowEvidence priorEvidence(WindowSums sums, OutlierMemory outliers) {
     List<BitSet> tooSmall = new ArrayList<>();
     List<GroupHistory> histories = new ArrayList<>();
-    for (int q = 0; q < layout.outputs().size(); q++) {
-      CompiledJob.Output output = layout.outputs().get(q);
+    for (int q = 0; q < compiled.outputs().size(); q++) {
+      CompiledJob.Output output = compiled.outputs().get(q);
       tooSmall.add(
           output.breakdown()
               ? shares.get(q).tooSmall(sums.breakdown(output))
@@ -101,9 +101,9 @@ public final class SamplePlanner {
     double mostLeeway = lastSkipped && !mayBeReadInFull ? MOST_LEEWAY : 1;
     lastSkipped = sums.skipsAny();
     List<Claim> claims = new ArrayList<>(sums.strata().size());
-    sums.strata().forEach(stratum -> claims.add(new Claim(stratum, layout.channels())));
-    for (int q = 0; q < layout.outputs().size(); q++) {
-      CompiledJob.Output output = layout.outputs().get(q);
+    sums.strata().forEach(stratum -> claims.add(new Claim(stratum, compiled.channels())));
+    for (int q = 0; q < compiled.outputs().size(); q++) {
+      CompiledJob.Output output = compiled.outputs().get(q);
       ratioVariance
           .get(q)
           .learn(sums.groups(output), invalidShare, mostLeeway, raising(claims, output));
@@ -118,7 +118,7 @@ public final class SamplePlanner {
             .map(claim -> entry(claim, largestShare(claim.sums, sums, mostRead)))
             .toList();
     return SamplePlan.of(
-        sums.partitionEvents(), sums.homes().areKeysHashed(), layout.channels(), entries);
+        sums.partitionEvents(), sums.homes().areKeysHashed(), compiled.channels(), entries);
   }
 
   /**
@@ -128,7 +128,7 @@ public final class SamplePlanner {
   private RatioVarianceHistory.Needs raising(List<Claim> claims, CompiledJob.Output output) {
     return (group, source, capacity) -> {
       int channel = output.sources().get(source).channel();
-      double need = output.breakdown() ? layout.job().rowsPerStratum() : capacity;
+      double need = output.breakdown() ? compiled.job().rowsPerStratum() : capacity;
       for (StratumSums stratum : group.strata()) {
         if (group.addsTo(stratum, source)) {
           double[] claimed = claims.get(stratum.number()).capacities;

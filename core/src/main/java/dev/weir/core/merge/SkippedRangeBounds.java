@@ -64,8 +64,8 @@ final class SkippedRangeBounds {
   private final double[][] tailReaches;
 
   SkippedRangeBounds(
-      CompiledJob layout, CompiledJob.Output output, WindowSums sums, GroupHistory history) {
-    learned = layout.job().bounds() == Job.Bounds.LEARNED;
+      CompiledJob compiled, CompiledJob.Output output, WindowSums sums, GroupHistory history) {
+    learned = compiled.job().bounds() == Job.Bounds.LEARNED;
     this.output = output;
     averages = new boolean[output.query().measures().size()];
     for (int measure = 0; measure < averages.length; measure++) {
@@ -82,7 +82,7 @@ final class SkippedRangeBounds {
     reaches = new double[mostSkipped.length][groups.size()];
     tailReaches = new double[mostSkipped.length][groups.size()];
     for (int source = 0; source < mostSkipped.length; source++) {
-      double cap = layout.cap(output.sources().get(source).channel());
+      double cap = compiled.cap(output.sources().get(source).channel());
       mostSkipped[source] = sums.unopened().events() * cap;
       if (learned) {
         runLengths[source] = SkippedRangeExtrapolator.runLength(groups, source);

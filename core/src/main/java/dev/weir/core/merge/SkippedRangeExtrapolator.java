@@ -75,7 +75,7 @@ final class SkippedRangeExtrapolator {
   private final double[] worthSpread;
   private final int[] sourcesFed;
 
-  SkippedRangeExtrapolator(CompiledJob layout, CompiledJob.Output output, WindowSums sums) {
+  SkippedRangeExtrapolator(CompiledJob compiled, CompiledJob.Output output, WindowSums sums) {
     this.output = output;
     confidence = ConfidenceConstants.stated(output.query().confidence());
     this.sums = sums;
@@ -91,7 +91,7 @@ final class SkippedRangeExtrapolator {
     typicalEvent = new double[termOf.length];
     strayShare = new double[termOf.length];
     mostStrata = new int[termOf.length];
-    worths = new BlockEstimate[layout.terms().size()];
+    worths = new BlockEstimate[compiled.terms().size()];
     Arrays.setAll(worths, term -> new BlockEstimate());
     slots = new double[termOf.length][samples.slots()];
     seenIn = new BitSet[termOf.length];

@@ -51,7 +51,7 @@ public final class StratumSums {
   StratumSums next;
 
   StratumSums(
-      CompiledJob layout,
+      CompiledJob compiled,
       StratumToGroupCache.Member member,
       int number,
       BreakdownRowReservoir.Capacity rowCapacity) {
@@ -59,17 +59,17 @@ public final class StratumSums {
     name = member.stratum().name();
     addsTo = member.addsTo();
     this.number = number;
-    estimators = new RatioEstimator[layout.terms().size()];
+    estimators = new RatioEstimator[compiled.terms().size()];
     Arrays.setAll(estimators, term -> new RatioEstimator());
     rows =
-        layout.divisions().isEmpty()
+        compiled.divisions().isEmpty()
             ? NO_ROWS
-            : new BreakdownRowReservoir[layout.divisions().size()];
+            : new BreakdownRowReservoir[compiled.divisions().size()];
     for (int division = 0; division < rows.length; division++) {
       rows[division] = new BreakdownRowReservoir(rowCapacity);
     }
     extremes =
-        layout.extremes().isEmpty() ? NO_EXTREMES : new ExtremeTable[layout.extremes().size()];
+        compiled.extremes().isEmpty() ? NO_EXTREMES : new ExtremeTable[compiled.extremes().size()];
     for (int extreme = 0; extreme < extremes.length; extreme++) {
       extremes[extreme] = new ExtremeTable(rowCapacity);
     }

@@ -59,7 +59,7 @@ final class StratumToGroupCache {
    */
   private static final int NAME_BYTES_PER_ROOM = 1024;
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final int room;
   private final Event fields;
   private final Map<Stratum, Member> members = new HashMap<>();
@@ -68,10 +68,10 @@ final class StratumToGroupCache {
   private long roomUsed;
 
   /** It starts afresh whenever it has met more strata than a window has {@code room} for. */
-  StratumToGroupCache(CompiledJob layout, int room) {
-    this.layout = layout;
+  StratumToGroupCache(CompiledJob compiled, int room) {
+    this.compiled = compiled;
     this.room = room;
-    fields = new Event(layout.job().fields().size());
+    fields = new Event(compiled.job().fields().size());
   }
 
   Member memberFor(Stratum stratum) {
@@ -86,11 +86,11 @@ final class StratumToGroupCache {
       keys.clear();
       patterns.clear();
     }
-    stratum.copyTo(layout.job(), fields);
-    GroupKey[] ofQueries = new GroupKey[layout.outputs().size()];
+    stratum.copyTo(compiled.job(), fields);
+    GroupKey[] ofQueries = new GroupKey[compiled.outputs().size()];
     boolean[][] addsTo = new boolean[ofQueries.length][];
     for (int query = 0; query < ofQueries.length; query++) {
-      CompiledJob.Output output = layout.outputs().get(query);
+      CompiledJob.Output output = compiled.outputs().get(query);
       ofQueries[query] = keyOf(output.query().groupBy());
       addsTo[query] = passes(output.sources());
     }
@@ -103,7 +103,7 @@ final class StratumToGroupCache {
 
   /** How many strata this one counts as against the limit, which is 1 unless its name is long. */
   int roomFor(Member member) {
-    return 1 + layout.outputs().size() * member.nameBytes / NAME_BYTES_PER_ROOM;
+    return 1 + compiled.outputs().size() * member.nameBytes / NAME_BYTES_PER_ROOM;
   }
 
   private GroupKey keyOf(List<Integer> groupBy) {

@@ -52,7 +52,7 @@ public final class UnreadInputBounds {
   private final Allowance[][] allowances;
 
   UnreadInputBounds(
-      CompiledJob layout, CompiledJob.Output output, WindowSums sums, GroupHistory history) {
+      CompiledJob compiled, CompiledJob.Output output, WindowSums sums, GroupHistory history) {
     this.output = output;
     this.sums = sums;
     coverage = sums.coverage();
@@ -76,7 +76,7 @@ public final class UnreadInputBounds {
     List<GroupSums> groups = sums.groups(output);
     allowances = new Allowance[sources][groups.size()];
     for (int source = 0; source < sources; source++) {
-      double cap = layout.cap(output.sources().get(source).channel());
+      double cap = compiled.cap(output.sources().get(source).channel());
       worstCases[source] = (double) coverage.unread() * cap;
       tails[source] = new LargeEventAllowance(history, source, output.query().confidence());
       survey(groups, source, cap);

@@ -29,7 +29,7 @@ public final class WindowSums {
 
   private static final int SEVERAL_EVENTS = 3;
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final StratumToGroupCache groupCache;
   private final StrataByName strata = new StrataByName();
   private final IdentityHashMap<CompiledJob.Output, List<GroupSums>> groups =
@@ -63,28 +63,28 @@ public final class WindowSums {
    * @param room how many strata it may hold; the rest overflow. It bounds their rows too, and a
    *     long name takes the room of several.
    */
-  public WindowSums(CompiledJob layout, PartialSelection selection, int partitions, int room) {
-    this(layout, selection.partials(), selection.used(partitions), PastStratumRates.NONE, room);
+  public WindowSums(CompiledJob compiled, PartialSelection selection, int partitions, int room) {
+    this(compiled, selection.partials(), selection.used(partitions), PastStratumRates.NONE, room);
   }
 
   /** Adds up partials in the order given, as a {@link MergeDecision} records them. */
   public WindowSums(
-      CompiledJob layout,
+      CompiledJob compiled,
       List<Partial> partials,
       List<MergeDecision.Used> used,
       PastStratumRates past,
       int room) {
-    this(layout, new StratumToGroupCache(layout, room), room);
+    this(compiled, new StratumToGroupCache(compiled, room), room);
     partials.forEach(this::add);
     close(used, past);
   }
 
   /** Sums to which no partial has been added yet. */
-  WindowSums(CompiledJob layout, StratumToGroupCache groupCache, int room) {
-    this.layout = layout;
+  WindowSums(CompiledJob compiled, StratumToGroupCache groupCache, int room) {
+    this.compiled = compiled;
     this.groupCache = groupCache;
-    rowCapacity = new Capacity(layout.job().labelsPerStratum(), layout.job().rowsPerStratum());
-    overflow = new StratumSums(layout, StratumToGroupCache.overflow(), -1, Capacity.LEAST);
+    rowCapacity = new Capacity(compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum());
+    overflow = new StratumSums(compiled, StratumToGroupCache.overflow(), -1, Capacity.LEAST);
     this.room = room;
   }
 
@@ -104,7 +104,7 @@ public final class WindowSums {
    * to be in the unread offsets.
    */
   void close(List<MergeDecision.Used> used, PastStratumRates known) {
-    coverage = new OffsetCoverage(partials, used, layout.job().bounds() == Job.Bounds.LEARNED);
+    coverage = new OffsetCoverage(partials, used, compiled.job().bounds() == Job.Bounds.LEARNED);
     partitioning = new KeyPartitioningDetector(strata.all(), coverage);
     past = known.neededBy(coverage);
     for (PastStratumRates.Rate rate : past.strata()) {
@@ -141,7 +141,7 @@ public final class WindowSums {
 
   private StratumSums enter(Stratum stratum) {
     var sums =
-        new StratumSums(layout, groupCache.memberFor(stratum), strata.all().size(), rowCapacity);
+        new StratumSums(compiled, groupCache.memberFor(stratum), strata.all().size(), rowCapacity);
     strata.add(sums);
     roomUsed += groupCache.roomFor(sums.member());
     return sums;
@@ -179,11 +179,11 @@ public final class WindowSums {
 
   BreakdownEstimator breakdown(CompiledJob.Output output) {
     return breakdowns.computeIfAbsent(
-        output, o -> new BreakdownEstimator(layout, o, groups(o), unopened()));
+        output, o -> new BreakdownEstimator(compiled, o, groups(o), unopened()));
   }
 
   private List<GroupSums> group(CompiledJob.Output output) {
-    int query = layout.outputs().indexOf(output);
+    int query = compiled.outputs().indexOf(output);
     Map<GroupKey, GroupSums> byKey = new HashMap<>(2 * strata.all().size());
     List<GroupSums> all = new ArrayList<>();
     for (StratumSums sums : strata.all()) {
@@ -201,7 +201,7 @@ public final class WindowSums {
       all.get(number).numbered(number);
     }
     if (skipsAny()) {
-      new SkippedRangeExtrapolator(layout, output, this).extrapolate(all);
+      new SkippedRangeExtrapolator(compiled, output, this).extrapolate(all);
     }
     return all;
   }
@@ -239,7 +239,7 @@ public final class WindowSums {
 
   LastPartialSums lastPartials() {
     if (lastPartials == null) {
-      lastPartials = new LastPartialSums(layout, this);
+      lastPartials = new LastPartialSums(compiled, this);
     }
     return lastPartials;
   }
@@ -311,14 +311,14 @@ public final class WindowSums {
   double worstCase(int channel) {
     double missing =
         missing().isPresent()
-            ? (coverage.gaps() - coverage.unread()) * layout.cap(channel)
+            ? (coverage.gaps() - coverage.unread()) * compiled.cap(channel)
             : Double.POSITIVE_INFINITY;
     return missing + overflow.estimator(channel).most() / unopened().leastKeep();
   }
 
   /** The share of the decoded events that breakdowns have in their sums and samples. */
   double rowsKeptShare() {
-    return layout.outputs().stream()
+    return compiled.outputs().stream()
         .filter(CompiledJob.Output::breakdown)
         .mapToDouble(output -> breakdown(output).keptShare())
         .average()

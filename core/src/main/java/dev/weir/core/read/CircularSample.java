@@ -5,13 +5,14 @@ import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
 /**
- * The <i>arc</i>: the offsets that are read of a sampled range. The range is bent into a circle,
- * and a run of offsets is read from a seeded start, so that every offset has the same keep
- * probability. This is cluster sampling with one cluster and a circular random start (Cochran,
+ * The <i>circular sample</i>: the offsets that are read of a sampled range. The range is bent into
+ * a circle, and a run of offsets is read from a seeded start, so that every offset has the same
+ * keep probability. This is cluster sampling with one cluster and a circular random start (Cochran,
  * <i>Sampling Techniques</i>, 1977, chapters 8 and 9).
  *
- * <p>An arc that wraps around takes two fetches. The longer piece comes first, so that an arc which
- * the clock cuts short between the two still has at least half of its offsets.
+ * <p>A circular sample that wraps around takes two fetches. The longer piece comes first, so that a
+ * circular sample which the clock cuts short between the two still has at least half of its
+ * offsets.
  */
 public final class CircularSample {
 
@@ -27,7 +28,7 @@ public final class CircularSample {
   private long read;
 
   /**
-   * Draws an arc.
+   * Draws a circular sample.
    *
    * @param length how many of the offsets [rangeFrom, rangeTo) to read
    * @param rank a uniform random number, which places the start

@@ -29,7 +29,7 @@ public final class CursorGroup {
    * @param offsets about how many are wanted
    * @param lastEpoch the leader epoch of the record before the first, if it is known
    */
-  public record Fetch(long offset, long offsets, int lastEpoch, boolean isInArc) {}
+  public record Fetch(long offset, long offsets, int lastEpoch, boolean isSampled) {}
 
   /** A cursor that has heard nothing for this long waits for a broker. */
   static final long SILENT_MS = 500;
@@ -59,7 +59,7 @@ public final class CursorGroup {
   private long sentMs;
   private long deliveredMs;
 
-  /** When it began to wait for the open arcs to end, after which it sends a partial. */
+  /** When it began to wait for the open circular samples to end, after which it sends a partial. */
   private long drainingSinceMs = NEVER;
 
   /**
@@ -190,7 +190,7 @@ public final class CursorGroup {
    * @param fit the share of its quota that its connection can carry in a round
    */
   public Optional<Fetch> next(PartitionCursor cursor, EventBatch ahead, double fit, long nowMs) {
-    if (cursor.arc() == null) {
+    if (cursor.circularSample() == null) {
       LoadShedder.Turn turn = maySkip ? pace.plan(cursor, fit, nowMs) : null;
       if (LoadShedder.Turn.WAIT.equals(turn)) {
         return Optional.empty();
@@ -200,17 +200,23 @@ public final class CursorGroup {
             ? Optional.empty()
             : Optional.of(stream(cursor, ahead, offsets, nowMs));
       } else if (ahead == null && drainingSinceMs == NEVER) {
-        cursor.beginArc(turn.range(), turn.length());
+        cursor.beginCircularSample(turn.range(), turn.length());
         cursor.pace.skip(cursor.windowMs(), turn.range() - turn.length());
       }
     }
-    CircularSample arc = cursor.arc();
-    if (arc == null || ahead != null || (drainingSinceMs != NEVER && arc.read() == 0)) {
+    CircularSample circularSample = cursor.circularSample();
+    if (circularSample == null
+        || ahead != null
+        || (drainingSinceMs != NEVER && circularSample.read() == 0)) {
       return Optional.empty();
     }
     pace.beginTurn(cursor, nowMs);
     return Optional.of(
-        new Fetch(arc.next(), arc.pieceEnd() - arc.next(), EventBatch.UNKNOWN_EPOCH, true));
+        new Fetch(
+            circularSample.next(),
+            circularSample.pieceEnd() - circularSample.next(),
+            EventBatch.UNKNOWN_EPOCH,
+            true));
   }
 
   private Fetch stream(PartitionCursor cursor, EventBatch ahead, long offsets, long nowMs) {
@@ -220,12 +226,12 @@ public final class CursorGroup {
         : new Fetch(ahead.nextOffset(), offsets, ahead.leaderEpoch(), false);
   }
 
-  /** Whether a cursor's next batch is the one at an offset, in an arc or not. */
-  public boolean awaits(PartitionCursor cursor, long offset, boolean isInArc) {
-    CircularSample arc = cursor.arc();
+  /** Whether a cursor's next batch is the one at an offset, in a circular sample or not. */
+  public boolean awaits(PartitionCursor cursor, long offset, boolean isSampled) {
+    CircularSample circularSample = cursor.circularSample();
     return owns(cursor)
-        && isInArc == (arc != null)
-        && offset == (isInArc ? arc.next() : cursor.position());
+        && isSampled == (circularSample != null)
+        && offset == (isSampled ? circularSample.next() : cursor.position());
   }
 
   /**
@@ -236,8 +242,8 @@ public final class CursorGroup {
   public boolean take(PartitionCursor cursor, EventBatch batch, long nowMs) {
     deliveredMs = nowMs;
     cursor.arrivals.sawBlock(batch);
-    if (cursor.arc() != null) {
-      return cursor.takeInArc(batch, decodesAll(), nowMs);
+    if (cursor.circularSample() != null) {
+      return cursor.takeSampled(batch, decodesAll(), nowMs);
     } else if (waitsAtClose(cursor, batch, nowMs)) {
       cursor.closeBefore(batch, nowMs);
       return false;
@@ -269,7 +275,10 @@ public final class CursorGroup {
     return deliveredMs;
   }
 
-  /** Sends the windows that have closed, and whatever else has been waiting for arcs to end. */
+  /**
+   * Sends the windows that have closed, and whatever else has been waiting for circular samples to
+   * end.
+   */
   public void sendDue(long nowMs) {
     partials.sendClosed();
     if (isDrained(nowMs) || partials.areTooMany()) {
@@ -280,7 +289,7 @@ public final class CursorGroup {
     }
   }
 
-  /** It waits two rounds for arcs to end, and five for one that has barely begun. */
+  /** It waits two rounds for circular samples to end, and five for one that has barely begun. */
   private boolean isDrained(long nowMs) {
     if (drainingSinceMs == NEVER) {
       return false;
@@ -288,11 +297,19 @@ public final class CursorGroup {
     long rounds = (nowMs - drainingSinceMs) / schedule.roundMs();
     return rounds >= 5
         || cursors.stream()
-            .map(PartitionCursor::arc)
-            .noneMatch(arc -> arc != null && (rounds < 2 ? arc.read() > 0 : arc.isBarelyBegun()));
+            .map(PartitionCursor::circularSample)
+            .noneMatch(
+                circularSample ->
+                    circularSample != null
+                        && (rounds < 2
+                            ? circularSample.read() > 0
+                            : circularSample.isBarelyBegun()));
   }
 
-  /** Runs something once the open arcs have ended. One that is cut short is a thin sample. */
+  /**
+   * Runs something once the open circular samples have ended. One that is cut short is a thin
+   * sample.
+   */
   void whenDrained(Runnable action) {
     awaitingDrain.add(action);
     drainingSinceMs = Math.min(drainingSinceMs, tickedMs);

@@ -263,8 +263,8 @@ final class LoadShedder {
   }
 
   /**
-   * Whether a cursor may let its next range grow. An arc wastes a batch and a half however short it
-   * is, so very short ones are not worth fetching.
+   * Whether a cursor may let its next range grow. A circular sample wastes a batch and a half
+   * however short it is, so very short ones are not worth fetching.
    */
   private boolean mayAwaitMorePassable(PartitionCursor cursor, long nowMs) {
     return cursor.expectsMorePassable()
@@ -302,10 +302,11 @@ final class LoadShedder {
 
   /** Notes that a cursor is about to fetch, and learns from how its last fetch went. */
   void beginTurn(PartitionCursor cursor, long nowMs) {
-    if (cursor.arc() != null) {
+    if (cursor.circularSample() != null) {
       skippedMs = cursor.pace.skippedMs = nowMs;
     }
-    boolean leavesMore = cursor.arc() != null || (double) cursor.backlog() > quota(cursor);
+    boolean leavesMore =
+        cursor.circularSample() != null || (double) cursor.backlog() > quota(cursor);
     var round =
         new TurnHistory.Round(
             roundMs, schedule.roundMs(), speedOf(cursor), throughput.idleMs(), isSkipping(nowMs));

@@ -99,9 +99,10 @@ final class OpenPartials {
   /**
    * Ends a sampled range without weighting what was read of it, so that the rest counts as missing.
    */
-  void abandonRange(PartitionCursor cursor, CircularSample arc) {
-    if (arc.read() > 0) {
-      scanner(cursor.windowMs()).endRange(cursor.partition(), arc.rangeFrom(), arc.read(), 0);
+  void abandonRange(PartitionCursor cursor, CircularSample circularSample) {
+    if (circularSample.read() > 0) {
+      scanner(cursor.windowMs())
+          .endRange(cursor.partition(), circularSample.rangeFrom(), circularSample.read(), 0);
     }
   }
 
@@ -135,16 +136,20 @@ final class OpenPartials {
     cursor.pace.read(batch.nextOffset() - batch.baseOffset());
   }
 
-  void endRange(PartitionCursor cursor, CircularSample arc) {
-    scanners.skipped += arc.skipped();
+  void endRange(PartitionCursor cursor, CircularSample circularSample) {
+    scanners.skipped += circularSample.skipped();
     BatchScanner scanner = scanner(cursor.windowMs());
-    scanner.endRange(cursor.partition(), arc.rangeFrom(), arc.read(), arc.skipped());
+    scanner.endRange(
+        cursor.partition(),
+        circularSample.rangeFrom(),
+        circularSample.read(),
+        circularSample.skipped());
     Window window = window(cursor.windowMs());
     double inAllRanges = (double) window.offsetsInRanges;
     for (PartitionCursor each : cursors) {
       inAllRanges += each.windowMs() == cursor.windowMs() ? each.leftOfWindow() : 0;
     }
-    window.offsetsInRanges += arc.read() + arc.skipped();
+    window.offsetsInRanges += circularSample.read() + circularSample.skipped();
     int affordable = BLOCK_ENTRIES / Math.max(1, Math.max(scanner.strata(), scanners.strata));
     int blocks = Math.max(FEWEST_BLOCKS, Math.min(MOST_BLOCKS, affordable));
     if ((double) (window.offsetsInRanges - window.blockFrom) * blocks >= inAllRanges) {
@@ -235,7 +240,10 @@ final class OpenPartials {
     sendBefore(Long.MAX_VALUE);
   }
 
-  /** Sends what has been read of the windows that start before a time, cutting any arc short. */
+  /**
+   * Sends what has been read of the windows that start before a time, cutting any circular sample
+   * short.
+   */
   void sendBefore(long limitMs) {
     cursors.stream()
         .filter(cursor -> cursor.windowMs() < limitMs)

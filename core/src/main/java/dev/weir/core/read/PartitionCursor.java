@@ -38,7 +38,7 @@ public final class PartitionCursor {
   private long windowMs;
   private long untilMs = Long.MAX_VALUE;
   private long position;
-  private CircularSample arc;
+  private CircularSample circularSample;
   private Checkpoint reported;
 
   // Which log the position is in, and the epoch of its present leader.
@@ -56,7 +56,7 @@ public final class PartitionCursor {
   private boolean lossy;
 
   /** Windows that start at or before this may have lost events that nobody counted. */
-  private long blindUntilMs = -1;
+  private long lossyUntilMs = -1;
 
   /**
    * The offset to which the log was last truncated. Batches before it do not show when the loss
@@ -100,7 +100,7 @@ public final class PartitionCursor {
     startWasProven = isLocated() && at.opens();
     isConfirmed = false;
     searched = Searched.NOTHING;
-    arc = null;
+    circularSample = null;
     reported = at;
     beginSpan(at.opens());
   }
@@ -171,7 +171,7 @@ public final class PartitionCursor {
     if (currentLeaderEpoch != leaderEpoch) {
       searched = Searched.NOTHING; // A new leader may not have all that the last one had.
       isConfirmed = false;
-      endArc();
+      endCircularSample();
     }
     topicId = currentTopicId;
     leaderEpoch = currentLeaderEpoch;
@@ -188,7 +188,7 @@ public final class PartitionCursor {
     position = Math.max(offset, logStart);
     if (logStart > 0 && offset <= logStart) {
       // The records just before this were deleted, and may have been in this window.
-      blindUntilMs = nowMs;
+      lossyUntilMs = nowMs;
     }
     beginSpan(true);
   }
@@ -208,7 +208,7 @@ public final class PartitionCursor {
     isConfirmed = true;
     if (batch.baseOffset() > position || !batch.isSound()) {
       // Compaction has left a gap, or no broker has said when these events came.
-      goBlind(nowMs);
+      suspectLoss(nowMs);
     }
     if (batch.isSound() ? !closeBefore(batch, nowMs) : isDone()) {
       return false;
@@ -239,7 +239,7 @@ public final class PartitionCursor {
     if (until <= position) {
       return;
     }
-    if (position > from || opens || isBlind()) {
+    if (position > from || opens || suspectsLoss()) {
       partials.add(windowMs, span(false));
       gaps++;
     }
@@ -247,8 +247,8 @@ public final class PartitionCursor {
     beginSpan(false);
   }
 
-  private void goBlind(long nowMs) {
-    blindUntilMs = Math.max(nowMs, windowMs);
+  private void suspectLoss(long nowMs) {
+    lossyUntilMs = Math.max(nowMs, windowMs);
     lossy |= !isAtStart();
   }
 
@@ -259,7 +259,7 @@ public final class PartitionCursor {
    */
   boolean closeBefore(EventBatch batch, long nowMs) {
     if (batch.nextOffset() > cutAt) {
-      blindUntilMs = Math.min(blindUntilMs, batch.timestampMs());
+      lossyUntilMs = Math.min(lossyUntilMs, batch.timestampMs());
     }
     while (batch.timestampMs() >= windowEndMs() && !isDone()) {
       if (windowMs > nowMs + MOST_AHEAD_MS) {
@@ -330,30 +330,30 @@ public final class PartitionCursor {
   }
 
   /** Starts to pass a range of {@link #passable} offsets, of which it will read {@code length}. */
-  void beginArc(long range, long length) {
-    arc =
+  void beginCircularSample(long range, long length) {
+    circularSample =
         new CircularSample(
             position, position + range, length, partials.rankOf(partition, position));
   }
 
-  /** The arc that it is reading, or null. */
-  CircularSample arc() {
-    return arc;
+  /** The circular sample that it is reading, or null. */
+  CircularSample circularSample() {
+    return circularSample;
   }
 
   /**
-   * Reads the part of a batch that lies in the arc's current piece.
+   * Reads the part of a batch that lies in the circular sample's current piece.
    *
    * @return whether that piece goes on after the batch
    */
-  boolean takeInArc(EventBatch batch, boolean decodesAll, long nowMs) {
-    long pieceEnd = arc.pieceEnd();
-    if (batch.baseOffset() > arc.next() || !batch.isSound()) {
-      goBlind(nowMs);
+  boolean takeSampled(EventBatch batch, boolean decodesAll, long nowMs) {
+    long pieceEnd = circularSample.pieceEnd();
+    if (batch.baseOffset() > circularSample.next() || !batch.isSound()) {
+      suspectLoss(nowMs);
     }
-    EventBatch part = BatchSlice.of(batch, arc.next(), pieceEnd);
+    EventBatch part = BatchSlice.of(batch, circularSample.next(), pieceEnd);
     if (batch.isSound() && !partials.mayRead(this, part)) {
-      abandonArc();
+      abandonCircularSample();
       return false;
     } else if (batch.isSound()) {
       readToMs = Math.max(readToMs, batch.timestampMs());
@@ -362,20 +362,20 @@ public final class PartitionCursor {
     if (batch.leaderEpoch() == leaderEpoch) {
       lastEpoch = leaderEpoch; // Then so is the epoch of every later record in the range.
     }
-    arc.readTo(Math.min(pieceEnd, part.nextOffset()));
-    if (arc.isComplete()) {
-      endArc();
+    circularSample.readTo(Math.min(pieceEnd, part.nextOffset()));
+    if (circularSample.isComplete()) {
+      endCircularSample();
     }
     return batch.nextOffset() < pieceEnd;
   }
 
   /**
-   * Ends the arc, and moves past its range, weighting what was read. If nothing was read, it
-   * forgets the arc.
+   * Ends the circular sample, and moves past its range, weighting what was read. If nothing was
+   * read, it forgets the circular sample.
    */
-  public void endArc() {
-    CircularSample ended = arc;
-    arc = null;
+  public void endCircularSample() {
+    CircularSample ended = circularSample;
+    circularSample = null;
     if (ended == null || ended.read() == 0) {
       return;
     }
@@ -385,12 +385,12 @@ public final class PartitionCursor {
   }
 
   /**
-   * Gives up the arc, and leaves the rest of its range unread. An arc with a hole is not a valid
-   * sample.
+   * Gives up the circular sample, and leaves the rest of its range unread. A circular sample with a
+   * hole is not a valid sample.
    */
-  private void abandonArc() {
-    CircularSample ended = arc;
-    arc = null;
+  private void abandonCircularSample() {
+    CircularSample ended = circularSample;
+    circularSample = null;
     partials.abandonRange(this, ended);
     ended.forEachRunRead(
         (start, end) -> {
@@ -414,15 +414,15 @@ public final class PartitionCursor {
    * passed that time before it said so, and it was the leader all along.
    */
   public void provenEnd(long offset, long clockMs) {
-    while (position == offset && arc == null && windowEndMs() <= clockMs && !isDone()) {
+    while (position == offset && circularSample == null && windowEndMs() <= clockMs && !isDone()) {
       close();
     }
   }
 
   /** Passes offsets that cannot be read: deleted by retention, or corrupt. */
   public void lost(long resumeAt, long nowMs) {
-    goBlind(nowMs);
-    endArc();
+    suspectLoss(nowMs);
+    endCircularSample();
     boolean atStart = isAtStart();
     position = Math.max(position, resumeAt);
     lastEpoch = EventBatch.UNKNOWN_EPOCH;
@@ -438,7 +438,7 @@ public final class PartitionCursor {
    */
   public void truncated(long keptTo, long nowMs) {
     searched = Searched.NOTHING;
-    blindUntilMs = nowMs;
+    lossyUntilMs = nowMs;
     partials.sendAll();
     cutAt = keptTo;
     arrivals.forgetEnd();
@@ -457,10 +457,10 @@ public final class PartitionCursor {
 
   /** Adds the current span to its window's partial, unless it has nothing to report. */
   void endSpan() {
-    if (arc != null && arc.read() > 0) {
-      endArc();
+    if (circularSample != null && circularSample.read() > 0) {
+      endCircularSample();
     }
-    if (isLocated() && !isDone() && (position > from || isBlind())) {
+    if (isLocated() && !isDone() && (position > from || suspectsLoss())) {
       partials.add(windowMs, span(false));
       beginSpan(isAtStart());
     }
@@ -473,7 +473,7 @@ public final class PartitionCursor {
   }
 
   private OffsetSpan span(boolean closes) {
-    return new OffsetSpan(partition, from, position, opens, closes, isBlind());
+    return new OffsetSpan(partition, from, position, opens, closes, suspectsLoss());
   }
 
   private void beginSpan(boolean opensWindow) {
@@ -484,8 +484,8 @@ public final class PartitionCursor {
   }
 
   /** Whether it has seen a sign that the log has lost some of its window. */
-  boolean isBlind() {
-    return lossy || windowMs <= blindUntilMs;
+  boolean suspectsLoss() {
+    return lossy || windowMs <= lossyUntilMs;
   }
 
   /** Whether it has not yet read any batch of its window. */
@@ -503,7 +503,7 @@ public final class PartitionCursor {
    */
   void markReported() {
     reported =
-        windowMs <= blindUntilMs || (isAtStart() && !startWasProven)
+        windowMs <= lossyUntilMs || (isAtStart() && !startWasProven)
             ? Checkpoint.startOf(windowMs)
             : new Checkpoint(windowMs, from, opens, windowMs, topicId, epochBeforeFrom);
   }

@@ -113,7 +113,7 @@ public final class Reader {
 
   public Reader(Setup setup) {
     this.setup = setup;
-    schedule = new DeadlineSchedule(setup.scanning().layout().job());
+    schedule = new DeadlineSchedule(setup.scanning().compiled().job());
     rescueTimes = new RescueSchedule(schedule);
     scanners = new ScannerPool(setup.scanning(), setup.decodableNow());
     live = cursorGroup(null, true);
@@ -335,7 +335,7 @@ public final class Reader {
   /** Whether it is time to {@link #readPast} whatever holds up a cursor that can see no more. */
   public boolean mayReadPast(PartitionCursor cursor, long nowMs) {
     return !setup.keepsOrder()
-        && !cursor.isBlind()
+        && !cursor.suspectsLoss()
         && !live.isSkipping(nowMs)
         && nowMs >= cursor.windowEndMs() + schedule.readerLagMs()
         && nowMs < schedule.cutoffMs(cursor.windowMs());

@@ -28,7 +28,7 @@ final class SamplingWarmUp {
   SamplingWarmUp(BatchScanner.Setup real) {
     BatchScanner.Rejects ignored = (partition, offset, reason) -> {};
     scanner =
-        new BatchScanner(new BatchScanner.Setup(real.layout(), real.decoder(), 0, 1, ignored));
+        new BatchScanner(new BatchScanner.Setup(real.compiled(), real.decoder(), 0, 1, ignored));
     begin();
   }
 

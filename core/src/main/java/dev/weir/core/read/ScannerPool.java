@@ -59,7 +59,7 @@ final class ScannerPool implements SampleAllocation {
     this.decodableNow = decodableNow;
     this.setup = setup;
     rehearsal = new SamplingWarmUp(setup);
-    allocation = new LatestSamplePlans(setup.layout(), setup.shards());
+    allocation = new LatestSamplePlans(setup.compiled(), setup.shards());
   }
 
   boolean gainsByShedding() {
@@ -102,7 +102,10 @@ final class ScannerPool implements SampleAllocation {
     }
   }
 
-  /** The seeded random number that places the arc of the range which starts at an offset. */
+  /**
+   * The seeded random number that places the circular sample of the range which starts at an
+   * offset.
+   */
   double rankOf(int partition, long offset) {
     return SamplingStage.rank(SamplingStage.INTAKE.stream(setup.seed(), partition), offset);
   }

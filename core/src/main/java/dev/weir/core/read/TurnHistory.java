@@ -26,7 +26,7 @@ final class TurnHistory {
   /** Its part of the cursor group's reading. */
   double share = 1;
 
-  /** When it last began to fetch part of an arc. */
+  /** When it last began to fetch part of a circular sample. */
   long skippedMs = Long.MIN_VALUE / 2;
 
   // The last window in which it skipped, and how many offsets.

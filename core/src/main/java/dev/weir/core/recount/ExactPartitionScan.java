@@ -43,7 +43,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
       NodeRecountQueue.Task task,
       long spanId,
       Consumer<List<Partial>> sink) {
-    long lengthMs = setup.layout().job().windowLengthMs();
+    long lengthMs = setup.compiled().job().windowLengthMs();
     long fromMs = task.windowMs();
     range =
         new CompletenessCheckedRead.Range(
@@ -52,7 +52,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     this.spanId = spanId;
     this.sink = sink;
     scanner = new BatchScanner(setup);
-    allocation = new LatestSamplePlans(setup.layout(), setup.shards());
+    allocation = new LatestSamplePlans(setup.compiled(), setup.shards());
   }
 
   public CompletenessCheckedRead read() {

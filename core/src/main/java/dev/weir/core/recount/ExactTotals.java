@@ -38,7 +38,7 @@ public final class ExactTotals {
   private static final int NULL = -1;
   private static final int NUMBER = -2;
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final Query query;
   private final Decoder decoder;
   private final Classifier classifier;
@@ -55,25 +55,25 @@ public final class ExactTotals {
   private long events;
   private long invalid;
 
-  public ExactTotals(CompiledJob layout, Query query, Decoder decoder) {
-    this(layout, query, decoder, Classifier.ALL_ALIKE);
+  public ExactTotals(CompiledJob compiled, Query query, Decoder decoder) {
+    this(compiled, query, decoder, Classifier.ALL_ALIKE);
   }
 
-  public ExactTotals(CompiledJob layout, Query query, Decoder decoder, Classifier classifier) {
+  public ExactTotals(CompiledJob compiled, Query query, Decoder decoder, Classifier classifier) {
     this.classifier = classifier;
-    this.layout = layout;
+    this.compiled = compiled;
     this.query = query;
     this.decoder = decoder;
-    stratumFields = layout.job().strata().stream().mapToInt(Integer::intValue).toArray();
+    stratumFields = compiled.job().strata().stream().mapToInt(Integer::intValue).toArray();
     groupFields = query.groupBy().stream().mapToInt(Integer::intValue).toArray();
     aggregates =
         query.measures().stream()
             .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
-            .flatMap(each -> Stream.concat(Stream.of(each), layout.valuesIn(each).stream()))
+            .flatMap(each -> Stream.concat(Stream.of(each), compiled.valuesIn(each).stream()))
             .distinct()
             .toList();
-    event = new Event(layout.job().fields().size());
-    keyFields = new Event(layout.job().fields().size());
+    event = new Event(compiled.job().fields().size());
+    keyFields = new Event(compiled.job().fields().size());
   }
 
   /** Adds a batch of the pane that begins at a time. */
@@ -189,7 +189,7 @@ public final class ExactTotals {
           : null;
     }
     boolean hasValues =
-        layout
+        compiled
             .valuesIn(measure.numerator())
             .map(count -> sum(count, group).signum() > 0)
             .orElse(true);

@@ -17,7 +17,7 @@ public final class UnsampledJob {
   private UnsampledJob() {}
 
   /** Compiles some queries over a job's input, with a sum for every value of a breakdown. */
-  public static CompiledJob layout(Job job, List<Query> queries) {
+  public static CompiledJob compiled(Job job, List<Query> queries) {
     return new CompiledJob(job.with(queries, Integer.MAX_VALUE));
   }
 
@@ -27,18 +27,19 @@ public final class UnsampledJob {
    * @param room how many strata it may hold
    */
   public static Result result(
-      CompiledJob layout, long windowMs, int shard, List<Partial> partials, int room) {
-    return result(layout, windowMs, shard, sums(layout, partials, room));
+      CompiledJob compiled, long windowMs, int shard, List<Partial> partials, int room) {
+    return result(compiled, windowMs, shard, sums(compiled, partials, room));
   }
 
   /** Adds up the partials, for a caller that needs the sums as well as the result. */
-  public static WindowSums sums(CompiledJob layout, List<Partial> partials, int room) {
-    return new WindowSums(layout, partials, List.of(), PastStratumRates.NONE, room);
+  public static WindowSums sums(CompiledJob compiled, List<Partial> partials, int room) {
+    return new WindowSums(compiled, partials, List.of(), PastStratumRates.NONE, room);
   }
 
   /** Turns those sums into a result. */
-  public static Result result(CompiledJob layout, long windowMs, int shard, WindowSums sums) {
-    return ResultBuilder.result(layout, windowMs, shard, sums, PriorWindowEvidence.none(layout));
+  public static Result result(CompiledJob compiled, long windowMs, int shard, WindowSums sums) {
+    return ResultBuilder.result(
+        compiled, windowMs, shard, sums, PriorWindowEvidence.none(compiled));
   }
 
   /** False if something did not fit: a group, a name or a sum. */

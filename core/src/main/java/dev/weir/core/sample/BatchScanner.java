@@ -26,7 +26,7 @@ public final class BatchScanner {
 
   /** What the scanners of one thread have in common. */
   public record Setup(
-      CompiledJob layout, Decoder decoder, long seed, int shards, Rejects rejects) {}
+      CompiledJob compiled, Decoder decoder, long seed, int shards, Rejects rejects) {}
 
   /** A partial for each shard, and how to make them again. */
   public record Output(SamplingRecord samplingRecord, List<Partial> partials) {}
@@ -56,12 +56,12 @@ public final class BatchScanner {
   private long eventsBefore;
 
   public BatchScanner(Setup setup) {
-    CompiledJob layout = setup.layout();
-    terms = layout.terms().size();
+    CompiledJob compiled = setup.compiled();
+    terms = compiled.terms().size();
     decoder = setup.decoder();
-    ThresholdCache gates = new ThresholdCache(layout.channels());
-    strata = new StratumTable(layout, decoder, setup.shards(), gates);
-    rows = new BreakdownRowSampler(layout);
+    ThresholdCache gates = new ThresholdCache(compiled.channels());
+    strata = new StratumTable(compiled, decoder, setup.shards(), gates);
+    rows = new BreakdownRowSampler(compiled);
     sampler = new EventSampler(setup, gates, strata, rows);
     blockSums = new SkippedBlockSums(terms);
   }

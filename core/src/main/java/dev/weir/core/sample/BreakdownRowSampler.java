@@ -12,24 +12,26 @@ final class BreakdownRowSampler {
 
   private static final int ROW_BYTES = 40;
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final CompiledJob.Term[] terms;
   private final int[][] fields;
   private final BreakdownRow row = new BreakdownRow();
   private final ExtremeRecorder extremes;
   private long bytes;
 
-  BreakdownRowSampler(CompiledJob layout) {
-    this.layout = layout;
-    extremes = new ExtremeRecorder(layout);
-    var divisions = layout.divisions();
+  BreakdownRowSampler(CompiledJob compiled) {
+    this.compiled = compiled;
+    extremes = new ExtremeRecorder(compiled);
+    var divisions = compiled.divisions();
     terms =
-        divisions.stream().map(d -> layout.terms().get(d.term())).toArray(CompiledJob.Term[]::new);
+        divisions.stream()
+            .map(d -> compiled.terms().get(d.term()))
+            .toArray(CompiledJob.Term[]::new);
     fields =
         divisions.stream()
             .map(d -> d.fields().stream().mapToInt(Integer::intValue).toArray())
             .toArray(int[][]::new);
-    row.label = BreakdownLabel.withRoomFor(layout.job().fields().size());
+    row.label = BreakdownLabel.withRoomFor(compiled.job().fields().size());
   }
 
   void reset() {
@@ -46,7 +48,7 @@ final class BreakdownRowSampler {
     bytes += extremes.offer(cell, event);
     for (int division = 0; division < terms.length; division++) {
       int channel = terms[division].channel();
-      row.value = channel == 0 ? 1 : (double) event.number(layout.fieldOf(channel));
+      row.value = channel == 0 ? 1 : (double) event.number(compiled.fieldOf(channel));
       if (row.value > 0 && terms[division].residual().test(event)) {
         row.label.spell(fields[division], event);
         row.rank = rank;

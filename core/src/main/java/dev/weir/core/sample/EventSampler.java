@@ -12,7 +12,7 @@ import java.util.stream.IntStream;
 final class EventSampler {
 
   private final BatchScanner.Setup setup;
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final Decoder decoder;
   private final ThresholdCache gates;
   private final StratumTable strata;
@@ -52,16 +52,18 @@ final class EventSampler {
     this.gates = gates;
     this.strata = strata;
     this.rows = rows;
-    layout = setup.layout();
+    compiled = setup.compiled();
     decoder = setup.decoder();
-    terms = layout.terms().toArray(CompiledJob.Term[]::new);
-    channelOfTerm = layout.terms().stream().mapToInt(CompiledJob.Term::channel).toArray();
+    terms = compiled.terms().toArray(CompiledJob.Term[]::new);
+    channelOfTerm = compiled.terms().stream().mapToInt(CompiledJob.Term::channel).toArray();
     fieldOfChannel =
-        IntStream.range(0, layout.channels()).map(c -> c == 0 ? -1 : layout.fieldOf(c)).toArray();
-    testsFields = terms.length > layout.channels();
-    valuesAreSizes = layout.job().peek() && !testsFields;
-    event = new Event(layout.job().fields().size());
-    sizes = new double[layout.channels()];
+        IntStream.range(0, compiled.channels())
+            .map(c -> c == 0 ? -1 : compiled.fieldOf(c))
+            .toArray();
+    testsFields = terms.length > compiled.channels();
+    valuesAreSizes = compiled.job().peek() && !testsFields;
+    event = new Event(compiled.job().fields().size());
+    sizes = new double[compiled.channels()];
     sizes[0] = 1;
   }
 
@@ -163,8 +165,8 @@ final class EventSampler {
     }
     StratumCell cell = ofKey != null ? ofKey : strata.ofFields(event, partition);
     for (int channel = 1; channel < sizes.length; channel++) {
-      if (!layout.job().peek()) {
-        sizes[channel] = layout.cap(channel);
+      if (!compiled.job().peek()) {
+        sizes[channel] = compiled.cap(channel);
       } else {
         sizes[channel] = valid ? value(channel) : cell.reservoirs[channel].typicalSize();
       }
@@ -220,7 +222,7 @@ final class EventSampler {
     }
     if (keyed && testsFields && !anyGroup) {
       // The key overrides the value for the stratum's fields.
-      cell.stratum.copyTo(layout.job(), event);
+      cell.stratum.copyTo(compiled.job(), event);
     }
     if (range != null) {
       range.add(cell.number);

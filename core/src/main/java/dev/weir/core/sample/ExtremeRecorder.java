@@ -13,13 +13,13 @@ final class ExtremeRecorder {
   private final int[][] labelFields;
   private final BreakdownLabel label;
 
-  ExtremeRecorder(CompiledJob layout) {
-    extremes = layout.extremes().toArray(CompiledJob.Extreme[]::new);
+  ExtremeRecorder(CompiledJob compiled) {
+    extremes = compiled.extremes().toArray(CompiledJob.Extreme[]::new);
     labelFields =
-        layout.extremes().stream()
+        compiled.extremes().stream()
             .map(extreme -> extreme.labelFields().stream().mapToInt(Integer::intValue).toArray())
             .toArray(int[][]::new);
-    label = BreakdownLabel.withRoomFor(layout.job().fields().size());
+    label = BreakdownLabel.withRoomFor(compiled.job().fields().size());
   }
 
   /** Takes an event, and says by about how many bytes the partial has grown. */

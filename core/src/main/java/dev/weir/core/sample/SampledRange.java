@@ -4,8 +4,8 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 
 /**
- * A range of one partition's offsets of which only an arc, from a seeded start, was read. Each of
- * its offsets had the same probability of being in that arc.
+ * A range of one partition's offsets of which only a circular sample, from a seeded start, was
+ * read. Each of its offsets had the same probability of being in that circular sample.
  *
  * @param block the number, within its partial, of the block of ranges that ended at about that time
  * @param read how many offsets were read, including those that hold no event; at least 1

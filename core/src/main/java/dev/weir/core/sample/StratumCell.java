@@ -53,19 +53,19 @@ final class StratumCell {
   long windowMs;
   long invalid;
 
-  StratumCell(CompiledJob layout, Stratum stratum, int shard, boolean keyed) {
+  StratumCell(CompiledJob compiled, Stratum stratum, int shard, boolean keyed) {
     this.stratum = stratum;
     this.shard = shard;
     this.keyed = keyed;
-    reservoirs = new PpsReservoir[layout.channels()];
+    reservoirs = new PpsReservoir[compiled.channels()];
     Arrays.setAll(reservoirs, channel -> new PpsReservoir());
-    estimators = new RatioEstimator[layout.terms().size()];
+    estimators = new RatioEstimator[compiled.terms().size()];
     Arrays.setAll(estimators, term -> new RatioEstimator());
-    terms = layout.terms();
-    sizesArePeeked = layout.job().peek();
-    rows = new BreakdownRowReservoir[layout.divisions().size()];
+    terms = compiled.terms();
+    sizesArePeeked = compiled.job().peek();
+    rows = new BreakdownRowReservoir[compiled.divisions().size()];
     extremes =
-        layout.extremes().isEmpty() ? NO_EXTREMES : new ExtremeTable[layout.extremes().size()];
+        compiled.extremes().isEmpty() ? NO_EXTREMES : new ExtremeTable[compiled.extremes().size()];
   }
 
   /**

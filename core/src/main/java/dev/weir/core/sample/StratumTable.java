@@ -48,7 +48,7 @@ final class StratumTable {
         return byName != 0 ? byName : Integer.compare(one.entry, other.entry);
       };
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final Decoder decoder;
   private final int shards;
   private final int[] stratumFields;
@@ -84,14 +84,14 @@ final class StratumTable {
   private WireReader recorded;
   private WireWriter record = new WireWriter();
 
-  StratumTable(CompiledJob layout, Decoder decoder, int shards, ThresholdCache gates) {
-    this.layout = layout;
+  StratumTable(CompiledJob compiled, Decoder decoder, int shards, ThresholdCache gates) {
+    this.compiled = compiled;
     this.decoder = decoder;
     this.shards = shards;
     this.gates = gates;
-    stratumFields = layout.job().strata().stream().mapToInt(Integer::intValue).toArray();
-    overflow = register(new StratumCell(layout, Stratum.OVERFLOW, 0, false));
-    keyFields = new Event(layout.job().fields().size());
+    stratumFields = compiled.job().strata().stream().mapToInt(Integer::intValue).toArray();
+    overflow = register(new StratumCell(compiled, Stratum.OVERFLOW, 0, false));
+    keyFields = new Event(compiled.job().fields().size());
   }
 
   /** Reservoirs are sized by {@code allocation}, or restored from {@code recorded} if not null. */
@@ -239,7 +239,7 @@ final class StratumTable {
 
   private StratumCell create(int nameLength, boolean hasKey) {
     Stratum stratum = new Stratum(Arrays.copyOf(name, nameLength));
-    return register(new StratumCell(layout, stratum, layout.shardOf(stratum, shards), hasKey));
+    return register(new StratumCell(compiled, stratum, compiled.shardOf(stratum, shards), hasKey));
   }
 
   private StratumCell overflow() {
@@ -247,7 +247,7 @@ final class StratumTable {
   }
 
   private StratumCell enter(StratumCell cell, int partition) {
-    for (int channel = 0; channel < layout.channels(); channel++) {
+    for (int channel = 0; channel < compiled.channels(); channel++) {
       PpsReservoir reservoir = cell.reservoirs[channel];
       if (recorded == null) {
         if (cell.windowMs != windowMs) {
@@ -263,13 +263,13 @@ final class StratumTable {
     for (int division = 0; division < cell.rows.length; division++) {
       cell.rows[division] =
           new BreakdownRowReservoir(
-              new BreakdownRowReservoir.Capacity(layout.job().labelsPerStratum(), rowCapacity()));
+              new BreakdownRowReservoir.Capacity(compiled.job().labelsPerStratum(), rowCapacity()));
     }
     for (int extreme = 0; extreme < cell.extremes.length; extreme++) {
       cell.extremes[extreme] =
           new ExtremeTable(
               new BreakdownRowReservoir.Capacity(
-                  layout.job().labelsPerStratum(), layout.job().rowsPerStratum()));
+                  compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum()));
     }
     cell.windowMs = windowMs;
     cell.home = partition;
@@ -280,7 +280,7 @@ final class StratumTable {
   }
 
   private int rowCapacity() {
-    int rows = layout.job().rowsPerStratum();
+    int rows = compiled.job().rowsPerStratum();
     if (recorded == null) {
       rows =
           Math.max(
@@ -288,7 +288,7 @@ final class StratumTable {
     } else if (recorded.remaining() > 0) {
       rows = recorded.integer();
     }
-    shrankRows |= rows != layout.job().rowsPerStratum();
+    shrankRows |= rows != compiled.job().rowsPerStratum();
     record.number(rows);
     return rows;
   }

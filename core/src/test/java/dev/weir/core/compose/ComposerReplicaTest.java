@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.compose.FaultyComposerLog.Published;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
@@ -27,7 +27,7 @@ class ComposerReplicaTest {
   /** Room for about three panes of each shard. */
   private static final long BUFFER_BYTES = 2000;
 
-  private CountingJob job = new CountingJob(Windows.hop(2000, 6000));
+  private CountingJob job = new CountingJob(WindowSpec.hop(2000, 6000));
   private FaultyComposerLog.Topics topics;
   private final PublicationLedger[] ledgers = new PublicationLedger[SHARDS];
 
@@ -41,7 +41,7 @@ class ComposerReplicaTest {
       boolean ofRecounts = topics.feeds.size() > SHARDS;
       var setup =
           new ComposerReplica.Setup(
-              JobVersions.of(job.layout, FIRST_PANE_MS), SHARDS, ofRecounts, BUFFER_BYTES);
+              JobVersions.of(job.compiled, FIRST_PANE_MS), SHARDS, ofRecounts, BUFFER_BYTES);
       replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this);
     }
 
@@ -104,12 +104,14 @@ class ComposerReplicaTest {
   @Test
   void everyWindowIsPublishedOnceAndTheSameThroughFailuresPausesAndRivals() {
     int panes = 60;
-    Composer undisturbed = new Composer(job.layout, SHARDS, FIRST_PANE_MS);
+    Composer undisturbed = new Composer(job.compiled, SHARDS, FIRST_PANE_MS);
     List<ComposedWindow> expected = new ArrayList<>();
     for (int pane = 1; pane <= panes; pane++) {
       expected.addAll(
           undisturbed.add(
-              List.of(Pane.of(result(pane - 1, 0, false)), Pane.of(result(pane - 1, 1, false)))));
+              List.of(
+                  PaneResult.of(result(pane - 1, 0, false)),
+                  PaneResult.of(result(pane - 1, 1, false)))));
     }
     int fenced = 0;
 
@@ -164,7 +166,7 @@ class ComposerReplicaTest {
 
   @Test
   void aNewReplicaReadsOnlyThePanesSinceTheLastSnapshot() {
-    job = new CountingJob(Windows.tumble(1000 * PANE_MS));
+    job = new CountingJob(WindowSpec.tumble(1000 * PANE_MS));
     begin(SHARDS, 1);
     runPanes(0, 990, new Node(true));
     topics.recordsRead = 0;
@@ -208,14 +210,16 @@ class ComposerReplicaTest {
     run(5000, node);
     assertThat(topics.published).isEmpty();
 
-    Pane gone =
-        Pane.unrecountable(FIRST_PANE_MS + 20 * PANE_MS, 1, UnrecountableReason.INPUT_DELETED);
+    PaneResult gone =
+        PaneResult.unrecountable(
+            FIRST_PANE_MS + 20 * PANE_MS, 1, UnrecountableReason.INPUT_DELETED);
     topics.feeds.get(SHARDS + 1).addAll(PaneMessage.ofRecount(FIRST_PANE_MS, gone).toRecords());
     topics
         .feeds
         .get(SHARDS)
         .addAll(
-            PaneMessage.ofRecount(FIRST_PANE_MS, Pane.ofRecount(result(9, 0, true))).toRecords());
+            PaneMessage.ofRecount(FIRST_PANE_MS, PaneResult.ofRecount(result(9, 0, true)))
+                .toRecords());
     run(5000, node);
 
     assertThat(

@@ -4,7 +4,7 @@ import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -18,8 +18,8 @@ class ComposerTest {
 
   @Test
   void aWindowOfADayTakesNoMoreRoomAtItsEndThanAtItsStart() {
-    CountingJob job = new CountingJob(Windows.cumulate(60_000, DAY_MS));
-    Composer composer = new Composer(job.layout, 1, FIRST_PANE_MS);
+    CountingJob job = new CountingJob(WindowSpec.cumulate(60_000, DAY_MS));
+    Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
     List<ComposedWindow> closed = List.of();
     int mostBytes = 0;
 
@@ -37,8 +37,8 @@ class ComposerTest {
 
   @Test
   void groupsThatDoNotFitAreFlaggedAndAllowedForInEveryBound() {
-    CountingJob job = new CountingJob(Windows.hop(1000, 4000));
-    Composer composer = new Composer(JobVersions.of(job.layout, FIRST_PANE_MS), 1, 4 * 3000);
+    CountingJob job = new CountingJob(WindowSpec.hop(1000, 4000));
+    Composer composer = new Composer(JobVersions.of(job.compiled, FIRST_PANE_MS), 1, 4 * 3000);
     List<ComposedWindow> closed = new ArrayList<>();
 
     for (int pane = 0; pane < 8; pane++) {
@@ -61,8 +61,8 @@ class ComposerTest {
 
   @Test
   void aWindowWithNoEventsIsGivenToo() {
-    CountingJob job = new CountingJob(Windows.tumble(2000));
-    Composer composer = new Composer(job.layout, 1, FIRST_PANE_MS);
+    CountingJob job = new CountingJob(WindowSpec.tumble(2000));
+    Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
 
     assertThat(add(job, composer, List.of())).isEmpty();
     assertThat(add(job, composer, List.of()))
@@ -73,7 +73,8 @@ class ComposerTest {
 
   @Test
   void aQueryThatIsTheSameAfterAChangeKeepsItsOpenWindows() {
-    List<ComposedWindow> closed = acrossAChange(Windows.hop(1000, 4000), Windows.hop(1000, 4000));
+    List<ComposedWindow> closed =
+        acrossAChange(WindowSpec.hop(1000, 4000), WindowSpec.hop(1000, 4000));
 
     assertThat(closed).hasSize(9).allMatch(window -> window.answer().reasons().isEmpty());
     assertThat(closed)
@@ -82,7 +83,8 @@ class ComposerTest {
 
   @Test
   void aChangedQueryFlagsTheWindowsThatWereOpenAndLosesNone() {
-    List<ComposedWindow> closed = acrossAChange(Windows.hop(1000, 4000), Windows.hop(1000, 3000));
+    List<ComposedWindow> closed =
+        acrossAChange(WindowSpec.hop(1000, 4000), WindowSpec.hop(1000, 3000));
 
     assertThat(closed.stream().map(window -> (window.endMs() - FIRST_PANE_MS) / 1000))
         .containsExactly(4L, 5L, 6L, 7L, 8L, 9L, 10L, 11L, 12L);
@@ -92,15 +94,15 @@ class ComposerTest {
   }
 
   /** Six panes of one version, and six of the next. */
-  private static List<ComposedWindow> acrossAChange(Windows before, Windows after) {
+  private static List<ComposedWindow> acrossAChange(WindowSpec before, WindowSpec after) {
     long changedMs = FIRST_PANE_MS + 6000;
     CountingJob first = new CountingJob(before);
     CountingJob second = new CountingJob(after);
     JobVersions versions =
         timeMs ->
             timeMs < changedMs
-                ? new JobVersions.Version(FIRST_PANE_MS, changedMs, first.layout)
-                : new JobVersions.Version(changedMs, Long.MAX_VALUE, second.layout);
+                ? new JobVersions.Version(FIRST_PANE_MS, changedMs, first.compiled)
+                : new JobVersions.Version(changedMs, Long.MAX_VALUE, second.compiled);
     Composer composer = new Composer(versions, 1);
     return IntStream.range(0, 12)
         .mapToObj(pane -> add(pane < 6 ? first : second, composer, List.of("a")))
@@ -110,6 +112,6 @@ class ComposerTest {
 
   private static List<ComposedWindow> add(CountingJob job, Composer composer, List<String> names) {
     Result result = job.result(composer.nextPaneMs(), 0, names, Bound.exact(1));
-    return composer.add(List.of(Pane.of(result)));
+    return composer.add(List.of(PaneResult.of(result)));
   }
 }

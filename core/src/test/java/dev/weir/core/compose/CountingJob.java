@@ -9,7 +9,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Result;
 import java.util.List;
 import java.util.Map;
@@ -23,12 +23,12 @@ public final class CountingJob {
   static final long PANE_MS = 1000;
   static final long FIRST_PANE_MS = 1_728_000_000_000L; // A midnight.
 
-  public final CompiledJob layout;
+  public final CompiledJob compiled;
 
-  public CountingJob(Windows windows) {
+  public CountingJob(WindowSpec windows) {
     Measure count = Measure.of("n", Aggregate.count(Condition.ALWAYS));
     Query stated = new Query("q", List.of(0), Condition.ALWAYS, List.of(count), 0.01, 0.95, 2000);
-    layout =
+    compiled =
         new CompiledJob(
             new Job(
                 "test",
@@ -59,7 +59,7 @@ public final class CountingJob {
                         Set.of()))
             .toList();
     var none = Map.of("#0", new Result.Unlisted(0, 0));
-    var answer = new Result.Answer(layout.outputs().get(0).query(), rows, none, Set.of());
+    var answer = new Result.Answer(compiled.outputs().get(0).query(), rows, none, Set.of());
     return new Result(paneMs, shard, 1, 1, 0, OptionalLong.of(0), 0, 0, List.of(answer));
   }
 }

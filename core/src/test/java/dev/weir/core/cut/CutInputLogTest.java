@@ -36,7 +36,7 @@ class CutInputLogTest {
   private final Reader reader =
       new Reader(
           new Reader.Setup(
-              Toy.scanning(Toy.LAYOUT),
+              Toy.scanning(Toy.COMPILED),
               false,
               (output, checkpoints) -> partials.add(output.partials().get(0)),
               new SplittableRandom(1)::nextLong));

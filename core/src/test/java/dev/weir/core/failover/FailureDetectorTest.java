@@ -17,7 +17,7 @@ class FailureDetectorTest {
   void aLeaderThatDiedBeforeTheCloseIsFoundLongBeforeTheCutoff() {
     long sinceCloseMs = 0;
     while (!detector.leaderIsSilent()) {
-      sinceCloseMs += Heartbeat.untilNextMs(Toy.LAYOUT.job(), CLOSE_MS + sinceCloseMs, CLOSE_MS);
+      sinceCloseMs += Heartbeat.untilNextMs(Toy.COMPILED.job(), CLOSE_MS + sinceCloseMs, CLOSE_MS);
       hear("standby", false, CLOSE_MS + sinceCloseMs);
     }
     assertThat(CLOSE_MS + sinceCloseMs).isLessThan(SCHEDULE.cutoffMs(0) - 700);

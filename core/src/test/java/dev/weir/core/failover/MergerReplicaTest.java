@@ -33,7 +33,7 @@ class MergerReplicaTest {
   private final MergerReplica replica =
       new MergerReplica(
           new MergerReplica.Setup(
-              "me", Toy.LAYOUT, new Merger.Settings(0, false, 16, 1 << 20), window(0), 0, 1),
+              "me", Toy.COMPILED, new Merger.Settings(0, false, 16, 1 << 20), window(0), 0, 1),
           List.of("me", "other"),
           log,
           new Observer());

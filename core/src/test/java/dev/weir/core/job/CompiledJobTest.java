@@ -24,58 +24,59 @@ class CompiledJobTest {
 
   @Test
   void filtersOnStratumFieldsCostReadersNothing() {
-    CompiledJob layout =
-        layout(query(List.of(SITE), SUM, Aggregate.count(IS_HIT), new Aggregate(BYTES, IS_HIT)));
+    CompiledJob compiled =
+        compiled(query(List.of(SITE), SUM, Aggregate.count(IS_HIT), new Aggregate(BYTES, IS_HIT)));
 
-    assertThat(layout.terms()).hasSize(2);
-    assertThat(layout.countsNeedDecodes()).isFalse();
+    assertThat(compiled.terms()).hasSize(2);
+    assertThat(compiled.countsNeedDecodes()).isFalse();
   }
 
   @Test
   void aConjunctionIsSplitBetweenMergerAndReader() {
     Aggregate bigHits = Aggregate.count(new Condition.All(List.of(IS_HIT, IS_BIG)));
-    CompiledJob layout = layout(query(List.of(SITE), bigHits));
+    CompiledJob compiled = compiled(query(List.of(SITE), bigHits));
 
-    CompiledJob.Output output = layout.outputs().get(0);
+    CompiledJob.Output output = compiled.outputs().get(0);
     CompiledJob.Source source = output.sources().get(output.sourceOf().get(bigHits));
     assertThat(source.strata()).isEqualTo(new Condition.All(List.of(IS_HIT)));
-    assertThat(layout.terms().get(source.term()).residual())
+    assertThat(compiled.terms().get(source.term()).residual())
         .isEqualTo(new Condition.All(List.of(IS_BIG)));
-    assertThat(layout.countsNeedDecodes()).isTrue();
+    assertThat(compiled.countsNeedDecodes()).isTrue();
   }
 
   @Test
   void queriesShareTheSumsThatTheyHaveInCommon() {
-    CompiledJob layout =
-        layout(
+    CompiledJob compiled =
+        compiled(
             query(List.of(SITE), SUM, Aggregate.count(IS_BIG)),
             query(List.of(KIND), Aggregate.count(IS_BIG), SUM));
 
-    assertThat(layout.terms()).hasSize(3);
+    assertThat(compiled.terms()).hasSize(3);
   }
 
   @Test
   void rowsAreKeptOnlyForWhatBreakdownsRead() {
-    CompiledJob layout =
-        layout(query(List.of(SITE), SUM), query(List.of(SITE, DEVICE), Aggregate.count(IS_HIT)));
+    CompiledJob compiled =
+        compiled(query(List.of(SITE), SUM), query(List.of(SITE, DEVICE), Aggregate.count(IS_HIT)));
 
-    assertThat(layout.outputs())
+    assertThat(compiled.outputs())
         .extracting(CompiledJob.Output::breakdown)
         .containsExactly(false, true);
-    assertThat(layout.divisions())
+    assertThat(compiled.divisions())
         .singleElement()
         .satisfies(division -> assertThat(division.fields()).containsExactly(DEVICE))
-        .satisfies(division -> assertThat(layout.terms().get(division.term()).channel()).isZero());
+        .satisfies(
+            division -> assertThat(compiled.terms().get(division.term()).channel()).isZero());
   }
 
   @Test
   void shardsSpreadTheGroupsAndSplitNone() {
-    CompiledJob layout = layout(query(List.of(SITE, KIND), SUM), query(List.of(SITE), SUM));
+    CompiledJob compiled = compiled(query(List.of(SITE, KIND), SUM), query(List.of(SITE), SUM));
 
     Set<Integer> used = new HashSet<>();
     for (int site = 0; site < 100; site++) {
-      int shard = layout.shardOf(stratum("s" + site, "hit"), 4);
-      assertThat(layout.shardOf(stratum("s" + site, "miss"), 4)).isEqualTo(shard);
+      int shard = compiled.shardOf(stratum("s" + site, "hit"), 4);
+      assertThat(compiled.shardOf(stratum("s" + site, "miss"), 4)).isEqualTo(shard);
       used.add(shard);
     }
     assertThat(used).containsExactlyInAnyOrder(0, 1, 2, 3);
@@ -83,9 +84,9 @@ class CompiledJobTest {
 
   @Test
   void queriesWithNoFieldInCommonAreMergedInOneShard() {
-    CompiledJob layout = layout(query(List.of(SITE), SUM), query(List.of(KIND), SUM));
+    CompiledJob compiled = compiled(query(List.of(SITE), SUM), query(List.of(KIND), SUM));
 
-    assertThat(IntStream.range(0, 100).map(site -> layout.shardOf(stratum("s" + site, "hit"), 4)))
+    assertThat(IntStream.range(0, 100).map(site -> compiled.shardOf(stratum("s" + site, "hit"), 4)))
         .containsOnly(0);
   }
 
@@ -102,7 +103,7 @@ class CompiledJobTest {
     return new Query("q", groupBy, Condition.ALWAYS, measures, 0.01, 0.95, 2000);
   }
 
-  private static CompiledJob layout(Query... queries) {
+  private static CompiledJob compiled(Query... queries) {
     List<Field> fields =
         List.of(
             Field.text("site"),

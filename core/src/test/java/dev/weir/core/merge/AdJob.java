@@ -71,7 +71,7 @@ final class AdJob {
   private static final int STEPS_IN_BLOCK = 4;
   private static final int STEPS_IN_PARTIAL = 40;
 
-  final CompiledJob layout;
+  final CompiledJob compiled;
   final Merger merger;
 
   /** The last window's. */
@@ -87,13 +87,13 @@ final class AdJob {
   AdJob(AdTraffic traffic, int readers, Job.Bounds bounds) {
     this.traffic = traffic;
     this.readers = readers;
-    layout = AdTraffic.layout(bounds);
+    compiled = AdTraffic.compiled(bounds);
     var decoder = new AdTraffic.NumberDecoder();
-    scanner = new BatchScanner(new BatchScanner.Setup(layout, decoder, 1, 1, (p, o, why) -> {}));
+    scanner = new BatchScanner(new BatchScanner.Setup(compiled, decoder, 1, 1, (p, o, why) -> {}));
     var settings = new Merger.Settings(0, false, ROOM, Integer.MAX_VALUE);
     merger =
         new Merger(
-            layout, settings, PublicationLedger.startingAt(window(0)), traffic.partitions, 0);
+            compiled, settings, PublicationLedger.startingAt(window(0)), traffic.partitions, 0);
   }
 
   /** Publishes the next window, with whatever the readers had read when it ended. */
@@ -152,13 +152,13 @@ final class AdJob {
     int[] own = IntStream.range(0, traffic.partitions).filter(p -> p % readers == reader).toArray();
     int sent = 0;
     int done = 0;
-    scanner.begin(window(window), ROOM, new LatestSamplePlans(layout, 1));
+    scanner.begin(window(window), ROOM, new LatestSamplePlans(compiled, 1));
     for (int step = 0; step < STEPS; step++) {
       double keep = reading.keep(reader, step);
       boolean waits = step + 1 < STEPS && reading.keep(reader, step + 1) == keep;
       if (keep > 0 && ((step + 1) % STEPS_IN_BLOCK == 0 || !waits)) {
         for (int partition : own) {
-          readArc(
+          readCircularSample(
               partition,
               traffic.offset(partition, done),
               traffic.offset(partition, step + 1),
@@ -174,7 +174,7 @@ final class AdJob {
     }
   }
 
-  private void readArc(int partition, long from, long to, double keep) {
+  private void readCircularSample(int partition, long from, long to, double keep) {
     long read = (long) Math.ceil(keep * (double) (to - from));
     if (read == to - from) {
       scanner.read(partition, traffic.block(partition, from, to), true);
@@ -196,6 +196,6 @@ final class AdJob {
     }
     var header = new Partial.Header(random.nextLong(), reader, window(window), spans);
     partials.add(scanner.finish(header).partials().get(0));
-    scanner.begin(window(window), ROOM, new LatestSamplePlans(layout, 1));
+    scanner.begin(window(window), ROOM, new LatestSamplePlans(compiled, 1));
   }
 }

@@ -72,7 +72,7 @@ final class AdTraffic {
     offsets = new long[partitions][STEPS + 1];
   }
 
-  static CompiledJob layout(Job.Bounds bounds) {
+  static CompiledJob compiled(Job.Bounds bounds) {
     Aggregate impressions = Aggregate.count(new Condition.Between(1, 0, 0, false));
     Aggregate clicks = Aggregate.count(new Condition.Between(1, 1, 1, false));
     List<Measure> measures =
@@ -143,7 +143,7 @@ final class AdTraffic {
     return offsets[partition][step];
   }
 
-  /** A campaign's exact value of one of the layout's measures; NaN if that is undefined. */
+  /** A campaign's exact value of one of the job's measures; NaN if that is undefined. */
   double truth(int campaign, int measure) {
     double[] sums = truth[campaign];
     return measure < sums.length ? sums[measure] : sums[1] == 0 ? Double.NaN : sums[2] / sums[1];

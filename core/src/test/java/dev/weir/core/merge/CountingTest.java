@@ -15,12 +15,13 @@ import org.junit.jupiter.api.Test;
 /** How a merger counts what its readers left, from what the input's leaders say. */
 class CountingTest {
 
-  private static final long CUTOFF_MS = new DeadlineSchedule(Toy.LAYOUT.job()).cutoffMs(window(0));
+  private static final long CUTOFF_MS =
+      new DeadlineSchedule(Toy.COMPILED.job()).cutoffMs(window(0));
   private static final long NO_START = WindowExtent.UNKNOWN_START;
 
   private final Merger merger =
       new Merger(
-          Toy.LAYOUT,
+          Toy.COMPILED,
           new Merger.Settings(0, false, 10, 1 << 20),
           PublicationLedger.startingAt(window(0)),
           2,

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class MergerTest {
 
-  private static final DeadlineSchedule SCHEDULE = new DeadlineSchedule(Toy.LAYOUT.job());
+  private static final DeadlineSchedule SCHEDULE = new DeadlineSchedule(Toy.COMPILED.job());
   private static final long MAX_BYTES = 20_000;
   private static final long CUTOFF_MS = SCHEDULE.cutoffMs(window(0));
 
@@ -360,7 +360,7 @@ class MergerTest {
 
   private static Merger merger(boolean waitsForAll, PublicationLedger ledger, long nowMs) {
     return new Merger(
-        Toy.LAYOUT, new Merger.Settings(0, waitsForAll, 10, MAX_BYTES), ledger, 2, nowMs);
+        Toy.COMPILED, new Merger.Settings(0, waitsForAll, 10, MAX_BYTES), ledger, 2, nowMs);
   }
 
   private Optional<Long> due(long nowMs) {

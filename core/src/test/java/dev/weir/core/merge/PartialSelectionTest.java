@@ -86,8 +86,8 @@ class PartialSelectionTest {
 
   @Test
   void aRescueNeverDisplacesAFullerSample() {
-    BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.LAYOUT));
-    scanner.begin(Toy.FIRST_MS, 1, new LatestSamplePlans(Toy.LAYOUT, 1));
+    BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.COMPILED));
+    scanner.begin(Toy.FIRST_MS, 1, new LatestSamplePlans(Toy.COMPILED, 1));
     scanner.readInRange(0, Toy.block(6, END, Toy.FIRST_MS), true);
     scanner.endRange(0, 0, 2, 6);
     var header = new Partial.Header(-1, 0, Toy.FIRST_MS, List.of(span(0, 0, END)));

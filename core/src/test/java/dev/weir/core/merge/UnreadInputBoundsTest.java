@@ -144,10 +144,11 @@ class UnreadInputBoundsTest {
       job.partials.stream().filter(each -> each.header().id() == id).forEach(added::add);
     }
 
-    var sums = new WindowSums(job.layout, added, decision.used(), decision.past(), decision.room());
+    var sums =
+        new WindowSums(job.compiled, added, decision.used(), decision.past(), decision.room());
     assertThat(
             ResultBuilder.result(
-                job.layout, decision.windowMs(), 0, sums, decision.priorEvidence()))
+                job.compiled, decision.windowMs(), 0, sums, decision.priorEvidence()))
         .isEqualTo(draft.result());
   }
 

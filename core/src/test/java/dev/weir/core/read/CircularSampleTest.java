@@ -12,17 +12,19 @@ class CircularSampleTest {
   private static final int RANGE = 50;
 
   @Property
-  void everyOffsetIsReadFromAsManyStartsAsTheArcIsLong(
+  void everyOffsetIsReadFromAsManyStartsAsTheSampleIsLong(
       @ForAll @IntRange(min = 1, max = RANGE) int length) {
     int[] timesRead = new int[RANGE];
     for (int start = 0; start < RANGE; start++) {
-      CircularSample arc = new CircularSample(FROM, FROM + RANGE, length, (start + 0.5) / RANGE);
-      assertThat(2 * (arc.pieceEnd() - arc.next())).isGreaterThanOrEqualTo(length);
-      while (!arc.isComplete()) {
-        timesRead[(int) arc.next() - FROM]++;
-        arc.readTo(arc.next() + 1);
+      CircularSample circularSample =
+          new CircularSample(FROM, FROM + RANGE, length, (start + 0.5) / RANGE);
+      assertThat(2 * (circularSample.pieceEnd() - circularSample.next()))
+          .isGreaterThanOrEqualTo(length);
+      while (!circularSample.isComplete()) {
+        timesRead[(int) circularSample.next() - FROM]++;
+        circularSample.readTo(circularSample.next() + 1);
       }
-      assertThat(arc.read()).isEqualTo(length);
+      assertThat(circularSample.read()).isEqualTo(length);
     }
 
     assertThat(timesRead).containsOnly(length);

@@ -37,7 +37,7 @@ class ReaderTest {
   private final List<Integer> partialsAtCheckpoint = new ArrayList<>();
   private long spanIds;
   private long nowMs = window(0);
-  private Reader reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(0)));
+  private Reader reader = reader(Toy.COMPILED, Checkpoint.startOf(window(0)));
 
   @Test
   void aReaderFinishesItsLastWindowAndThenFetchesNothing() {
@@ -53,7 +53,7 @@ class ReaderTest {
 
   @Test
   void aReaderThatFollowsAnotherFetchesNothingBeforeItsFirstWindow() {
-    reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(1)));
+    reader = reader(Toy.COMPILED, Checkpoint.startOf(window(1)));
     reader.beginAt(window(1));
 
     assertThat(ready(LIVE, window(1) - 1)).isEmpty();
@@ -157,7 +157,7 @@ class ReaderTest {
       block(0, 5, window(0) - 2), block(5, 8, window(0) - 1), block(8, 9, window(0))
     };
     read(log[0]);
-    reader = reader(Toy.LAYOUT, reader.release(List.of(0)).get(0));
+    reader = reader(Toy.COMPILED, reader.release(List.of(0)).get(0));
     read(log);
 
     assertThat(reader.stats().stragglers()).isZero();
@@ -205,7 +205,7 @@ class ReaderTest {
     Checkpoint next = reader.release(List.of(0)).get(0);
     assertThat(reader.release(List.of(0))).isEmpty();
 
-    reader = reader(Toy.LAYOUT, next);
+    reader = reader(Toy.COMPILED, next);
     assertThat(live().position()).isEqualTo(5);
     read(block(5, 9, window(0) + 1), block(9, 12, window(1)));
 
@@ -337,8 +337,8 @@ class ReaderTest {
   }
 
   private static SamplingRecord samplingRecordOf(EventBatch batch) {
-    BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.LAYOUT));
-    scanner.begin(window(0), 1, new LatestSamplePlans(Toy.LAYOUT, 1));
+    BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.COMPILED));
+    scanner.begin(window(0), 1, new LatestSamplePlans(Toy.COMPILED, 1));
     scanner.read(0, batch, true);
     OffsetSpan span = new OffsetSpan(0, 0, 6, true, true, false);
     return scanner.finish(new Partial.Header(1, 1, window(0), List.of(span))).samplingRecord();
@@ -402,7 +402,7 @@ class ReaderTest {
     nowMs = window(1) + 5000;
     reader.tick(nowMs, 1);
     Checkpoint next = reader.release(List.of(0)).get(0);
-    reader = reader(Toy.LAYOUT, Checkpoint.parse(next.toText()).orElseThrow());
+    reader = reader(Toy.COMPILED, Checkpoint.parse(next.toText()).orElseThrow());
 
     assertThat(ready(LATE, nowMs)).extracting(PartitionCursor::position).containsExactly(5L);
     read(ready(LATE, nowMs).get(0), log);
@@ -421,7 +421,7 @@ class ReaderTest {
   @Test
   void windowsThatArePublishedAlreadyAreNotReadAgain() {
     nowMs = window(9) + 5000;
-    reader.follow(new LatestSamplePlans(Toy.LAYOUT, 1), window(7));
+    reader.follow(new LatestSamplePlans(Toy.COMPILED, 1), window(7));
     reader.tick(nowMs, 1);
 
     assertThat(ready(LATE, nowMs)).extracting(PartitionCursor::windowMs).containsExactly(window(7));
@@ -440,7 +440,7 @@ class ReaderTest {
   @Test
   void aLongWindowSendsNoMorePartialsThanAMergerCanHold() {
     long hourMs = 3_600_000;
-    reader = reader(Toy.layout(hourMs), Checkpoint.startOf(window(0)));
+    reader = reader(Toy.compiled(hourMs), Checkpoint.startOf(window(0)));
     for (long offset = 0; nowMs < window(0) + hourMs; offset += 100, nowMs += 250) {
       read(block(offset, offset + 100, nowMs));
       reader.tick(nowMs, 1);
@@ -460,7 +460,7 @@ class ReaderTest {
     checkpoints.clear();
     partialsAtCheckpoint.clear();
     nowMs = window(0);
-    reader = reader(Toy.LAYOUT, Checkpoint.startOf(window(0)));
+    reader = reader(Toy.COMPILED, Checkpoint.startOf(window(0)));
     List<EventBatch> log = new ArrayList<>();
     for (long offset = 0; nowMs < window(6); offset = log.get(log.size() - 1).nextOffset()) {
       nowMs += random.nextInt(20) == 0 ? 12_000 : random.nextInt(1500);
@@ -502,10 +502,10 @@ class ReaderTest {
 
   private void takeOverFrom(int checkpoint) {
     reader =
-        reader(Toy.LAYOUT, Checkpoint.parse(checkpoints.get(checkpoint).toText()).orElseThrow());
+        reader(Toy.COMPILED, Checkpoint.parse(checkpoints.get(checkpoint).toText()).orElseThrow());
   }
 
-  private Reader reader(CompiledJob layout, Checkpoint from) {
+  private Reader reader(CompiledJob compiled, Checkpoint from) {
     Reader.Outbox outbox =
         (output, reached) -> {
           partials.add(output.partials().get(0));
@@ -515,7 +515,7 @@ class ReaderTest {
           }
         };
     Reader made =
-        new Reader(new Reader.Setup(Toy.scanning(layout), false, outbox, () -> ++spanIds));
+        new Reader(new Reader.Setup(Toy.scanning(compiled), false, outbox, () -> ++spanIds));
     made.assign(0, from);
     return made;
   }
@@ -566,9 +566,9 @@ class ReaderTest {
   }
 
   private Result result(int n) {
-    WindowSums sums = new WindowSums(Toy.LAYOUT, cover(n), 1, 10);
+    WindowSums sums = new WindowSums(Toy.COMPILED, cover(n), 1, 10);
     return ResultBuilder.result(
-        Toy.LAYOUT, window(n), 0, sums, PriorWindowEvidence.none(Toy.LAYOUT));
+        Toy.COMPILED, window(n), 0, sums, PriorWindowEvidence.none(Toy.COMPILED));
   }
 
   private void assertExact(int n, long from, long to) {

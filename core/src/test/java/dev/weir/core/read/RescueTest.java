@@ -127,7 +127,7 @@ class RescueTest {
   void aReaderThatNeverShedsReadsAWindowOnceMoreIfItStaysUnpublished() {
     Reader exact = reader(true);
     exact.assign(0, new Checkpoint(window(1), 30, true, window(1)));
-    exact.follow(new LatestSamplePlans(Toy.LAYOUT, 1), window(0));
+    exact.follow(new LatestSamplePlans(Toy.COMPILED, 1), window(0));
     CursorGroup again = exact.cursorGroups().get(RESCUE);
     exact.tick(CLOSE_MS, 0);
     exact.tick(CLOSE_MS + 5000, 0);
@@ -154,7 +154,7 @@ class RescueTest {
           checkpoints.addAll(reached.values());
         };
     return new Reader(
-        new Reader.Setup(Toy.scanning(Toy.LAYOUT), keepsOrder, outbox, () -> ++spanIds));
+        new Reader.Setup(Toy.scanning(Toy.COMPILED), keepsOrder, outbox, () -> ++spanIds));
   }
 
   private List<PartitionCursor> ready(int cursorGroup, long nowMs) {
@@ -180,9 +180,9 @@ class RescueTest {
   private Result result() {
     PartialSelection selection =
         PartialSelection.of(partials.stream().filter(p -> p.windowMs() == window(0)).toList());
-    WindowSums sums = new WindowSums(Toy.LAYOUT, selection, 1, 10);
+    WindowSums sums = new WindowSums(Toy.COMPILED, selection, 1, 10);
     return ResultBuilder.result(
-        Toy.LAYOUT, window(0), 0, sums, PriorWindowEvidence.none(Toy.LAYOUT));
+        Toy.COMPILED, window(0), 0, sums, PriorWindowEvidence.none(Toy.COMPILED));
   }
 
   private List<Bound> sums() {

@@ -144,7 +144,7 @@ class SheddingTest {
           SamplingRecord.parse(output.samplingRecord().toBytes())
               .orElseThrow()
               .replay(
-                  new BatchScanner(Toy.scanning(Toy.LAYOUT)),
+                  new BatchScanner(Toy.scanning(Toy.COMPILED)),
                   (partition, from, to, each) -> blocks(partition, from, to).forEach(each));
       assertThat(again.samplingRecord().toBytes()).isEqualTo(output.samplingRecord().toBytes());
       assertThat(again.partials().get(0).toBytes()).isEqualTo(output.partials().get(0).toBytes());
@@ -165,9 +165,10 @@ class SheddingTest {
       long windowMs = window(n);
       List<Partial> all = partials().stream().filter(p -> p.windowMs() == windowMs).toList();
       PartialSelection cover = PartialSelection.of(all);
-      WindowSums sums = new WindowSums(Toy.LAYOUT, cover, PARTITIONS, 10);
+      WindowSums sums = new WindowSums(Toy.COMPILED, cover, PARTITIONS, 10);
       Result result =
-          ResultBuilder.result(Toy.LAYOUT, windowMs, 0, sums, PriorWindowEvidence.none(Toy.LAYOUT));
+          ResultBuilder.result(
+              Toy.COMPILED, windowMs, 0, sums, PriorWindowEvidence.none(Toy.COMPILED));
       for (int p = 0; p < PARTITIONS; p++) {
         assertThat(sums.partitionEvents()[p]).isEqualTo(firstOffset(p, n + 1) - firstOffset(p, n));
       }
@@ -183,7 +184,7 @@ class SheddingTest {
             assertThat(blocks(partition, from, to)).noneMatch(waits);
             blocks(partition, from, to).forEach(each);
           };
-      var again = output.samplingRecord().replay(new BatchScanner(Toy.scanning(Toy.LAYOUT)), log);
+      var again = output.samplingRecord().replay(new BatchScanner(Toy.scanning(Toy.COMPILED)), log);
       assertThat(again.partials().get(0).toBytes()).isEqualTo(output.partials().get(0).toBytes());
     }
   }
@@ -194,8 +195,8 @@ class SheddingTest {
     PartitionCursor cursor = reader.liveCursors().get(0);
     Delivery.to(reader, cursor, List.of(block(0, 10, window(0))), window(0));
     cursor.searched(window(0), 50_000, 100_000, false);
-    cursor.beginArc(cursor.passable(), 1);
-    long start = cursor.arc().next();
+    cursor.beginCircularSample(cursor.passable(), 1);
+    long start = cursor.circularSample().next();
     Delivery.to(reader, cursor, List.of(block(start, start + 1, window(0))), window(0));
 
     assertThat(cursor.position()).isEqualTo(50_000);
@@ -282,7 +283,7 @@ class SheddingTest {
         };
     Reader reader =
         new Reader(
-            new Reader.Setup(Toy.scanning(Toy.LAYOUT), false, outbox, () -> ++ids, decodable));
+            new Reader.Setup(Toy.scanning(Toy.COMPILED), false, outbox, () -> ++ids, decodable));
     for (int partition = 0; partition < PARTITIONS; partition++) {
       reader.assign(partition, new Checkpoint(window(0), 0, true, window(0)));
     }

@@ -98,7 +98,7 @@ class TakeoverTest {
             }
           };
       Reader reader =
-          new Reader(new Reader.Setup(Toy.scanning(Toy.LAYOUT), true, outbox, () -> ++ids));
+          new Reader(new Reader.Setup(Toy.scanning(Toy.COMPILED), true, outbox, () -> ++ids));
       saved.add(new HashMap<>());
       checkpoints.put(reader, saved);
       return reader;
@@ -155,9 +155,9 @@ class TakeoverTest {
     Result result(int n) {
       PartialSelection selection =
           PartialSelection.of(partials.stream().filter(p -> p.windowMs() == window(n)).toList());
-      WindowSums all = new WindowSums(Toy.LAYOUT, selection, PARTITIONS, 10);
+      WindowSums all = new WindowSums(Toy.COMPILED, selection, PARTITIONS, 10);
       return ResultBuilder.result(
-          Toy.LAYOUT, window(n), 0, all, PriorWindowEvidence.none(Toy.LAYOUT));
+          Toy.COMPILED, window(n), 0, all, PriorWindowEvidence.none(Toy.COMPILED));
     }
 
     Bound sum(int n) {

@@ -21,7 +21,7 @@ class BillTest {
 
   private final ExactTotals totals =
       new ExactTotals(
-          Toy.LAYOUT, Toy.LAYOUT.job().queries().get(0), Toy.scanning(Toy.LAYOUT).decoder());
+          Toy.COMPILED, Toy.COMPILED.job().queries().get(0), Toy.scanning(Toy.COMPILED).decoder());
   private PublishedOffsetRanges known = knownIn(TOPIC, true);
 
   @Test
@@ -124,7 +124,7 @@ class BillTest {
         used,
         List.of(),
         1,
-        PriorWindowEvidence.none(Toy.LAYOUT),
+        PriorWindowEvidence.none(Toy.COMPILED),
         PastStratumRates.NONE,
         List.of());
   }

@@ -187,7 +187,7 @@ class ExactPartitionScanTest {
 
   private ExactPartitionScan scan(WindowExtent known) {
     var task = new NodeRecountQueue.Task(1, window(1), 0, known);
-    return new ExactPartitionScan(Toy.scanning(Toy.LAYOUT), task, 7, partials::addAll);
+    return new ExactPartitionScan(Toy.scanning(Toy.COMPILED), task, 7, partials::addAll);
   }
 
   /** One whose search found the start that live readers did. */
@@ -220,7 +220,7 @@ class ExactPartitionScanTest {
     assertThat(scan.obstacle()).isEmpty();
     assertThat(PartialSelection.of(partials).isFinished(1)).isTrue();
     Result.Answer answer =
-        UnsampledJob.result(Toy.LAYOUT, window(1), 0, partials, 10).answers().get(0);
+        UnsampledJob.result(Toy.COMPILED, window(1), 0, partials, 10).answers().get(0);
     assertThat(UnsampledJob.isExact(answer)).isTrue();
     assertThat(answer.rows().get(0).measures()).containsExactly(Bound.exact(sum));
   }

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 
 class RecountBacklogTest {
 
-  private static final Job JOB = Toy.LAYOUT.job();
+  private static final Job JOB = Toy.COMPILED.job();
 
   private RecountBacklog backlog = new RecountBacklog(w -> JOB, 2, window(0), "recounts");
 

@@ -19,7 +19,7 @@ class RescuePlannerTest {
   private static final Checkpoint READING = new Checkpoint(window(0), 70, false, window(0));
   private static final Checkpoint FINISHED = new Checkpoint(window(1), 90, true, window(1));
 
-  private final RescuePlanner planner = new RescuePlanner(new RescueSchedule(Toy.LAYOUT.job()));
+  private final RescuePlanner planner = new RescuePlanner(new RescueSchedule(Toy.COMPILED.job()));
   private final List<RescuePlan> plans = new ArrayList<>();
 
   @Test

@@ -25,7 +25,7 @@ class ThresholdCacheTest {
 
   @BeforeTry
   void startEmpty() {
-    gates = new ThresholdCache(Toy.LAYOUT.channels());
+    gates = new ThresholdCache(Toy.COMPILED.channels());
     behindGates = new ArrayList<>();
     alone = new ArrayList<>();
   }
@@ -65,7 +65,7 @@ class ThresholdCacheTest {
     boolean keyed = random.nextBoolean();
     int name = alone.size();
     for (List<StratumCell> cells : List.of(behindGates, alone)) {
-      StratumCell cell = new StratumCell(Toy.LAYOUT, new Stratum(bytes(name)), 0, keyed);
+      StratumCell cell = new StratumCell(Toy.COMPILED, new Stratum(bytes(name)), 0, keyed);
       cell.reservoirs[0].resize(capacity / 4, 1);
       cell.reservoirs[1].resize(capacity, meanSize);
       cell.number = name;

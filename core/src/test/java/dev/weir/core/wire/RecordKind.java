@@ -5,8 +5,8 @@ import static dev.weir.core.Toy.window;
 import dev.weir.core.Toy;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.CountingJob;
-import dev.weir.core.compose.Pane;
 import dev.weir.core.compose.PaneMessage;
+import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.estimate.Bound;
@@ -14,7 +14,7 @@ import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.LedgerClaim;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Stratum;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PastStratumRates;
@@ -43,8 +43,8 @@ import java.util.function.Function;
 record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> parser) {
 
   static List<RecordKind> all() {
-    BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.LAYOUT));
-    scanner.begin(window(0), 1, new LatestSamplePlans(Toy.LAYOUT, 1));
+    BatchScanner scanner = new BatchScanner(Toy.scanning(Toy.COMPILED));
+    scanner.begin(window(0), 1, new LatestSamplePlans(Toy.COMPILED, 1));
     scanner.read(0, Toy.block(0, 9, window(0)), true);
     scanner.readInRange(0, Toy.block(12, 15, window(0)), false);
     scanner.endRange(0, 9, 3, 8);
@@ -61,24 +61,26 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
             List.of(new MergeDecision.Used(0, false, WindowExtent.UNKNOWN, false)),
             List.of(1L),
             10,
-            PriorWindowEvidence.none(Toy.LAYOUT),
+            PriorWindowEvidence.none(Toy.COMPILED),
             new PastStratumRates(List.of(9L), true, List.of(rate)),
             List.of(false));
     Checkpoint at = Checkpoint.startOf(window(0));
     RescuePlan rescue = new RescuePlan(window(1), Map.of(0, new RescuePlan.Task("node", at)));
-    Job job = Toy.LAYOUT.job();
+    Job job = Toy.COMPILED.job();
     RecountBacklog backlog = new RecountBacklog(w -> job, 1, window(0), "id");
     backlog.saw(window(1), 0, RecountBacklog.Need.OPEN, 5);
     RecountRequest request = new RecountRequest(1, window(1), Map.of(0, WindowExtent.UNKNOWN));
     PartitionRecountReport report =
         new PartitionRecountReport(1, 0, 2, Optional.of(UnrecountableReason.INPUT_LOST));
     var largest = new LargestEvents(List.of(new LargestEvents.OfGroup(1, 2, 30, 400, 50)));
-    CountingJob counting = new CountingJob(Windows.tumble(2000));
+    CountingJob counting = new CountingJob(WindowSpec.tumble(2000));
     Result pane = counting.result(window(0), 0, List.of("a"), new Bound(2, 1, 3));
     byte[] fragment = PaneMessage.of(window(0), pane).toRecords().get(0);
     return List.of(
         new RecordKind(
-            "pane", Pane.of(pane).toBytes(), bytes -> Pane.parse(counting.layout, bytes)),
+            "pane",
+            PaneResult.of(pane).toBytes(),
+            bytes -> PaneResult.parse(counting.compiled, bytes)),
         new RecordKind(
             "pane message",
             new MessageFragments().join(fragment, 0).orElseThrow(),

@@ -69,7 +69,7 @@ final class ConsumerFetcher implements AutoCloseable {
     long position = NOWHERE;
     long wantedNs;
     Request request;
-    PartitionRead read;
+    PolledBatchCollector read;
     long wantedBytes;
     long waitedMs;
 
@@ -165,7 +165,7 @@ final class ConsumerFetcher implements AutoCloseable {
     }
     consumer.resume(List.of(partition.name));
     partition.request = request;
-    partition.read = new PartitionRead(want.offset(), view);
+    partition.read = new PolledBatchCollector(want.offset(), view);
     partition.wantedBytes = Math.min(want.mostBytes(), request.bytesEach);
     partition.wantedNs = System.nanoTime();
     partition.waitedMs = 0;
@@ -227,7 +227,7 @@ final class ConsumerFetcher implements AutoCloseable {
 
   private void advance(
       Assigned partition, ConsumerRecords<ByteBuffer, ByteBuffer> records, long waitedMs) {
-    PartitionRead read = partition.read;
+    PolledBatchCollector read = partition.read;
     OffsetAndMetadata next = records.nextOffsets().get(partition.name);
     if (next != null) {
       read.add(records.records(partition.name), next.offset());

@@ -12,7 +12,7 @@ import java.util.function.Supplier;
 public final class CompiledVersions implements JobVersions {
 
   private final Supplier<JobHistory> history;
-  private final Map<Integer, CompiledJob> layouts = new HashMap<>();
+  private final Map<Integer, CompiledJob> compiledJobs = new HashMap<>();
 
   public CompiledVersions(Supplier<JobHistory> history) {
     this.history = history;
@@ -22,8 +22,9 @@ public final class CompiledVersions implements JobVersions {
   public Version at(long timeMs) {
     JobHistory known = history.get();
     JobManifest version = known.at(timeMs);
-    CompiledJob layout =
-        layouts.computeIfAbsent(version.jobVersion(), n -> new CompiledJob(known.job(version)));
-    return new Version(version.firstWindowMs(), known.endMs(version), layout);
+    CompiledJob compiled =
+        compiledJobs.computeIfAbsent(
+            version.jobVersion(), n -> new CompiledJob(known.job(version)));
+    return new Version(version.firstWindowMs(), known.endMs(version), compiled);
   }
 }

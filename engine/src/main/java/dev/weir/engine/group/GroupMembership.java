@@ -161,7 +161,7 @@ public final class GroupMembership implements WorkerThread.Task {
   }
 
   String topic() {
-    return context.layout().job().topic();
+    return context.compiled().job().topic();
   }
 
   WorkPlacement.Member self() {
@@ -198,7 +198,8 @@ public final class GroupMembership implements WorkerThread.Task {
     warmUp.practiseOn(share.dryRun());
     generation = newGeneration;
     applied = false;
-    releaseAtMs = new DeadlineSchedule(context.layout().job()).handoverMs(context.clock().nowMs());
+    releaseAtMs =
+        new DeadlineSchedule(context.compiled().job()).handoverMs(context.clock().nowMs());
     Set<Integer> stale = new HashSet<>(share.awaited());
     stale.removeAll(toHandOver);
     toHandOver.addAll(share.given());
@@ -209,7 +210,7 @@ public final class GroupMembership implements WorkerThread.Task {
     boolean mayWait = !context.exact() && !readerThreads.partitions().isEmpty();
     takeAtMs =
         mayWait
-            ? new RescueSchedule(context.layout().job()).takeoverMs(context.clock().nowMs())
+            ? new RescueSchedule(context.compiled().job()).takeoverMs(context.clock().nowMs())
             : 0;
     assignments.incrementAndGet();
   }

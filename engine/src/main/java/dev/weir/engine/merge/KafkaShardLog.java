@@ -49,7 +49,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private volatile byte[] lastPlan;
 
   /** The offset of its claim, until it is sure to know all that was published before that. */
-  private long unvouchedClaim = NONE;
+  private long unconfirmedClaim = NONE;
 
   KafkaShardLog(NodeContext context, int shard, WindowOffsetLookups offsetLookups) {
     this.offsetLookups = offsetLookups;
@@ -66,7 +66,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   boolean isLeadIn(long paneMs) {
-    return context.manifest().isLeadIn(context.layout().job(), paneMs);
+    return context.manifest().isLeadIn(context.compiled().job(), paneMs);
   }
 
   /** The broker that leads the shard's topics. */
@@ -114,7 +114,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       follow(context.producer().partitionsFor(context.topics().partials()));
     }
     consumer.poll(timeoutMs, listener);
-    if (unvouchedClaim != NONE && consumer.ledgerPosition() > unvouchedClaim) {
+    if (unconfirmedClaim != NONE && consumer.ledgerPosition() > unconfirmedClaim) {
       if (consumer.ledgerIsInDoubt()) {
         PublicationLedger known =
             consumer
@@ -123,10 +123,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         // A ledger that was lost may have been sealed.
         long endMs = context.history().refresh().endMs(context.manifest());
         listener.published(
-            new LedgerRecovery(context.kafka(), context.topics(), context.layout().job(), shard)
+            new LedgerRecovery(context.kafka(), context.topics(), context.compiled().job(), shard)
                 .recover(known, nowMs(), endMs));
       }
-      unvouchedClaim = NONE;
+      unconfirmedClaim = NONE;
     }
   }
 
@@ -149,7 +149,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (publisher == null) {
       String address = KafkaConventions.address(leader);
       publisher = TransactionalPublisher.open(context, context.kafka().at(address), shard);
-      publisher.prepare(context.layout().job().composes());
+      publisher.prepare(context.compiled().job().composes());
     }
   }
 
@@ -160,7 +160,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public long ledgerPosition() {
-    return Math.min(consumer.ledgerPosition(), unvouchedClaim);
+    return Math.min(consumer.ledgerPosition(), unconfirmedClaim);
   }
 
   @Override
@@ -179,7 +179,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     holdsClaim = true;
     consumer.savedBy(publisher.ledgerLeaders());
     consumer.expectClaimAt(offset);
-    unvouchedClaim = offset;
+    unconfirmedClaim = offset;
     return Reply.of(offset);
   }
 
@@ -216,7 +216,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   public void render(Result result, MergeDecision decision) {
     if (rendered == null || !rendered.decision().equals(decision)) {
       int shards = context.manifest().shards();
-      Job job = context.layout().job();
+      Job job = context.compiled().job();
       long windowMs = decision.windowMs();
       boolean cut = context.source().isCutByTimestamps(windowMs, windowMs + job.windowLengthMs());
       Result marked = result.withCutByTimestamps(cut);
@@ -264,7 +264,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public void resign() {
     holdsClaim = false;
-    unvouchedClaim = NONE;
+    unconfirmedClaim = NONE;
     if (publisher != null) {
       publisher.close();
       publisher = null;

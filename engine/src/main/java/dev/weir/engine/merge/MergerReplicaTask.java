@@ -45,7 +45,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
     this.log = log;
     this.metrics = metrics;
     shard = setup.settings().shard();
-    windowMs = setup.layout().job().windowLengthMs();
+    windowMs = setup.compiled().job().windowLengthMs();
     changedMs = log.nowMs();
     replica = new MergerReplica(setup, replicas, log, this);
   }

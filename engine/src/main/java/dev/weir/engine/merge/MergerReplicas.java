@@ -33,7 +33,7 @@ public final class MergerReplicas implements AutoCloseable {
 
   public MergerReplicas(NodeContext context) {
     this.context = context;
-    metrics = new MergerMetrics(context.meters(), context.layout().job().queries());
+    metrics = new MergerMetrics(context.meters(), context.compiled().job().queries());
     startedMs = context.clock().nowMs();
   }
 
@@ -67,7 +67,7 @@ public final class MergerReplicas implements AutoCloseable {
     var setup =
         new MergerReplica.Setup(
             context.node(),
-            context.layout(),
+            context.compiled(),
             settings,
             context.manifest().firstWindowMs(),
             startedMs,

@@ -39,12 +39,12 @@ public final class PartitionCountWatcher {
 
   public PartitionCountWatcher(NodeContext context) {
     this.context = context;
-    topic = context.layout().job().topic();
+    topic = context.compiled().job().topic();
   }
 
   /** Whether what it says can be relied on for every window that has ended. */
   public synchronized boolean isCurrent(long nowMs) {
-    long windowMs = context.layout().job().windowOf(nowMs);
+    long windowMs = context.compiled().job().windowOf(nowMs);
     if (confirmedWindowMs < windowMs && (windowMs != askedWindowMs || nowMs >= retryAtMs)) {
       retryMs = windowMs != askedWindowMs ? FIRST_RETRY_MS : Math.min(LAST_RETRY_MS, 2 * retryMs);
       retryAtMs = nowMs + retryMs;

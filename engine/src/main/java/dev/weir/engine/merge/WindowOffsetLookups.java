@@ -27,7 +27,8 @@ final class WindowOffsetLookups implements WorkerThread.Task {
 
   WindowOffsetLookups(NodeContext context) {
     input = context.source().connect();
-    finder = new WindowOffsetFinder(input.log(), context.layout().job().windowLengthMs(), () -> {});
+    finder =
+        new WindowOffsetFinder(input.log(), context.compiled().job().windowLengthMs(), () -> {});
   }
 
   /** For any thread. */

@@ -76,7 +76,7 @@ final class JobTopicWatcher implements WorkerThread.Task {
       List<JobManifest> versions = new ArrayList<>(context.history().get().versions());
       Collections.reverse(versions); // So a build that knows only the first format stays out.
       versions.forEach(
-          each -> await(context.producer().send(each.toRecord(context.layout().job()))));
+          each -> await(context.producer().send(each.toRecord(context.compiled().job()))));
     }
     lastSeen = seen;
   }

@@ -81,12 +81,12 @@ public final class Node implements AutoCloseable {
   /**
    * Waits for Kafka and the input topic, and returns once the node is running.
    *
-   * @param excuses hears, as a sentence, what it is waiting for
+   * @param onWaiting hears, as a sentence, what it is waiting for
    */
-  public static Node start(Options options, MeterRegistry meters, Consumer<String> excuses) {
+  public static Node start(Options options, MeterRegistry meters, Consumer<String> onWaiting) {
     Node node = new Node();
     try {
-      node.open(options, meters, new StartupRetrier(excuses));
+      node.open(options, meters, new StartupRetrier(onWaiting));
     } catch (RuntimeException e) {
       node.close();
       throw e;

@@ -219,7 +219,7 @@ final class Pipelines implements WorkerThread.Task, AutoCloseable {
     LogClock clock = node.clock();
     for (Pipeline pipeline : running) {
       NodeContext context = pipeline.context();
-      Job job = context.layout().job();
+      Job job = context.compiled().job();
       long endMs = job.windowOf(clock.nowMs() + new DeadlineSchedule(job).settlingInMs());
       long untilMs = endMs + Math.min(RESULT_PATIENCE_MS, job.deadlineMs());
       while (endMs > context.manifest().firstWindowMs()

@@ -25,7 +25,7 @@ final class SamplePlanFollower implements WorkerThread.Task, Supplier<LatestSamp
 
   SamplePlanFollower(NodeContext context) {
     int shards = context.manifest().shards();
-    plans = new LatestSamplePlans(context.layout(), shards);
+    plans = new LatestSamplePlans(context.compiled(), shards);
     consumer =
         context.kafka().consumer(Map.of("fetch.max.wait.ms", 3000, "request.timeout.ms", 5000));
     partitions =

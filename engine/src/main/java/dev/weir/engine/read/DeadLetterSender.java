@@ -44,7 +44,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
       sent++;
       Letter letter =
           new Letter(
-              context.layout().job().topic(), partition, offset, reason, decoder.illegalValue());
+              context.compiled().job().topic(), partition, offset, reason, decoder.illegalValue());
       context
           .bulkProducer()
           .send(

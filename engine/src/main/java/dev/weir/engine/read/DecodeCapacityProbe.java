@@ -161,11 +161,11 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
 
   /** The CPU time of the fastest pass. */
   private long timeDecoding(List<EventBatch> sample) {
-    CompiledJob layout = context.layout();
+    CompiledJob compiled = context.compiled();
     var setup =
-        new BatchScanner.Setup(layout, Decoders.of(layout.job()), 0, 1, (p, offset, why) -> {});
+        new BatchScanner.Setup(compiled, Decoders.of(compiled.job()), 0, 1, (p, offset, why) -> {});
     BatchScanner scanner = new BatchScanner(setup);
-    scanner.begin(0, MOST_STRATA, new LatestSamplePlans(layout, 1));
+    scanner.begin(0, MOST_STRATA, new LatestSamplePlans(compiled, 1));
     long leastNs = Long.MAX_VALUE;
     for (int pass = 0; pass < PASSES; pass++) {
       long beforeNs = cpuNs();

@@ -98,7 +98,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
   }
 
   private void timeSave(long windowMs) {
-    long endMs = windowMs + context.layout().job().windowLengthMs();
+    long endMs = windowMs + context.compiled().job().windowLengthMs();
     long savedMs = context.clock().nowMs() - endMs;
     if (savedMs >= 0) {
       context.closeTimes().saved(endMs, savedMs);

@@ -76,7 +76,7 @@ final class ReaderThread implements WorkerThread.Task {
 
   ReaderThread(NodeContext context, Shared shared) {
     this.shared = shared;
-    Job job = context.layout().job();
+    Job job = context.compiled().job();
     clock = context.clock();
     endMs = context::endMs;
     meter = new ReaderDutyCycle(shared.cpu());
@@ -85,7 +85,7 @@ final class ReaderThread implements WorkerThread.Task {
     Decoder decoder = Decoders.of(job);
     BatchScanner.Setup scanning =
         new BatchScanner.Setup(
-            context.layout(),
+            context.compiled(),
             decoder,
             context.manifest().seed(),
             context.manifest().shards(),

@@ -72,7 +72,7 @@ public final class ReaderThreads implements AutoCloseable {
     this.context = context;
     mostReaderThreads = readerThreadsFor(cpu.cpus());
     long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostReaderThreads;
-    int room = roomFor(context.layout(), context.manifest().shards(), mostReaderThreads);
+    int room = roomFor(context.compiled(), context.manifest().shards(), mostReaderThreads);
     shared =
         new ReaderThread.Shared(
             cpu, () -> readerThreadsInUse, plans, publishes, room, this::reached, outboxBytes);
@@ -167,9 +167,9 @@ public final class ReaderThreads implements AutoCloseable {
    * A reader thread has two tables of strata at most closes, and all of them get a third of the
    * heap.
    */
-  private static int roomFor(CompiledJob layout, int shards, int readerThreads) {
-    long heapBytesEach = 400 + 200L * layout.terms().size() + 60L * layout.channels();
-    long wireBytesEach = 80 + 110L * layout.terms().size();
+  private static int roomFor(CompiledJob compiled, int shards, int readerThreads) {
+    long heapBytesEach = 400 + 200L * compiled.terms().size() + 60L * compiled.channels();
+    long wireBytesEach = 80 + 110L * compiled.terms().size();
     long byHeap = Runtime.getRuntime().maxMemory() / 3 / (2L * readerThreads) / heapBytesEach;
     long most = Math.min(MOST_ROOM, MOST_PARTIAL_BYTES / wireBytesEach * Math.max(1, shards / 2));
     return (int) Math.max(LEAST_ROOM, Math.min(most, byHeap));

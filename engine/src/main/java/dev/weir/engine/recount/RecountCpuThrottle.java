@@ -58,7 +58,7 @@ final class RecountCpuThrottle {
    * and mergers need all the CPU.
    */
   long closingMs() {
-    Job job = live.get().context().layout().job();
+    Job job = live.get().context().compiled().job();
     long quietMs = Math.min(QUIET_BEFORE_CLOSE_MS + job.deadlineMs() / 4, job.windowLengthMs() / 5);
     long beforeMs = Math.min(QUIET_BEFORE_CLOSE_MS, quietMs / 2);
     return Math.max(0, quietMs - Math.floorMod(clock.nowMs() + beforeMs, job.windowLengthMs()));

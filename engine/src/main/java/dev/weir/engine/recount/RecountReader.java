@@ -109,10 +109,10 @@ final class RecountReader implements WorkerThread.Task {
     Job job = context.history().get().job(version);
     if (!version.equals(scannedVersion)) {
       scannedVersion = version;
-      CompiledJob layout = UnsampledJob.layout(job, job.queries());
+      CompiledJob compiled = UnsampledJob.compiled(job, job.queries());
       scanning =
           new BatchScanner.Setup(
-              layout, Decoders.of(layout.job()), 0, version.shards(), (p, offset, why) -> {});
+              compiled, Decoders.of(compiled.job()), 0, version.shards(), (p, offset, why) -> {});
     }
     if (input == null) {
       producer = context.kafka().producer(RecountPublisher.PRODUCER);

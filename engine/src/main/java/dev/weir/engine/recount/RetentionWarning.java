@@ -34,7 +34,7 @@ final class RetentionWarning {
 
   RetentionWarning(NodeContext context) {
     this.context = context;
-    topic = context.layout().job().topic();
+    topic = context.compiled().job().topic();
     Gauge.builder("weir.recount.retention.used", this, watch -> watch.used)
         .description("Age of the oldest window that awaits a recount, over how long input is kept")
         .register(context.meters());

@@ -35,8 +35,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 
 /**
- * Makes a bill: adds up one query over a run of whole windows, in this process and on all its
- * cores. The input is judged as it is for a node's recount.
+ * Does the work of {@code weir recount}: adds up one query over a run of whole windows, in this
+ * process and on all its cores. The input is judged as it is for a node's recount.
  *
  * <p>A window may have a result and no decision, since the decisions topic is not flushed and can
  * lose its tail together with the input. The log must then hold as many offsets for that window as

@@ -1,7 +1,7 @@
 package dev.weir.engine.recount;
 
-import dev.weir.core.compose.Pane;
 import dev.weir.core.compose.PaneMessage;
+import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -43,7 +43,7 @@ final class WindowRecountState {
   private final NodeContext context;
   private final Supplier<LivePipelineState> live;
   private final JobManifest version;
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final JobTopicRangeReader reader;
   private final long windowMs;
   private final String inputId;
@@ -70,7 +70,7 @@ final class WindowRecountState {
     this.live = live;
     version = context.history().get().at(windowMs);
     Job job = context.history().get().job(version);
-    layout = UnsampledJob.layout(job, job.queries());
+    compiled = UnsampledJob.compiled(job, job.queries());
     this.reader = reader;
     this.windowMs = windowMs;
     partialsFrom =
@@ -126,7 +126,7 @@ final class WindowRecountState {
     if (obstacle.isPresent()) {
       return Optional.of(unrecountable(shard, obstacle.get()));
     }
-    if (shard == 0 && !reader.input(layout.job(), context.manifest()).id().equals(inputId)) {
+    if (shard == 0 && !reader.input(compiled.job(), context.manifest()).id().equals(inputId)) {
       return Optional.empty();
     }
     Map<Long, Partial> byId = new LinkedHashMap<>();
@@ -139,23 +139,23 @@ final class WindowRecountState {
       return Optional.empty();
     }
     int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
-    WindowSums sums = UnsampledJob.sums(layout, selection.partials(), room);
-    long endMs = windowMs + layout.job().windowLengthMs();
+    WindowSums sums = UnsampledJob.sums(compiled, selection.partials(), room);
+    long endMs = windowMs + compiled.job().windowLengthMs();
     Result result =
-        UnsampledJob.result(layout, windowMs, shard, sums)
+        UnsampledJob.result(compiled, windowMs, shard, sums)
             .withCutByTimestamps(context.source().isCutByTimestamps(windowMs, endMs));
-    tellMergers(shard, LargestEvents.of(layout, sums));
+    tellMergers(shard, LargestEvents.of(compiled, sums));
     int shards = context.manifest().shards();
     List<byte[]> records = new ArrayList<>();
     for (Result.Answer answer : result.answers()) {
       if (UnsampledJob.isExact(answer)) {
-        records.addAll(ResultJson.recount(layout.job(), shards, result, answer));
+        records.addAll(ResultJson.recount(compiled.job(), shards, result, answer));
       } else {
         anyTooLarge = true;
         records.addAll(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
       }
     }
-    return Optional.of(shardRecount(records, Pane.ofRecount(result)));
+    return Optional.of(shardRecount(records, PaneResult.ofRecount(result)));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
@@ -195,16 +195,16 @@ final class WindowRecountState {
 
   private ShardRecount unrecountable(int shard, UnrecountableReason why) {
     return shardRecount(
-        layout.job().queries().stream()
+        compiled.job().queries().stream()
             .flatMap(query -> unrecountable(shard, query, why).stream())
             .toList(),
-        Pane.unrecountable(windowMs, shard, why));
+        PaneResult.unrecountable(windowMs, shard, why));
   }
 
-  private ShardRecount shardRecount(List<byte[]> ofPlainQueries, Pane pane) {
+  private ShardRecount shardRecount(List<byte[]> ofPlainQueries, PaneResult pane) {
     return new ShardRecount(
-        version.isLeadIn(layout.job(), windowMs) ? List.of() : ofPlainQueries,
-        layout.job().composes()
+        version.isLeadIn(compiled.job(), windowMs) ? List.of() : ofPlainQueries,
+        compiled.job().composes()
             ? PaneMessage.ofRecount(version.firstWindowMs(), pane).toRecords()
             : List.of());
   }
@@ -215,6 +215,6 @@ final class WindowRecountState {
         ? List.of()
         : List.of(
             ResultJson.unrecountable(
-                layout.job(), context.manifest().shards(), windowMs, shard, query, why));
+                compiled.job(), context.manifest().shards(), windowMs, shard, query, why));
   }
 }

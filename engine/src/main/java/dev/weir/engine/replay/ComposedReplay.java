@@ -3,7 +3,7 @@ package dev.weir.engine.replay;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ComposerLedger;
-import dev.weir.core.compose.Pane;
+import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.Composition;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
@@ -79,7 +79,7 @@ final class ComposedReplay {
     }
     passOver(paneMs);
     if (composer.nextPaneMs() == paneMs) {
-      add(shards.stream().sorted(Comparator.comparing(Result::shard)).map(Pane::of).toList());
+      add(shards.stream().sorted(Comparator.comparing(Result::shard)).map(PaneResult::of).toList());
     }
   }
 
@@ -89,13 +89,15 @@ final class ComposedReplay {
   }
 
   private void passOver(long untilMs) {
-    while (composer.nextPaneMs() < untilMs && composer.version().layout().job().composes()) {
-      add(List.of(Pane.unrecountable(composer.nextPaneMs(), 0, UnrecountableReason.NO_DECISION)));
+    while (composer.nextPaneMs() < untilMs && composer.version().compiled().job().composes()) {
+      add(
+          List.of(
+              PaneResult.unrecountable(composer.nextPaneMs(), 0, UnrecountableReason.NO_DECISION)));
     }
   }
 
-  private void add(List<Pane> panes) {
-    var job = composer.version().layout().job();
+  private void add(List<PaneResult> panes) {
+    var job = composer.version().compiled().job();
     ComposerLedger ledger = ledgers.get(composer.nextPaneMs() + job.windowLengthMs());
     for (ComposedWindow window : composer.add(panes, (paneEndMs, wasInexact) -> ledger != null)) {
       long startMs = window.result().windowMs();

@@ -57,7 +57,7 @@ public final class Replay implements AutoCloseable {
 
   private final KafkaSettings kafka;
   private final JobManifest manifest;
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final long endMs;
   private final ComposedReplay composed;
   private final Map<Integer, PublicationLedger> ledgers;
@@ -86,8 +86,8 @@ public final class Replay implements AutoCloseable {
     endMs = history.endMs(manifest);
     this.kafka = kafka;
     this.manifest = manifest;
-    layout = new CompiledJob(history.job(manifest));
-    TopicNames topics = new TopicNames(layout.job().namespace(), manifest.jobVersion());
+    compiled = new CompiledJob(history.job(manifest));
+    TopicNames topics = new TopicNames(compiled.job().namespace(), manifest.jobVersion());
     ledgers =
         // The ledger is read first, so that every window in it already has its decision.
         LedgerReader.latest(kafka, topics);
@@ -111,8 +111,8 @@ public final class Replay implements AutoCloseable {
   /** Tells once of all the results that the ledger lists and that have no decision. */
   private void reportExpired(
       long fromMs, long toMs, Map<Long, List<MergeDecision>> found, Listener listener) {
-    long lengthMs = layout.job().windowLengthMs();
-    long firstMs = layout.job().windowOf(fromMs + lengthMs - 1);
+    long lengthMs = compiled.job().windowLengthMs();
+    long firstMs = compiled.job().windowOf(fromMs + lengthMs - 1);
     long untilMs =
         ledgers.values().stream().mapToLong(PublicationLedger::publishedUntilMs).max().orElse(0);
     LongSummaryStatistics expired = new LongSummaryStatistics();
@@ -157,16 +157,16 @@ public final class Replay implements AutoCloseable {
           decision.partials().stream()
               .map(id -> partials.get(id).orElseThrow().get(decision.shard()))
               .toList();
-      var sums = new WindowSums(layout, added, decision.used(), decision.past(), decision.room());
+      var sums = new WindowSums(compiled, added, decision.used(), decision.past(), decision.room());
       Result result =
-          ResultBuilder.result(layout, windowMs, decision.shard(), sums, decision.priorEvidence())
+          ResultBuilder.result(compiled, windowMs, decision.shard(), sums, decision.priorEvidence())
               .withCutByTimestamps(decision.cutByTimestamps());
       results.add(result);
       List<byte[]> records =
-          ResultJson.records(layout.job(), manifest.shards(), result, decision.late());
+          ResultJson.records(compiled.job(), manifest.shards(), result, decision.late());
       if (composed.isAskedFor(windowMs)
           && !records.isEmpty()
-          && !manifest.isLeadIn(layout.job(), windowMs)) {
+          && !manifest.isLeadIn(compiled.job(), windowMs)) {
         listener.replayed(windowMs, decision.shard(), records);
       }
     }
@@ -177,7 +177,11 @@ public final class Replay implements AutoCloseable {
   private Optional<List<Partial>> rescan(SamplingRecord samplingRecord) {
     BatchScanner.Setup setup =
         new BatchScanner.Setup(
-            layout, Decoders.of(layout.job()), manifest.seed(), manifest.shards(), (p, o, r) -> {});
+            compiled,
+            Decoders.of(compiled.job()),
+            manifest.seed(),
+            manifest.shards(),
+            (p, o, r) -> {});
     RangeReader fetcher = Optional.ofNullable(idleFetchers.poll()).orElseGet(this::openReader);
     BatchScanner.Output output;
     try {
@@ -194,7 +198,7 @@ public final class Replay implements AutoCloseable {
   }
 
   private RangeReader openReader() {
-    String topic = layout.job().topic();
+    String topic = compiled.job().topic();
     if (manifest.byArrival()) {
       ConsumerRangeReader reader = new ConsumerRangeReader(kafka, topic);
       return new RangeReader(

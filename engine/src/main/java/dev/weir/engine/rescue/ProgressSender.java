@@ -35,7 +35,7 @@ public final class ProgressSender implements WorkerThread.Task {
     this.context = context;
     this.readerThreads = readerThreads;
     this.plans = plans;
-    reporter = new ProgressReportTimer(new RescueSchedule(context.layout().job()));
+    reporter = new ProgressReportTimer(new RescueSchedule(context.compiled().job()));
   }
 
   @Override

@@ -51,7 +51,7 @@ public final class RescuePlannerTask implements WorkerThread.Task {
     this.context = context;
     this.replicas = replicas;
     this.plans = plans;
-    times = new RescueSchedule(context.layout().job());
+    times = new RescueSchedule(context.compiled().job());
     partitionCount = new PartitionCountWatcher(context);
   }
 

@@ -35,7 +35,7 @@ final class DryRun implements AutoCloseable {
       NodeContext real, CpuLimit cpu, Supplier<LatestSamplePlans> plans, List<Integer> partitions) {
     context = real.withProducer(new DiscardingProducer(this::keep));
     readerThreads = new ReaderThreads(context, cpu, plans, () -> false);
-    Checkpoint now = Checkpoint.startOf(context.layout().job().windowOf(context.clock().nowMs()));
+    Checkpoint now = Checkpoint.startOf(context.compiled().job().windowOf(context.clock().nowMs()));
     partitions.forEach(partition -> readerThreads.assign(partition, now));
   }
 
@@ -54,7 +54,7 @@ final class DryRun implements AutoCloseable {
     long nowMs = context.clock().nowMs();
     var settings = new Merger.Settings(0, false, ROOM, (long) MOST_PARTIALS * MOST_PARTIAL_BYTES);
     Merger merger =
-        new Merger(context.layout(), settings, PublicationLedger.startingAt(0), 0, nowMs);
+        new Merger(context.compiled(), settings, PublicationLedger.startingAt(0), 0, nowMs);
     long windowMs = -1;
     for (byte[] bytes : latest) {
       Partial partial = Partial.parse(bytes).orElseThrow();
@@ -66,7 +66,10 @@ final class DryRun implements AutoCloseable {
       MergeDecision decision = merger.decide(draft, nowMs);
       var unused =
           ResultJson.records(
-              context.layout().job(), context.manifest().shards(), draft.result(), decision.late());
+              context.compiled().job(),
+              context.manifest().shards(),
+              draft.result(),
+              decision.late());
     }
   }
 

@@ -60,7 +60,7 @@ public final class JitWarmUp implements WorkerThread.Task {
     this.context = context;
     this.cpu = cpu;
     this.plans = plans;
-    schedule = new DeadlineSchedule(context.layout().job());
+    schedule = new DeadlineSchedule(context.compiled().job());
     startedMs = context.clock().nowMs();
     measuredMs = startedMs;
     warm = isWarm;
@@ -131,7 +131,7 @@ public final class JitWarmUp implements WorkerThread.Task {
 
   /** Whether the last window's result is out, and the next close is still far off. */
   private boolean isGoodMoment(long nowMs) {
-    long openWindowMs = context.layout().job().windowOf(nowMs);
+    long openWindowMs = context.compiled().job().windowOf(nowMs);
     long untilCloseMs = schedule.endMs(openWindowMs) - nowMs;
     boolean published =
         plans.get().settledBeforeMs() >= openWindowMs

@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ExactWindows;
-import dev.weir.core.compose.Pane;
+import dev.weir.core.compose.PaneResult;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.compose.OrderStream.Order;
@@ -266,10 +266,10 @@ class ComposedWindowsTest {
     List<ComposedWindow> windows = stream.run(30, pane -> List.of(Reading.values()).get(pane % 4));
     ComposedWindow last = windows.get(windows.size() - 1);
 
-    Composer again = new Composer(stream.layout, SHARDS, FIRST_PANE_MS);
+    Composer again = new Composer(stream.compiled, SHARDS, FIRST_PANE_MS);
     again.skipTo(stream.job.windowOf(stream.composition().openMs(last.endMs())));
     List<ComposedWindow> replayed = new ArrayList<>();
-    for (List<Pane> pane : stream.panes) {
+    for (List<PaneResult> pane : stream.panes) {
       if (pane.get(0).result().windowMs() == again.nextPaneMs()) {
         replayed.addAll(again.add(pane));
       }

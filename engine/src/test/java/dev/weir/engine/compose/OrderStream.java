@@ -3,7 +3,7 @@ package dev.weir.engine.compose;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ExactWindows;
-import dev.weir.core.compose.Pane;
+import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Composition;
@@ -52,9 +52,9 @@ final class OrderStream {
   record Order(long paneMs, long timeMs, String shop, String item, long price, long profit) {}
 
   final Job job;
-  final CompiledJob layout;
+  final CompiledJob compiled;
   final List<Order> orders = new ArrayList<>();
-  final List<List<Pane>> panes = new ArrayList<>();
+  final List<List<PaneResult>> panes = new ArrayList<>();
 
   private final List<EventBatch> log = new ArrayList<>();
   private final SplittableRandom random;
@@ -86,18 +86,18 @@ final class OrderStream {
                     keyed ? "key: shop" : "",
                     sql.contains("sold") ? "lateness: 4s\nearliness: 3s" : "",
                     sql.replace('\n', ' ')));
-    layout = new CompiledJob(job);
+    compiled = new CompiledJob(job);
     random = new SplittableRandom(seed);
     batches = eventsPerPane / BATCH_EVENTS;
     scanner =
         new BatchScanner(
-            new BatchScanner.Setup(layout, Decoders.of(job), seed, SHARDS, (p, o, why) -> {}));
+            new BatchScanner.Setup(compiled, Decoders.of(job), seed, SHARDS, (p, o, why) -> {}));
     mergers = IntStream.range(0, SHARDS).mapToObj(this::merger).toList();
   }
 
   private Merger merger(int shard) {
     var settings = new Merger.Settings(shard, false, ROOM, 1 << 26);
-    return new Merger(layout, settings, PublicationLedger.startingAt(FIRST_PANE_MS), 1, 0);
+    return new Merger(compiled, settings, PublicationLedger.startingAt(FIRST_PANE_MS), 1, 0);
   }
 
   Composition composition() {
@@ -106,7 +106,7 @@ final class OrderStream {
 
   /** Makes so many panes, each read as its number says, and composes them. */
   List<ComposedWindow> run(int count, IntFunction<Reading> reading) {
-    Composer composer = new Composer(layout, SHARDS, FIRST_PANE_MS);
+    Composer composer = new Composer(compiled, SHARDS, FIRST_PANE_MS);
     List<ComposedWindow> windows = new ArrayList<>();
     for (int number = 0; number < count; number++) {
       panes.add(merge(composer.nextPaneMs(), reading.apply(number)));
@@ -115,25 +115,26 @@ final class OrderStream {
     return windows;
   }
 
-  private List<Pane> merge(long paneMs, Reading reading) {
+  private List<PaneResult> merge(long paneMs, Reading reading) {
     long from = orders.size();
     long endMs = paneMs + job.windowLengthMs();
     List<Partial> partials = read(paneMs, reading);
-    List<Pane> shards = new ArrayList<>();
+    List<PaneResult> shards = new ArrayList<>();
     for (Merger merger : mergers) {
       merger.accept(partials.get(shards.size()), panes.size(), endMs);
       if (reading == Reading.END_UNREAD) {
         merger.hear(paneMs, Map.of(0, new LeaderWindowOffsets(from, orders.size(), 0, true)));
       }
       shards.add(
-          Pane.parse(layout, Pane.of(merger.draft(paneMs).result()).toBytes()).orElseThrow());
+          PaneResult.parse(compiled, PaneResult.of(merger.draft(paneMs).result()).toBytes())
+              .orElseThrow());
       merger.settle(merger.ledgerWith(paneMs), endMs);
     }
     return shards;
   }
 
   private List<Partial> read(long paneMs, Reading reading) {
-    LatestSamplePlans plans = new LatestSamplePlans(layout, SHARDS);
+    LatestSamplePlans plans = new LatestSamplePlans(compiled, SHARDS);
     for (int shard = 0; shard < SHARDS; shard++) {
       plans = plans.with(shard, mergers.get(shard).plan());
     }
@@ -184,7 +185,7 @@ final class OrderStream {
     ExactWindows windows = new ExactWindows(composition(), fromMs, toMs);
     var totals =
         new ExactTotals(
-            layout, composition().stated(), Decoders.of(job), windows.classifier(composition()));
+            compiled, composition().stated(), Decoders.of(job), windows.classifier(composition()));
     log.forEach(batch -> totals.add(orders.get((int) batch.baseOffset()).paneMs, batch));
     return windows.periods(job, totals);
   }

@@ -58,14 +58,14 @@ class RecordedResultsTest {
   }
 
   private final Job job = JobFile.parse(Files.readString(FOLDER.resolve("job.yaml")));
-  private final CompiledJob layout = new CompiledJob(job);
+  private final CompiledJob compiled = new CompiledJob(job);
   private final List<String> input = readInput();
   private final BatchScanner scanner =
       new BatchScanner(
-          new BatchScanner.Setup(layout, Decoders.of(job), SEED, 1, (p, offset, why) -> {}));
+          new BatchScanner.Setup(compiled, Decoders.of(job), SEED, 1, (p, offset, why) -> {}));
   private final Merger merger =
       new Merger(
-          layout,
+          compiled,
           new Merger.Settings(0, false, MAX_STRATA, 1 << 24),
           PublicationLedger.startingAt(FIRST_WINDOW_MS),
           PARTITIONS,
@@ -113,7 +113,7 @@ class RecordedResultsTest {
 
   private Partial read(Reading reading, long windowMs, long from) {
     SamplePlan plan = SamplePlan.parse(merger.plan().toBytes()).orElseThrow();
-    scanner.begin(windowMs, MAX_STRATA, new LatestSamplePlans(layout, 1).with(0, plan));
+    scanner.begin(windowMs, MAX_STRATA, new LatestSamplePlans(compiled, 1).with(0, plan));
     for (int number = 0; number < BATCHES; number++) {
       for (int partition = 0; partition < PARTITIONS; partition++) {
         long offset = from + (long) number * BATCH_EVENTS;

@@ -75,7 +75,7 @@ final class SampledHour {
 
   private final Trouble trouble;
   private final SplittableRandom random;
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final BatchScanner scanner;
   private final GroupInterner groups = new GroupInterner();
   private long inputOffset;
@@ -85,8 +85,8 @@ final class SampledHour {
     this.trouble = trouble;
     random = new SplittableRandom(seed);
     job = JobFile.parse(jobFile(trouble != Trouble.NO_PEEK && trouble != Trouble.CHEAP_TAIL));
-    layout = new CompiledJob(job);
-    var setup = new BatchScanner.Setup(layout, Decoders.of(job), seed, SHARDS, (p, o, why) -> {});
+    compiled = new CompiledJob(job);
+    var setup = new BatchScanner.Setup(compiled, Decoders.of(job), seed, SHARDS, (p, o, why) -> {});
     scanner = new BatchScanner(setup);
     store = new ResultStore(job, SHARDS, Log.START, Long.MAX_VALUE);
     store.loaded(ResultsCursor.start(SHARDS), 0);
@@ -147,9 +147,9 @@ final class SampledHour {
       for (List<Partial> third : thirds) {
         partials.add(third.get(shard));
       }
-      var sums = new WindowSums(layout, PartialSelection.of(partials), 1, 1000);
-      var priorEvidence = PriorWindowEvidence.none(layout);
-      var result = ResultBuilder.result(layout, windowMs, shard, sums, priorEvidence);
+      var sums = new WindowSums(compiled, PartialSelection.of(partials), 1, 1000);
+      var priorEvidence = PriorWindowEvidence.none(compiled);
+      var result = ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence);
       ResultParser parser = new ResultParser(job, false, shard, groups);
       for (byte[] json : ResultJson.records(job, SHARDS, result, List.of(false, false))) {
         parser.read(json, 0, json.length, resultOffset++);

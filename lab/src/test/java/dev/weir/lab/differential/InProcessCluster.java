@@ -1,7 +1,7 @@
 package dev.weir.lab.differential;
 
 import dev.weir.core.compose.Composer;
-import dev.weir.core.compose.Pane;
+import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.job.CompiledJob;
@@ -46,7 +46,7 @@ final class InProcessCluster {
   private static final int ROOM = 100_000;
   private static final int BATCH_EVENTS = 40;
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final Random random;
   private final List<BatchScanner> readers;
   private final List<Merger> mergers;
@@ -58,7 +58,7 @@ final class InProcessCluster {
   private long partialsSent;
 
   InProcessCluster(Job job, long firstPaneMs, Random random) {
-    this.layout = new CompiledJob(job);
+    this.compiled = new CompiledJob(job);
     this.random = random;
     long seed = random.nextLong();
     readers =
@@ -67,7 +67,7 @@ final class InProcessCluster {
                 p ->
                     new BatchScanner(
                         new BatchScanner.Setup(
-                            layout,
+                            compiled,
                             Decoders.of(job),
                             seed,
                             job.shards(),
@@ -78,21 +78,21 @@ final class InProcessCluster {
             .mapToObj(
                 shard ->
                     new Merger(
-                        layout,
+                        compiled,
                         new Merger.Settings(shard, false, ROOM, 1 << 28),
                         PublicationLedger.startingAt(firstPaneMs),
                         PARTITIONS,
                         0))
             .toList();
-    composer = new Composer(layout, job.shards(), firstPaneMs);
-    plans = new LatestSamplePlans(layout, job.shards());
+    composer = new Composer(compiled, job.shards(), firstPaneMs);
+    plans = new LatestSamplePlans(compiled, job.shards());
     reservoirCapacity = 4 << random.nextInt(6);
     keepProbability = 0.1 + 0.5 * random.nextDouble();
   }
 
   /** Takes the next pane's sales by partition, and gives what that adds to the results topic. */
   List<byte[]> run(long paneMs, List<List<Sale>> partitions, Reading reading) {
-    long nowMs = paneMs + layout.job().windowLengthMs();
+    long nowMs = paneMs + compiled.job().windowLengthMs();
     Map<Integer, LeaderWindowOffsets> edges = new HashMap<>();
     for (int partition = 0; partition < PARTITIONS; partition++) {
       long from = positions[partition];
@@ -107,7 +107,7 @@ final class InProcessCluster {
       edges.put(partition, new LeaderWindowOffsets(from, positions[partition], 0, true));
     }
     List<byte[]> records = new ArrayList<>();
-    List<Pane> panes = new ArrayList<>();
+    List<PaneResult> panes = new ArrayList<>();
     for (Merger merger : mergers) {
       if (reading == Reading.UNFINISHED) {
         merger.hear(paneMs, Map.of(0, edges.get(0)));
@@ -120,15 +120,15 @@ final class InProcessCluster {
                   .toList());
       records.addAll(
           ResultJson.records(
-              layout.job(),
+              compiled.job(),
               mergers.size(),
               plain,
               Collections.nCopies(plain.answers().size(), false)));
-      panes.add(Pane.parse(layout, Pane.of(result).toBytes()).orElseThrow());
+      panes.add(PaneResult.parse(compiled, PaneResult.of(result).toBytes()).orElseThrow());
     }
     composer
         .add(panes)
-        .forEach(window -> records.addAll(ResultJson.composed(layout.job(), window, false)));
+        .forEach(window -> records.addAll(ResultJson.composed(compiled.job(), window, false)));
     return records;
   }
 
@@ -156,7 +156,7 @@ final class InProcessCluster {
       EventBatch batch =
           new SaleBatch(from + next, sales.subList(next, Math.min(count, next + BATCH_EVENTS)));
       if (reading == Reading.SKIPPING_RANGES) {
-        readArc(reader, partition, batch);
+        readCircularSample(reader, partition, batch);
       } else {
         reader.read(partition, batch, reading == Reading.EXACT);
       }
@@ -169,7 +169,7 @@ final class InProcessCluster {
   }
 
   /** Reads a run of offsets from a random start, which wraps around at the end of the range. */
-  private void readArc(BatchScanner reader, int partition, EventBatch range) {
+  private void readCircularSample(BatchScanner reader, int partition, EventBatch range) {
     int read = (int) Math.ceil(keepProbability * range.events());
     long start = range.baseOffset() + random.nextInt(range.events());
     reader.readInRange(partition, BatchSlice.of(range, start, start + read), false);

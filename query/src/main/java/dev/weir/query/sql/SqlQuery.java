@@ -5,7 +5,7 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.RowCondition;
 import dev.weir.core.job.TopN;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +23,7 @@ import net.sf.jsqlparser.statement.select.SelectItem;
  * @param measures those that {@code columns}, {@code having} and {@code top} read
  */
 public record SqlQuery(
-    Windows windows,
+    WindowSpec windows,
     Optional<Integer> timeField,
     List<Integer> groupBy,
     Condition where,

@@ -5,7 +5,7 @@ import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlot;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,7 +73,7 @@ public final class SqlTableSchema {
   }
 
   /** Adds the field that places events in some windows by their own time. */
-  public EventTime addSlot(int timeField, Windows windows, long latenessMs, long earlinessMs) {
+  public EventTime addSlot(int timeField, WindowSpec windows, long latenessMs, long earlinessMs) {
     EventTimeSlot slot = new EventTimeSlot(timeField, windows, latenessMs, earlinessMs);
     return slot.rule(add(slot.asField()));
   }

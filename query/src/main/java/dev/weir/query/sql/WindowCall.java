@@ -3,7 +3,7 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.EventTimeSlot;
 import dev.weir.core.job.Field;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,7 +23,7 @@ import net.sf.jsqlparser.schema.Column;
  *
  * @param time what places an event in a window
  */
-record WindowCall(Windows windows, Expression time) {
+record WindowCall(WindowSpec windows, Expression time) {
 
   static final String EXAMPLE = "TUMBLE(INTERVAL '10' SECOND)";
 
@@ -85,7 +85,7 @@ record WindowCall(Windows windows, Expression time) {
   boolean isIdentifiedBy(List<Expression> terms) {
     return terms.stream()
         .flatMap(term -> edge(term).stream())
-        .anyMatch(edge -> !edge.equals("START") || windows.kind() != Windows.Kind.CUMULATE);
+        .anyMatch(edge -> !edge.equals("START") || windows.kind() != WindowSpec.Kind.CUMULATE);
   }
 
   /** A table function's arguments in order, whether they were given so or by name. */
@@ -149,7 +149,8 @@ record WindowCall(Windows windows, Expression time) {
     long offsetMs = ms.size() > needed ? ms.get(needed) : 0;
     try {
       return new WindowCall(
-          new Windows(Windows.Kind.valueOf(function), ms.get(needed - 1), ms.get(0), offsetMs),
+          new WindowSpec(
+              WindowSpec.Kind.valueOf(function), ms.get(needed - 1), ms.get(0), offsetMs),
           hasTime ? described(arguments.get(0)) : new Column(SqlTableSchema.LOG_TIME));
     } catch (IllegalArgumentException e) {
       throw new SqlException(

@@ -21,11 +21,11 @@ class AllocationTest {
 
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-  private static final CompiledJob LAYOUT = Sales.layoutWithoutBreakdown();
+  private static final CompiledJob COMPILED = Sales.compiledWithoutBreakdown();
   private static final int EVENTS = 4000;
 
   private final Random random = new Random(1);
-  private final BatchScanner scanner = new Pipeline(LAYOUT, random).newScanner();
+  private final BatchScanner scanner = new Pipeline(COMPILED, random).newScanner();
 
   @ParameterizedTest
   @EnumSource(Form.class)
@@ -47,7 +47,7 @@ class AllocationTest {
   @ParameterizedTest
   @EnumSource(names = {"KEYED", "UNKEYED"})
   void aFloodOfNewStrataAllocatesNothingOnceTheRoomIsFull(Form form) {
-    scanner.begin(0, 100, new LatestSamplePlans(LAYOUT, 1));
+    scanner.begin(0, 100, new LatestSamplePlans(COMPILED, 1));
     scanner.read(0, block(1_000_000, form), false);
 
     assertThat(bytesToScan(block(1_000_000, form), b -> scanner.read(0, b, false)))

@@ -33,10 +33,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** What holds with certainty, whatever the draw. How often bounds hold is studied in the lab. */
 class AnswersTest {
 
-  private static final CompiledJob LAYOUT = Sales.layout(1000);
+  private static final CompiledJob COMPILED = Sales.compiled(1000);
 
   private final Random random = new Random(1);
-  private final Pipeline pipeline = new Pipeline(LAYOUT, random);
+  private final Pipeline pipeline = new Pipeline(COMPILED, random);
 
   @ParameterizedTest
   @EnumSource(Form.class)
@@ -49,7 +49,7 @@ class AnswersTest {
       assertThat(results.stream().mapToLong(Result::eventsInvalid).sum()).isEqualTo(invalid);
       assertThat(results)
           .allMatch(each -> each.events() == events && each.eventsDecoded() == events);
-      for (Query query : LAYOUT.job().queries()) {
+      for (Query query : COMPILED.job().queries()) {
         Map<List<String>, List<Bound>> expected = new HashMap<>();
         Sales.truth(query.name(), sales)
             .forEach(
@@ -73,7 +73,7 @@ class AnswersTest {
     List<Result> results = pipeline.window(sales, () -> new Budget(1, 0.02));
 
     assertThat(results.get(0).eventsDecoded()).isLessThan(2500);
-    Map<List<String>, List<Bound>> rows = rows(results, LAYOUT.job().queries().get(0));
+    Map<List<String>, List<Bound>> rows = rows(results, COMPILED.job().queries().get(0));
     Sales.truth("totals", sales)
         .forEach(
             (group, truth) -> {
@@ -140,7 +140,7 @@ class AnswersTest {
     List<Result> results =
         pipeline.withRoom(Pipeline.AMPLE, room).window(sales, () -> Budget.EXACT);
 
-    Collection<List<Bound>> rows = rows(results, LAYOUT.job().queries().get(2)).values();
+    Collection<List<Bound>> rows = rows(results, COMPILED.job().queries().get(2)).values();
     assertThat(rows).hasSizeBetween(room, results.size() * 4 * room);
     assertThat(
             results.stream()
@@ -156,9 +156,10 @@ class AnswersTest {
         IntStream.range(0, 20_000)
             .mapToObj(n -> new Sale("shop", 0, false, n % 1000, 60, "d" + n % 2, Form.KEYED))
             .toList();
-    List<Result> results = new Pipeline(Sales.layout(16), random).window(sales, () -> Budget.EXACT);
+    List<Result> results =
+        new Pipeline(Sales.compiled(16), random).window(sales, () -> Budget.EXACT);
 
-    assertThat(rows(results, LAYOUT.job().queries().get(2)).values())
+    assertThat(rows(results, COMPILED.job().queries().get(2)).values())
         .hasSize(2)
         .allMatch(bounds -> bounds.stream().allMatch(Bound::isExact));
     assertHonest(results, sales, bound -> true);
@@ -188,7 +189,7 @@ class AnswersTest {
     List<Result> results = pipeline.window(sales, () -> Budget.EXACT);
 
     assertHonest(results, sales, bound -> true);
-    assertThat(rows(results, LAYOUT.job().queries().get(0)))
+    assertThat(rows(results, COMPILED.job().queries().get(0)))
         .containsKey(List.of("m".repeat(900), "0"));
   }
 
@@ -206,7 +207,7 @@ class AnswersTest {
   @Property(tries = 60)
   void underAnyBudgetWhatIsCalledExactIsRightAndUnlistedGroupsAreCovered(@ForAll long seed) {
     Random chaos = new Random(seed);
-    Pipeline run = new Pipeline(Sales.layout(16), chaos);
+    Pipeline run = new Pipeline(Sales.compiled(16), chaos);
     for (int window = 0; window < 3; window++) {
       List<Sale> sales = randomWindow(chaos);
       List<Result> results = run.window(sales, budgets(chaos));
@@ -219,7 +220,7 @@ class AnswersTest {
   @Property(tries = 60)
   void aNewScannerMakesEachPartialAgainFromItsSamplingRecordAlone(@ForAll long seed) {
     Random chaos = new Random(seed);
-    Pipeline run = new Pipeline(Sales.layout(16), chaos);
+    Pipeline run = new Pipeline(Sales.compiled(16), chaos);
     for (int window = 0; window < 3; window++) {
       run.withRoom(chaos.nextBoolean() ? Pipeline.AMPLE : 1 + chaos.nextInt(40), Pipeline.AMPLE);
       run.window(randomWindow(chaos), budgets(chaos));
@@ -272,8 +273,8 @@ class AnswersTest {
   /** Checks the bounds that must hold, the flags, and that no group without a row is too big. */
   private static void assertHonest(
       List<Result> results, List<Sale> sales, Predicate<Bound> mustHold) {
-    for (int q = 0; q < LAYOUT.outputs().size(); q++) {
-      Query query = LAYOUT.job().queries().get(q);
+    for (int q = 0; q < COMPILED.outputs().size(); q++) {
+      Query query = COMPILED.job().queries().get(q);
       Map<List<String>, List<Double>> truths = new HashMap<>(Sales.truth(query.name(), sales));
       Map<String, Double> unlisted = new HashMap<>();
       for (Result result : results) {

@@ -105,9 +105,9 @@ class ExactValuesTest {
   }
 
   private static Result.Row row(String measure, List<Sale> sales, Budget budget) {
-    CompiledJob layout = new CompiledJob(JobFile.parse(JOB.formatted(measure)));
+    CompiledJob compiled = new CompiledJob(JobFile.parse(JOB.formatted(measure)));
     List<Result.Row> rows =
-        new Pipeline(layout, new Random(1))
+        new Pipeline(compiled, new Random(1))
             .window(sales, () -> budget).stream()
                 .flatMap(result -> result.answers().get(0).rows().stream())
                 .toList();

@@ -61,8 +61,8 @@ class ExtremesTest {
         by_device:
           sql: SELECT %1$s FROM sales GROUP BY TUMBLE(INTERVAL '10' SECOND), device, shop
       """;
-  private static final CompiledJob ROOMY = layout(1000);
-  private static final CompiledJob CRAMPED = layout(2);
+  private static final CompiledJob ROOMY = compiled(1000);
+  private static final CompiledJob CRAMPED = compiled(2);
   private static final double OPEN = Double.POSITIVE_INFINITY;
 
   private final Random random = new Random(1);
@@ -236,7 +236,7 @@ class ExtremesTest {
         .isEqualTo(recorded.toBytes());
   }
 
-  private static CompiledJob layout(int labels) {
+  private static CompiledJob compiled(int labels) {
     return new CompiledJob(JobFile.parse(JOB.formatted(MEASURES, labels)));
   }
 

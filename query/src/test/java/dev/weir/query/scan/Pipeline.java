@@ -40,7 +40,7 @@ final class Pipeline {
   /** A partial's input by partition, and what the scanner made of it. */
   record Scanned(List<List<EventBatch>> blocks, BatchScanner.Output output) {}
 
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final Random random;
   private final long seed;
   private final BatchScanner scanner;
@@ -53,19 +53,19 @@ final class Pipeline {
   private int readerRoom = AMPLE;
   private int mergerRoom = AMPLE;
 
-  Pipeline(CompiledJob layout, Random random) {
-    this.layout = layout;
+  Pipeline(CompiledJob compiled, Random random) {
+    this.compiled = compiled;
     this.random = random;
     seed = random.nextLong();
     scanner = newScanner();
-    planners = IntStream.range(0, SHARDS).mapToObj(shard -> new SamplePlanner(layout)).toList();
-    plans = new LatestSamplePlans(layout, SHARDS);
+    planners = IntStream.range(0, SHARDS).mapToObj(shard -> new SamplePlanner(compiled)).toList();
+    plans = new LatestSamplePlans(compiled, SHARDS);
   }
 
   BatchScanner newScanner() {
     return new BatchScanner(
         new BatchScanner.Setup(
-            layout, Decoders.of(layout.job()), seed, SHARDS, (p, offset, why) -> {}));
+            compiled, Decoders.of(compiled.job()), seed, SHARDS, (p, offset, why) -> {}));
   }
 
   Pipeline withRoom(int inReader, int inMerger) {
@@ -80,7 +80,7 @@ final class Pipeline {
 
   /** The next window's result from each shard. */
   List<Result> window(List<? extends Written> sales, Supplier<Budget> budgets) {
-    windowMs += layout.job().windowLengthMs();
+    windowMs += compiled.job().windowLengthMs();
     int half = sales.size() / 2;
     List<Deque<Written>> left =
         List.of(
@@ -144,7 +144,7 @@ final class Pipeline {
     if (budget.effort() >= 1) {
       plans.size(reservoir, stratum, shard, channel, keyed);
     } else {
-      double capacity = budget.effort() * LatestSamplePlans.unplannedCapacity(layout);
+      double capacity = budget.effort() * LatestSamplePlans.unplannedCapacity(compiled);
       reservoir.resize((float) capacity, Float.POSITIVE_INFINITY);
     }
   }
@@ -154,11 +154,12 @@ final class Pipeline {
         outputs.stream()
             .map(output -> Partial.parse(output.partials().get(shard).toBytes()).orElseThrow())
             .toList();
-    WindowSums sums = new WindowSums(layout, PartialSelection.of(received), PARTITIONS, mergerRoom);
+    WindowSums sums =
+        new WindowSums(compiled, PartialSelection.of(received), PARTITIONS, mergerRoom);
     SamplePlanner planner = planners.get(shard);
     Result result =
         ResultBuilder.result(
-            layout, windowMs, shard, sums, planner.priorEvidence(sums, OutlierMemory.EMPTY));
+            compiled, windowMs, shard, sums, planner.priorEvidence(sums, OutlierMemory.EMPTY));
     plans = plans.with(shard, SamplePlan.parse(planner.learn(sums).toBytes()).orElseThrow());
     return result;
   }

@@ -56,11 +56,11 @@ final class Sales {
 
   private Sales() {}
 
-  static CompiledJob layout(int rowsPerStratum) {
+  static CompiledJob compiled(int rowsPerStratum) {
     return new CompiledJob(JobFile.parse((JOB + BREAKDOWN).formatted(rowsPerStratum)));
   }
 
-  static CompiledJob layoutWithoutBreakdown() {
+  static CompiledJob compiledWithoutBreakdown() {
     return new CompiledJob(JobFile.parse(JOB.formatted(16)));
   }
 

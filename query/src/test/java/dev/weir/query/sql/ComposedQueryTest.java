@@ -7,7 +7,7 @@ import dev.weir.core.job.Composition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.RowExpression;
 import dev.weir.core.job.TopN;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -51,7 +51,7 @@ class ComposedQueryTest {
   void spellingsOfAHoppingWindowMeanTheSame(String from) {
     SqlQuery query = parse("SELECT COUNT(*) FROM " + from);
 
-    assertThat(query.windows()).isEqualTo(Windows.hop(3_600_000, 172_800_000));
+    assertThat(query.windows()).isEqualTo(WindowSpec.hop(3_600_000, 172_800_000));
     assertThat(query.timeField()).contains(TS);
   }
 

@@ -13,7 +13,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.RationalFactor;
 import dev.weir.core.job.RowCondition;
 import dev.weir.core.job.RowExpression;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +52,7 @@ class SqlQueryTest {
     assertThat(SqlQuery.parse(sql, schema))
         .isEqualTo(
             new SqlQuery(
-                Windows.tumble(120_000),
+                WindowSpec.tumble(120_000),
                 Optional.empty(),
                 List.of(SITE),
                 Condition.ALWAYS,

@@ -55,7 +55,7 @@ final class StreamsMergerProcessor
   record Output(int shard, Bytes value) {}
 
   private final String node;
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final JobManifest manifest;
   private final TopicNames topics;
   private final TickWriter ticker;
@@ -68,24 +68,26 @@ final class StreamsMergerProcessor
   private boolean announced;
 
   private StreamsMergerProcessor(
-      String node, CompiledJob layout, JobManifest manifest, TickWriter ticker) {
+      String node, CompiledJob compiled, JobManifest manifest, TickWriter ticker) {
     this.node = node;
-    this.layout = layout;
+    this.compiled = compiled;
     this.manifest = manifest;
     this.ticker = ticker;
-    topics = new TopicNames(layout.job().namespace());
+    topics = new TopicNames(compiled.job().namespace());
   }
 
   @SuppressWarnings("removal") // A partitioner's only abstract method is the deprecated one.
   static Topology topology(
-      String node, CompiledJob layout, JobManifest manifest, TickWriter ticker) {
-    TopicNames topics = new TopicNames(layout.job().namespace());
+      String node, CompiledJob compiled, JobManifest manifest, TickWriter ticker) {
+    TopicNames topics = new TopicNames(compiled.job().namespace());
     var bytes = Serdes.ByteArray();
     Topology topology =
         new Topology()
             .addSource("partials", bytes.deserializer(), bytes.deserializer(), topics.partials())
             .addProcessor(
-                MERGE, () -> new StreamsMergerProcessor(node, layout, manifest, ticker), "partials")
+                MERGE,
+                () -> new StreamsMergerProcessor(node, compiled, manifest, ticker),
+                "partials")
             .addStateStore(
                 Stores.keyValueStoreBuilder(
                     Stores.inMemoryKeyValueStore(STORE), Serdes.Long(), bytes),
@@ -112,7 +114,7 @@ final class StreamsMergerProcessor
     byte[] saved = store.get(LEDGER);
     merger =
         new Merger(
-            layout,
+            compiled,
             new Merger.Settings(shard, false, ROOM, MAX_BYTES),
             saved == null
                 ? PublicationLedger.startingAt(manifest.firstWindowMs())
@@ -178,7 +180,7 @@ final class StreamsMergerProcessor
   }
 
   private List<byte[]> render(Merger.Draft draft, MergeDecision decision) {
-    return ResultJson.records(layout.job(), manifest.shards(), draft.result(), decision.late());
+    return ResultJson.records(compiled.job(), manifest.shards(), draft.result(), decision.late());
   }
 
   private void save(PublicationLedger ledger) {

@@ -100,7 +100,7 @@ final class Invariants {
   private boolean allowsForLost(Result result) {
     double missing =
         result.eventsMissing().stream().asDoubleStream().findAny().orElse(Double.POSITIVE_INFINITY);
-    double worstCase = (missing - (double) result.eventsUnread()) * cluster.layout().cap(1);
+    double worstCase = (missing - (double) result.eventsUnread()) * cluster.compiled().cap(1);
     return worstCase == 0
         || result.answers().stream()
             .flatMap(answer -> answer.rows().stream())
@@ -111,7 +111,7 @@ final class Invariants {
   /** Of the first measure. At the end of a run, the audit asks the same of every sum and count. */
   private boolean leavesNoTightBound(Result result) {
     double worstCase =
-        (double) result.eventsMissing().orElse(Long.MAX_VALUE) * cluster.layout().cap(1);
+        (double) result.eventsMissing().orElse(Long.MAX_VALUE) * cluster.compiled().cap(1);
     return result.answers().stream()
         .allMatch(
             answer ->
@@ -164,9 +164,10 @@ final class Invariants {
     List<Partial> again =
         decision.partials().stream().map(id -> rescan(id).get(decision.shard())).toList();
     WindowSums sums =
-        new WindowSums(cluster.layout(), again, decision.used(), decision.past(), decision.room());
+        new WindowSums(
+            cluster.compiled(), again, decision.used(), decision.past(), decision.room());
     return ResultBuilder.result(
-        cluster.layout(), decision.windowMs(), decision.shard(), sums, decision.priorEvidence());
+        cluster.compiled(), decision.windowMs(), decision.shard(), sums, decision.priorEvidence());
   }
 
   private List<Partial> rescan(long id) {

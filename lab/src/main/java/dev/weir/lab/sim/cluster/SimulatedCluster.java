@@ -35,7 +35,7 @@ public final class SimulatedCluster {
   private static final double RATE_WORTH_MORE_THREADS = 2e6;
 
   private final SimulationConfig config;
-  private final CompiledJob layout;
+  private final CompiledJob compiled;
   private final SplittableRandom random;
   private final Network network;
   private final List<SimulatedBroker> brokers;
@@ -57,7 +57,7 @@ public final class SimulatedCluster {
 
   public SimulatedCluster(SimulationConfig config) {
     this.config = config;
-    layout = new CompiledJob(config.job());
+    compiled = new CompiledJob(config.job());
     random = new SplittableRandom(config.seed());
     recorder = new RunRecorder(config.job(), config.shards());
     network = new Network(config.hardware(), nowMs, STEP_MS, config.seed());
@@ -223,7 +223,8 @@ public final class SimulatedCluster {
   }
 
   BatchScanner.Setup scanning(Decoder decoder) {
-    return new BatchScanner.Setup(layout, decoder, config.seed(), shards.size(), (p, o, why) -> {});
+    return new BatchScanner.Setup(
+        compiled, decoder, config.seed(), shards.size(), (p, o, why) -> {});
   }
 
   void mark(NotableEvent mark) {
@@ -238,8 +239,8 @@ public final class SimulatedCluster {
     return config;
   }
 
-  CompiledJob layout() {
-    return layout;
+  CompiledJob compiled() {
+    return compiled;
   }
 
   SimulatedConsumerGroup group() {

@@ -25,7 +25,7 @@ final class SimulatedMergerReplica implements MergerReplica.Observer {
     var setup =
         new MergerReplica.Setup(
             node.name(),
-            cluster.layout(),
+            cluster.compiled(),
             new Merger.Settings(shard, false, node.machine().room(), MOST_BYTES),
             SimulatedJobs.START_MS,
             node.startedMs(),

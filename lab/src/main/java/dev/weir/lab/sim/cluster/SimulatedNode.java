@@ -62,7 +62,7 @@ final class SimulatedNode {
     this.link = link;
     startedMs = cluster.nowMs();
     planOfShard = new SamplePlan[cluster.blueprint().shards()];
-    plans = new LatestSamplePlans(cluster.layout(), planOfShard.length);
+    plans = new LatestSamplePlans(cluster.compiled(), planOfShard.length);
     readerThread = new SimulatedReaderThread(cluster, this, random);
     membership = new PartitionHandover(cluster, this);
     rescuer = new SimulatedRescuer(cluster, this);

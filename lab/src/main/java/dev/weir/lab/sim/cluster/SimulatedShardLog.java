@@ -145,7 +145,7 @@ final class SimulatedShardLog implements ShardLog {
     long mergeNs = cluster.blueprint().prices().partialsNs(partial.strata(), bytes);
     Merging merging = mergingOfWindow.computeIfAbsent(partial.windowMs(), w -> new Merging());
     merging.allNs += mergeNs;
-    if (!new DeadlineSchedule(cluster.layout().job()).isLate(partial.windowMs(), nowMs())) {
+    if (!new DeadlineSchedule(cluster.compiled().job()).isLate(partial.windowMs(), nowMs())) {
       merging.added.add(partial.header().id());
       merging.addedNs += mergeNs;
       work(mergeNs);

@@ -57,18 +57,23 @@ final class SamplingPipeline {
   }
 
   SamplingPipeline(Job job, int partitions, Shape shape, long seed) {
-    CompiledJob layout = new CompiledJob(job);
-    var setup = new BatchScanner.Setup(layout, new PackedDecoder(job), seed, 1, (p, o, why) -> {});
+    CompiledJob compiled = new CompiledJob(job);
+    var setup =
+        new BatchScanner.Setup(compiled, new PackedDecoder(job), seed, 1, (p, o, why) -> {});
     readers =
         IntStream.range(0, Math.min(partitions, shape.readers()))
             .mapToObj(number -> new ScriptedReader(setup, shape, number, ROOM))
             .toList();
-    int room = layout.divisions().isEmpty() ? ROOM : ROOM_FOR_ROWS;
+    int room = compiled.divisions().isEmpty() ? ROOM : ROOM_FOR_ROWS;
     var settings = new Merger.Settings(0, false, room, Long.MAX_VALUE / 4);
     merger =
         new Merger(
-            layout, settings, PublicationLedger.startingAt(SimulatedJobs.START_MS), partitions, 0);
-    plans = new LatestSamplePlans(layout, 1);
+            compiled,
+            settings,
+            PublicationLedger.startingAt(SimulatedJobs.START_MS),
+            partitions,
+            0);
+    plans = new LatestSamplePlans(compiled, 1);
   }
 
   /** What the merger has planned from the windows so far. */

@@ -115,21 +115,24 @@ final class ScriptedReader {
       batches.forEach(batch -> scanner.read(partition, batch, budget.decodesAll()));
       return;
     }
-    CircularSample arc =
+    CircularSample circularSample =
         new CircularSample(
             from,
             to(batches),
             length,
             SamplingStage.rank(SamplingStage.INTAKE.stream(seed, partition), from));
-    while (!arc.isComplete()) {
+    while (!circularSample.isComplete()) {
       for (PackedBatch batch : batches) {
-        if (batch.nextOffset() > arc.next() && batch.baseOffset() < arc.pieceEnd()) {
+        if (batch.nextOffset() > circularSample.next()
+            && batch.baseOffset() < circularSample.pieceEnd()) {
           scanner.readInRange(
-              partition, BatchSlice.of(batch, arc.next(), arc.pieceEnd()), budget.decodesAll());
+              partition,
+              BatchSlice.of(batch, circularSample.next(), circularSample.pieceEnd()),
+              budget.decodesAll());
         }
       }
-      arc.readTo(arc.pieceEnd());
+      circularSample.readTo(circularSample.pieceEnd());
     }
-    scanner.endRange(partition, from, arc.read(), arc.skipped());
+    scanner.endRange(partition, from, circularSample.read(), circularSample.skipped());
   }
 }

@@ -45,7 +45,7 @@ class LearnedBoundsTest {
   }
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private CompiledJob layout = new CompiledJob(SimulatedJobs.pacing(95));
+  private CompiledJob compiled = new CompiledJob(SimulatedJobs.pacing(95));
   private Merger merger = merger(PublicationLedger.startingAt(SimulatedJobs.START_MS));
   private long windowMs = SimulatedJobs.START_MS;
   private long sent;
@@ -113,7 +113,7 @@ class LearnedBoundsTest {
     MergeDecision recorded = MergeDecision.parse(merger.decide(after, 0).toBytes()).orElseThrow();
     assertThat(
             ResultBuilder.result(
-                layout, recorded.windowMs(), 0, after.sums(), recorded.priorEvidence()))
+                compiled, recorded.windowMs(), 0, after.sums(), recorded.priorEvidence()))
         .isEqualTo(after.result());
   }
 
@@ -168,12 +168,12 @@ class LearnedBoundsTest {
   }
 
   private void use(Job job) {
-    layout = new CompiledJob(job);
+    compiled = new CompiledJob(job);
     merger = merger(PublicationLedger.startingAt(SimulatedJobs.START_MS));
   }
 
   private Merger merger(PublicationLedger ledger) {
-    return new Merger(layout, new Merger.Settings(0, false, 1000, 1 << 30), ledger, 1, 0);
+    return new Merger(compiled, new Merger.Settings(0, false, 1000, 1 << 30), ledger, 1, 0);
   }
 
   private Events ofCampaigns(int first, int count) {
@@ -197,13 +197,13 @@ class LearnedBoundsTest {
     }
     var setup =
         new BatchScanner.Setup(
-            layout, new PackedDecoder(layout.job()), windowMs, 1, (p, o, why) -> {});
+            compiled, new PackedDecoder(compiled.job()), windowMs, 1, (p, o, why) -> {});
     var window = new WindowPopulation(windowMs, Collections.nCopies(partition + 1, batches), null);
     SamplingPipeline.Budgets budgets =
         (p, ms) ->
             new ReadBudget(keep.applyAsDouble((int) (ms - windowMs)), Double.POSITIVE_INFINITY);
     new ScriptedReader(setup, new SamplingPipeline.Shape(2, ROUNDS, PARTIALS), partition, 1000)
-        .read(window, budgets, new LatestSamplePlans(layout, 1))
+        .read(window, budgets, new LatestSamplePlans(compiled, 1))
         .forEach(each -> merger.accept(Partial.parse(each.toBytes()).orElseThrow(), sent++, 0));
     merger.inputHas(partition + 1);
     merger.hear(windowMs, Map.of(partition, new LeaderWindowOffsets(0, EVENTS, 0, true)));

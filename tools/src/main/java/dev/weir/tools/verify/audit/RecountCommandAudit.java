@@ -3,7 +3,7 @@ package dev.weir.tools.verify.audit;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
-import dev.weir.core.job.Windows;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.tools.verify.truth.ExactGroupTotals;
 import dev.weir.tools.verify.truth.InputCensus;
@@ -56,7 +56,7 @@ public final class RecountCommandAudit {
   /** The last unbroken run of checked windows whose truth is known. */
   private List<AuditReport.Window> lastRun(Query query, AuditReport report) {
     List<AuditReport.Window> run = new ArrayList<>();
-    Windows windows = ResultSchedule.of(job, query).windows();
+    WindowSpec windows = ResultSchedule.of(job, query).windows();
     QueryTruth truth = new QueryTruth(job, query, census);
     for (AuditReport.Window window : report.windows()) {
       long endMs = window.windowEnd();
@@ -72,7 +72,7 @@ public final class RecountCommandAudit {
         run.stream()
             .collect(Collectors.groupingBy(AuditReport.Window::windowStart, Collectors.counting()));
     long sharing =
-        windows.kind() == Windows.Kind.CUMULATE ? windows.sizeMs() / windows.slideMs() : 1;
+        windows.kind() == WindowSpec.Kind.CUMULATE ? windows.sizeMs() / windows.slideMs() : 1;
     return run.stream().filter(window -> byStart.get(window.windowStart()) == sharing).toList();
   }
 

@@ -10,7 +10,7 @@ import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Gathers what successive polls return of one partition into batches that adjoin each other. */
-final class PartitionRead {
+final class PolledBatchCollector {
   /** A reader attends to its clock between batches, and reads at least one of a sampled range. */
   private static final int MOST_RECORDS_IN_A_BATCH = 128;
 
@@ -22,7 +22,7 @@ final class PartitionRead {
   private long nextOffset;
   private long bytes;
 
-  PartitionRead(long offset, ConsumedBatch.View view) {
+  PolledBatchCollector(long offset, ConsumedBatch.View view) {
     nextOffset = offset;
     this.view = view;
   }

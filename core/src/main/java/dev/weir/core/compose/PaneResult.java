@@ -22,7 +22,7 @@ import java.util.Set;
  * @param recounted whether it is a recount, or stands in for one
  * @param obstacle why it could not be recounted
  */
-public record Pane(Result result, boolean recounted, Optional<UnrecountableReason> obstacle) {
+public record PaneResult(Result result, boolean recounted, Optional<UnrecountableReason> obstacle) {
 
   private static final int VERSION = 1;
 
@@ -36,21 +36,21 @@ public record Pane(Result result, boolean recounted, Optional<UnrecountableReaso
   private static final int WHOLE_NUMBER = 0;
   private static final int IN_FULL = 1;
 
-  public static Pane of(Result result) {
-    return new Pane(composedPart(result), false, Optional.empty());
+  public static PaneResult of(Result result) {
+    return new PaneResult(composedPart(result), false, Optional.empty());
   }
 
-  public static Pane ofRecount(Result result) {
-    return new Pane(composedPart(result), true, Optional.empty());
+  public static PaneResult ofRecount(Result result) {
+    return new PaneResult(composedPart(result), true, Optional.empty());
   }
 
   /** Stands for a pane of which nothing is known, not even how many events it had. */
-  public static Pane lost(long paneMs, int shard) {
+  public static PaneResult lost(long paneMs, int shard) {
     return of(new Result(paneMs, shard, 0, 0, 0, OptionalLong.empty(), 0, 0, List.of()));
   }
 
-  public static Pane unrecountable(long paneMs, int shard, UnrecountableReason why) {
-    return new Pane(lost(paneMs, shard).result, true, Optional.of(why));
+  public static PaneResult unrecountable(long paneMs, int shard, UnrecountableReason why) {
+    return new PaneResult(lost(paneMs, shard).result, true, Optional.of(why));
   }
 
   private static Result composedPart(Result result) {
@@ -68,13 +68,13 @@ public record Pane(Result result, boolean recounted, Optional<UnrecountableReaso
     out.number(result.windowMs()).number(result.shard()).number(result.events());
     out.number(result.eventsDecoded()).number(result.eventsUnopened());
     out.number(result.eventsMissing().orElse(-1)).number(result.eventsUnread());
-    out.number(result.eventsInvalid()).list(result.answers(), Pane::write);
+    out.number(result.eventsInvalid()).list(result.answers(), PaneResult::write);
     out.flag(result.cutByTimestamps());
     return out.flag(recounted).text(obstacle.map(Enum::name).orElse(null)).seal();
   }
 
   private static void write(Result.Answer answer, WireWriter out) {
-    out.text(answer.query().name()).list(answer.rows(), Pane::write);
+    out.text(answer.query().name()).list(answer.rows(), PaneResult::write);
     out.number(answer.unlisted().size());
     answer
         .unlisted()
@@ -82,11 +82,11 @@ public record Pane(Result result, boolean recounted, Optional<UnrecountableReaso
             (name, most) ->
                 out.text(name).real(most.together()).real(most.each()).real(most.likely()));
     write(answer.reasons(), out);
-    out.list(answer.absentParts(), Pane::write);
+    out.list(answer.absentParts(), PaneResult::write);
   }
 
   private static void write(Result.Row row, WireWriter out) {
-    out.list(row.group(), (value, to) -> to.text(value)).list(row.measures(), Pane::write);
+    out.list(row.group(), (value, to) -> to.text(value)).list(row.measures(), PaneResult::write);
     out.number(BASES.indexOf(row.basis()));
     write(row.reasons(), out);
   }
@@ -110,11 +110,11 @@ public record Pane(Result result, boolean recounted, Optional<UnrecountableReaso
   }
 
   /** Empty if the bytes are damaged, or are not a pane of this job. */
-  public static Optional<Pane> parse(CompiledJob layout, byte[] bytes) {
-    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(layout, in) : null);
+  public static Optional<PaneResult> parse(CompiledJob compiled, byte[] bytes) {
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(compiled, in) : null);
   }
 
-  private static Pane read(CompiledJob layout, WireReader in) {
+  private static PaneResult read(CompiledJob compiled, WireReader in) {
     Result result =
         new Result(
             in.number(),
@@ -125,10 +125,10 @@ public record Pane(Result result, boolean recounted, Optional<UnrecountableReaso
             knownUnlessNegative(in.number()),
             in.number(),
             in.number(),
-            in.list(from -> readAnswer(layout, from)),
+            in.list(from -> readAnswer(compiled, from)),
             in.flag());
     return in.last(
-        new Pane(
+        new PaneResult(
             result, in.flag(), Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf)));
   }
 
@@ -136,26 +136,26 @@ public record Pane(Result result, boolean recounted, Optional<UnrecountableReaso
     return count < 0 ? OptionalLong.empty() : OptionalLong.of(count);
   }
 
-  private static Result.Answer readAnswer(CompiledJob layout, WireReader in) {
+  private static Result.Answer readAnswer(CompiledJob compiled, WireReader in) {
     String name = in.text();
     Query query =
-        layout.outputs().stream()
+        compiled.outputs().stream()
             .map(CompiledJob.Output::query)
             .filter(each -> each.name().equals(name))
             .findFirst()
             .orElseThrow();
-    List<Result.Row> rows = in.list(Pane::readRow);
+    List<Result.Row> rows = in.list(PaneResult::readRow);
     Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
       unlisted.put(in.text(), new Result.Unlisted(in.real(), in.real(), in.real()));
     }
-    return new Result.Answer(query, rows, unlisted, readReasons(in), in.list(Pane::readRow));
+    return new Result.Answer(query, rows, unlisted, readReasons(in), in.list(PaneResult::readRow));
   }
 
   private static Result.Row readRow(WireReader in) {
     return new Result.Row(
         in.list(WireReader::text),
-        in.list(Pane::readBound),
+        in.list(PaneResult::readBound),
         BASES.get(in.integer()),
         readReasons(in));
   }

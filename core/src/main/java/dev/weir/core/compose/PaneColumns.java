@@ -16,12 +16,12 @@ import java.util.stream.IntStream;
  * What the columns of a pane's rows are, for one composed query. Measures are numbered as mergers
  * give them, so a signed sum is two sums that are never negative. Measure 0 counts events.
  */
-final class PaneShape {
+final class PaneColumns {
 
   /** A measure that divides one sum by another, and the numbers of all three. */
   record Ratio(int measure, int top, int bottom) {}
 
-  final CompiledJob layout;
+  final CompiledJob compiled;
   final Job job;
   final Query query;
   final Composition composition;
@@ -41,9 +41,9 @@ final class PaneShape {
   /** By measure, the most that one event can add. */
   final double[] caps;
 
-  PaneShape(CompiledJob layout, CompiledJob.Output output) {
-    this.layout = layout;
-    job = layout.job();
+  PaneColumns(CompiledJob compiled, CompiledJob.Output output) {
+    this.compiled = compiled;
+    job = compiled.job();
     query = output.query();
     composition = query.composition().orElseThrow();
     breakdown = output.breakdown();
@@ -55,7 +55,7 @@ final class PaneShape {
     caps = new double[measures.size()];
     for (int m : sums) {
       int source = output.sourceOf().get(measures.get(m).numerator());
-      caps[m] = layout.cap(output.sources().get(source).channel());
+      caps[m] = compiled.cap(output.sources().get(source).channel());
     }
     for (int m = 0; m < measures.size(); m++) {
       Measure measure = measures.get(m);
@@ -73,7 +73,7 @@ final class PaneShape {
   }
 
   /** Whether the totals of another version's panes can be added to those of this one's. */
-  boolean meansTheSameAs(PaneShape other) {
+  boolean meansTheSameAs(PaneColumns other) {
     return QueryMeaning.ofPanes(job, query).equals(QueryMeaning.ofPanes(other.job, other.query));
   }
 

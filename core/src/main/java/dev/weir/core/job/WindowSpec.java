@@ -9,7 +9,7 @@ package dev.weir.core.job;
  * @param slideMs the time from one window's end to the next
  * @param offsetMs how long after the epoch some window starts
  */
-public record Windows(Kind kind, long sizeMs, long slideMs, long offsetMs) {
+public record WindowSpec(Kind kind, long sizeMs, long slideMs, long offsetMs) {
 
   /** Each slice of a hopping window is kept apart, and is added up again at every slide. */
   public static final int MOST_SLICES_IN_A_HOP = 1440;
@@ -22,7 +22,7 @@ public record Windows(Kind kind, long sizeMs, long slideMs, long offsetMs) {
   }
 
   /** Throws an {@link IllegalArgumentException} whose message is fit for the query's author. */
-  public Windows {
+  public WindowSpec {
     if (sizeMs <= 0 || slideMs <= 0 || slideMs > sizeMs) {
       throw new IllegalArgumentException("a window must be at least as long as its slide or step");
     }
@@ -37,16 +37,16 @@ public record Windows(Kind kind, long sizeMs, long slideMs, long offsetMs) {
     }
   }
 
-  public static Windows tumble(long sizeMs) {
-    return new Windows(Kind.TUMBLE, sizeMs, sizeMs, 0);
+  public static WindowSpec tumble(long sizeMs) {
+    return new WindowSpec(Kind.TUMBLE, sizeMs, sizeMs, 0);
   }
 
-  public static Windows hop(long slideMs, long sizeMs) {
-    return new Windows(Kind.HOP, sizeMs, slideMs, 0);
+  public static WindowSpec hop(long slideMs, long sizeMs) {
+    return new WindowSpec(Kind.HOP, sizeMs, slideMs, 0);
   }
 
-  public static Windows cumulate(long stepMs, long sizeMs) {
-    return new Windows(Kind.CUMULATE, sizeMs, stepMs, 0);
+  public static WindowSpec cumulate(long stepMs, long sizeMs) {
+    return new WindowSpec(Kind.CUMULATE, sizeMs, stepMs, 0);
   }
 
   public long sliceMs() {

@@ -12,12 +12,12 @@ import java.util.function.IntToDoubleFunction;
  * that an amount escapes every draw does not depend on how many panes it is spread over, so a
  * window needs only the largest. Otherwise it is a worst case, and those add up.
  */
-final class Absence {
+final class AbsentGroupAllowance {
 
   private final double[] most;
   private final boolean isByChance;
 
-  Absence(PaneShape shape, IntToDoubleFunction mostOfSum, boolean isByChance) {
+  AbsentGroupAllowance(PaneColumns shape, IntToDoubleFunction mostOfSum, boolean isByChance) {
     this.isByChance = isByChance;
     most = new double[shape.measures()];
     for (int measure : shape.sums) {
@@ -26,8 +26,8 @@ final class Absence {
   }
 
   /** An absence that is as large as a row's upper bounds. */
-  static Absence upTo(PaneShape shape, List<Bound> row, boolean isByChance) {
-    return new Absence(
+  static AbsentGroupAllowance upTo(PaneColumns shape, List<Bound> row, boolean isByChance) {
+    return new AbsentGroupAllowance(
         shape, m -> Double.isNaN(row.get(m).low()) ? 0 : row.get(m).high(), isByChance);
   }
 

@@ -22,14 +22,14 @@ import java.util.Set;
  * <p>Its size is limited by a count of bytes that is the same on every node, so that replay drops
  * the same groups. What it drops becomes a worst case for every group that it does not hold.
  */
-final class Slice {
+final class SliceTotals {
 
   /** For any one table, since a window's rows take as much again while they are published. */
   private static final long LARGEST_BYTES = 64 << 20;
 
   private static final int BYTES_PER_VALUE = 48;
 
-  private final PaneShape shape;
+  private final PaneColumns shape;
   private final long mostBytes;
   private final int bytesPerTotal;
   private final Map<List<String>, GroupTotal> groups = new LinkedHashMap<>();
@@ -42,7 +42,7 @@ final class Slice {
 
   private long bytes;
 
-  Slice(PaneShape shape, int shards, long mostBytes) {
+  SliceTotals(PaneColumns shape, int shards, long mostBytes) {
     this.shape = shape;
     this.mostBytes = Math.min(mostBytes, LARGEST_BYTES);
     bytesPerTotal = GroupTotal.bytes(shape);
@@ -88,7 +88,7 @@ final class Slice {
   }
 
   private void drop(List<Bound> row) {
-    Absence most = Absence.upTo(shape, row, false);
+    AbsentGroupAllowance most = AbsentGroupAllowance.upTo(shape, row, false);
     Arrays.setAll(dropped, measure -> dropped[measure] + most.most(measure));
   }
 
@@ -103,7 +103,7 @@ final class Slice {
 
   private GroupTotal withDropped(GroupTotal total) {
     if (hasDropped()) {
-      total.allowFor(new Absence(shape, measure -> dropped[measure], false));
+      total.allowFor(new AbsentGroupAllowance(shape, measure -> dropped[measure], false));
     }
     return total;
   }
@@ -156,7 +156,7 @@ final class Slice {
   }
 
   /** Adds the totals of another stretch of time, which it leaves as they are. */
-  void add(Slice other) {
+  void add(SliceTotals other) {
     other.groups.forEach(
         (group, theirs) -> {
           if (!groups.containsKey(group) && !makeRoom(group)) {
@@ -193,14 +193,14 @@ final class Slice {
    * The totals of some slices, which it leaves as they are. It adds halves, since each addition
    * visits every group of both sides.
    */
-  static Slice sum(PaneShape shape, int shards, List<Slice> slices) {
+  static SliceTotals sum(PaneColumns shape, int shards, List<SliceTotals> slices) {
 
     if (slices.size() <= 8) {
-      Slice sum = new Slice(shape, shards, LARGEST_BYTES);
+      SliceTotals sum = new SliceTotals(shape, shards, LARGEST_BYTES);
       slices.forEach(sum::add);
       return sum;
     }
-    Slice sum = sum(shape, shards, slices.subList(0, slices.size() / 2));
+    SliceTotals sum = sum(shape, shards, slices.subList(0, slices.size() / 2));
     sum.add(sum(shape, shards, slices.subList(slices.size() / 2, slices.size())));
     return sum;
   }
@@ -237,7 +237,7 @@ final class Slice {
   }
 
   /** Fills an empty slice with what {@link #write} wrote. */
-  Slice read(WireReader in) {
+  SliceTotals read(WireReader in) {
     for (Map<List<String>, GroupTotal> totals : List.of(groups, otherParts)) {
       for (int left = in.count(); left > 0; left--) {
         totals.put(in.list(WireReader::text), GroupTotal.read(shape, in));
