@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.weir.core.job.Composition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
@@ -47,6 +48,30 @@ record JobVersion(JobHistory history, JobManifest manifest) {
           .ifPresent(endMs -> ends.put(query.name(), endMs));
     }
     return ends;
+  }
+
+  /** The same, but a query that carries on its predecessor's open windows began when that did. */
+  Map<String, Long> firstEverEndsMs() {
+    Optional<JobVersion> before = previous().map(each -> new JobVersion(history, each));
+    Map<String, Long> earlierEnds = before.map(JobVersion::firstEverEndsMs).orElse(Map.of());
+    Map<String, Long> ends = firstEndsMs();
+    for (Query query : job().queries()) {
+      String name = query.name();
+      if (before.isEmpty()) {
+        ends.put(name, ResultSchedule.of(job(), query).firstEndMs(manifest.firstWindowMs()));
+      } else if (job().composes(name) && meaningOf(name).equals(before.get().meaningOf(name))) {
+        ends.put(name, earlierEnds.get(name));
+      }
+    }
+    return ends;
+  }
+
+  /** Empty unless it has a composed query of this name. */
+  private Optional<QueryMeaning> meaningOf(String name) {
+    return job().queries().stream()
+        .filter(query -> query.name().equals(name) && query.composition().isPresent())
+        .map(query -> QueryMeaning.ofPanes(job(), query))
+        .findAny();
   }
 
   /**

@@ -170,6 +170,9 @@ public final class Verifier {
         isChartered() ? OptionalInt.of(manifest.get().shards()) : OptionalInt.empty();
     Audit audit = new Audit(job, shards, options.scope());
     version.ifPresent(own -> audit.oweFrom(own.firstEndsMs()));
+    if (beginsAtManifest()) {
+      audit.queriesBeganWith(version.orElseThrow().firstEverEndsMs());
+    }
     String topic = options.results().orElse(new TopicNames(job.namespace()).results());
     GatewayTotals totals = new GatewayTotals(job, shards.orElse(0));
     if (isChartered()) {

@@ -9,6 +9,7 @@ import dev.weir.tools.verify.truth.WindowRange;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -40,6 +41,7 @@ public final class Audit {
   private final PublishedWindows answers;
   private final PublishedWindows recounts;
   private final RecountAudit recountAudit;
+  private final Map<String, Long> firstEverEndsMs = new HashMap<>();
   private Function<WindowRange, Map<String, TotalsSource>> totals = span -> Map.of();
 
   /** If {@code shards} is empty, each window may say for itself how many it has. */
@@ -49,7 +51,7 @@ public final class Audit {
     this.scope = scope;
     answers = new PublishedWindows(job);
     recounts = new PublishedWindows(job);
-    recountAudit = new RecountAudit(job, shards, answers, recounts);
+    recountAudit = new RecountAudit(job, shards, answers, recounts, firstEverEndsMs);
   }
 
   public void add(ResultDelivery delivery) {
@@ -59,6 +61,13 @@ public final class Audit {
   /** Has it demand each query's windows from some end on, as after a change of the job. */
   public void oweFrom(Map<String, Long> firstEndsMs) {
     answers.oweFrom(firstEndsMs);
+  }
+
+  /**
+   * Tells it where each query's first window ends, if the census may have begun at another time.
+   */
+  public void queriesBeganWith(Map<String, Long> endsMs) {
+    firstEverEndsMs.putAll(endsMs);
   }
 
   /** Takes a record of the recounts topic. */
@@ -217,10 +226,9 @@ public final class Audit {
       if (scope == Scope.EVERYTHING) {
         checks.checkCounts(counts);
       }
-      if (query.isInEventTime()
-          && answer.isWhollyExact()
-          && answers.showsExact(query, truth.reportedAtMost(answer.endMs()))) {
-        checks.checkUnplaced(truth);
+      WindowRange reported = truth.reportedBy(answer.endMs(), firstEverEndsMs);
+      if (query.isInEventTime() && answer.isWhollyExact() && answers.showsExact(query, reported)) {
+        checks.checkUnplaced(truth.unplaced(reported));
       }
     }
     return AccuracyScorecard.of(answer, exact, counts.events());

@@ -20,12 +20,19 @@ final class RecountAudit {
   private final OptionalInt shards;
   private final PublishedWindows results;
   private final PublishedWindows recounts;
+  private final Map<String, Long> firstEverEndsMs;
 
-  RecountAudit(Job job, OptionalInt shards, PublishedWindows results, PublishedWindows recounts) {
+  RecountAudit(
+      Job job,
+      OptionalInt shards,
+      PublishedWindows results,
+      PublishedWindows recounts,
+      Map<String, Long> firstEverEndsMs) {
     this.job = job;
     this.shards = shards;
     this.results = results;
     this.recounts = recounts;
+    this.firstEverEndsMs = firstEverEndsMs;
   }
 
   /** How many windows of a span are due a recount and have none. */
@@ -157,7 +164,7 @@ final class RecountAudit {
       new ValueChecks(recount, found, new BoundCoverage()).check(truth.answer(endMs), true);
       checks.checkCounts(truth.counts(endMs));
       if (recount.query().isInEventTime()) {
-        checks.checkUnplaced(truth);
+        checks.checkUnplaced(truth.unplaced(truth.reportedBy(endMs, firstEverEndsMs)));
       }
     }
     for (AuditReport.Violation violation : found.violations()) {

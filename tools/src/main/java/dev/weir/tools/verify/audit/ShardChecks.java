@@ -135,12 +135,10 @@ final class ShardChecks {
   }
 
   /** In event time, where nothing was estimated, the events that missed a window are counted. */
-  void checkUnplaced(QueryTruth truth) {
-    QueryTruth.Unplaced least = truth.unplaced(truth.lastSlide(answer.endMs()));
-    QueryTruth.Unplaced most = truth.unplaced(truth.reportedAtMost(answer.endMs()));
+  void checkUnplaced(QueryTruth.Unplaced truth) {
     for (Closing closing : answer.closings()) {
-      checkCount("events_late", closing.eventsLate(), least.late(), most.late());
-      checkCount("events_wild", closing.eventsWild(), least.wild(), most.wild());
+      checkCount("events_late", closing.eventsLate(), truth.late(), truth.late());
+      checkCount("events_wild", closing.eventsWild(), truth.wild(), truth.wild());
     }
   }
 

@@ -43,18 +43,19 @@ public final class QueryTruth {
   }
 
   /**
-   * The most panes whose late and wild events a window may report. A query's first window reports
-   * all that it draws on, and the census does not say whether its own first is that one.
+   * The panes whose late and wild events a window reports: those of its last slide or, if it is its
+   * query's first, all that it draws on.
+   *
+   * @param firstEndsMs by query, the end of its first window; one that is absent began with the
+   *     census
    */
-  public WindowRange reportedAtMost(long endMs) {
-    boolean mayBeFirst = endMs <= schedule.firstEndMs(census.span().fromMs());
-    return mayBeFirst ? arrivals(endMs) : lastSlide(endMs);
-  }
-
-  /** The panes whose late and wild events any window reports. Each pane has one such window. */
-  public WindowRange lastSlide(long endMs) {
+  public WindowRange reportedBy(long endMs, Map<String, Long> firstEndsMs) {
+    long firstEndMs =
+        firstEndsMs.getOrDefault(query.name(), schedule.firstEndMs(census.span().fromMs()));
     long closeMs = endMs + schedule.latenessMs();
-    return new WindowRange(closeMs - schedule.slideMs(), closeMs);
+    return endMs == firstEndMs
+        ? arrivals(endMs)
+        : new WindowRange(closeMs - schedule.slideMs(), closeMs);
   }
 
   /** Whether the census has all that the log was given for a window. */

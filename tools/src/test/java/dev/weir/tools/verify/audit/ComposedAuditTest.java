@@ -50,6 +50,9 @@ class ComposedAuditTest {
   private static final long START = 1_800_000_000_000L;
   private static final WindowRange SPAN = new WindowRange(START, START + 80_000);
 
+  /** The first window that is owed. It reports on all the four panes that it draws on. */
+  private static final long FIRST_END = START + 6000;
+
   /** The records of one window, and when they were written. */
   static final class Published {
     final List<ObjectNode> rows = new ArrayList<>();
@@ -67,6 +70,9 @@ class ComposedAuditTest {
               "kind":"window","shards":1,"events":8,"events_decoded":8,"events_missing":0,
               "events_invalid":0,"events_late":1,"events_wild":1,
               "unlisted":{"revenue":{"low":0,"high":0}}""");
+      if (endMs == FIRST_END) {
+        closing.put("events_late", 4).put("events_wild", 4);
+      }
     }
 
     ObjectNode row(String shop, int revenue) {
@@ -149,6 +155,10 @@ class ComposedAuditTest {
             "the wild one is not reported",
             ContractBreach.EVENT_COUNT,
             w -> w.closing.put("events_wild", 0)),
+        new Lie(
+            "the first window reports only its last slide",
+            ContractBreach.EVENT_COUNT,
+            w -> w.closing.put("events_late", 1)),
         new Lie("past lateness and deadline", ContractBreach.UNMARKED_LATE, w -> w.delayMs = 4001),
         new Lie(
             "a window is skipped",
