@@ -88,7 +88,7 @@ class DifferentialTest {
     print(readings.toString(), comparison.scores());
     assertThat(KINDS)
         .allSatisfy(
-            kind -> assertThat(comparison.scores().get(kind).estimated).as(kind).isGreaterThan(20));
+            kind -> assertThat(comparison.scores().get(kind).estimated).as(kind).isGreaterThan(50));
     assertThat(comparison.scores())
         .allSatisfy(
             (kind, score) ->
