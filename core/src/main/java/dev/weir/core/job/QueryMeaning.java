@@ -89,9 +89,15 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
     return new Condition.Present(0, ((Condition.Present) leaf).negated());
   }
 
-  /** A computed field is named by its expression. */
+  /** A computed field is named by its expression or its table, and depends on its inputs too. */
   private static String describe(Job job, int index) {
     Field field = job.fields().get(index);
-    return field.name() + field.path() + field.type() + field.scale();
+    String inputs =
+        field.computation().stream()
+            .flatMap(computed -> computed.formula().inputs().stream())
+            .map(input -> "(" + describe(job, input) + ")")
+            .sorted()
+            .collect(joining());
+    return field.name() + field.path() + field.type() + field.scale() + inputs;
   }
 }

@@ -50,7 +50,9 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
     }
     LookupRowFormula formula =
         LookupRowFormula.index(table, columns, inputs, scope.schema().fields());
-    Field row = Field.integer("the row of " + table.name(), 0, table.rows().size()).asOptional();
+    List<String> key = columns.stream().map(table.columnNames()::get).sorted().toList();
+    String name = "the row of " + table.name() + " by " + String.join(" and ", key);
+    Field row = Field.integer(name, 0, table.rows().size()).asOptional();
     int rowField =
         scope.schema().add(row.computedBy(new FieldComputation(formula, Condition.ALWAYS)));
     return new LookupJoin(table, alias, rowField, join.isLeft());

@@ -7,6 +7,7 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.merge.Result;
 import dev.weir.query.JobFile;
@@ -85,6 +86,21 @@ class LookupTest {
     String sql = "SELECT " + select + " FROM sales s " + join;
 
     assertThat(answers(JobFile.parse(JOB.formatted(ROWS, sql, group)))).isEqualTo(expected);
+  }
+
+  @Test
+  void aQueryMeansSomethingElseWithAnotherKeyButNotWithOtherRows() {
+    QueryMeaning byShop = meaning(ROWS, BY_CITY);
+
+    assertThat(meaning(ROWS, BY_CITY.replace("s.shop", "UPPER(s.shop)"))).isNotEqualTo(byShop);
+    assertThat(meaning(ROWS.replace("b, Oslo", "b, Bern"), BY_CITY.replace("t.shop", "t.city")))
+        .isNotEqualTo(byShop);
+    assertThat(meaning(ROWS.replace("Rome", "Bern"), BY_CITY)).isEqualTo(byShop);
+  }
+
+  private static QueryMeaning meaning(String rows, String sql) {
+    Job job = JobFile.parse(JOB.formatted(rows, sql, "city"));
+    return QueryMeaning.of(job, job.queries().get(0));
   }
 
   @Test
