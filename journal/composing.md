@@ -58,8 +58,12 @@ figures of the last two lines.
 | Tumbling in event time, the slot a breakdown, three quarters skipped | 244% | A breakdown's arms added linearly, though each pane has its own draw | 150% |
 
 The last is still twice the 71% that a slot in the stratum gives. Over 400 panes of each of 16 sampled
-or skipping cases, the lowest coverage of any column was 98.7%. The test first judged sampled panes on
-33 rows, of which two missed; it now uses three times as many panes.
+or skipping cases, the lowest coverage of any column was 98.7%.
+
+The test once missed 2 of 33 rows, while the slot of a keyed event was still a breakdown. That was bad
+luck: over 223 seeds of that code and case, the worst column held in 98.4% of 4,604 inexact rows. With the
+slot in the stratum, the peek gives those sums with no error at all, so the sampled cases say little about
+coverage. A sampled breakdown does err, and has a test of its own.
 
 With three quarters skipped, a ten-pane window's sum is 2.6 times as wide as its errors need, and its
 average 4 times. Dividing the sums' bounds would make the average twice as wide again, which is why

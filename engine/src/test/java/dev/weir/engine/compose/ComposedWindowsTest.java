@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.DoubleBinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,35 @@ class ComposedWindowsTest {
     }
   }
 
+  static Stream<Arguments> arithmetic() {
+    return Stream.of(
+        column("-1 * SUM(profit)", (sum, count) -> -sum),
+        column("SUM(profit) * COUNT(*)", (sum, count) -> sum * count),
+        column("1 / COUNT(*)", (sum, count) -> 1 / count),
+        column("AVG(profit) / COUNT(*)", (sum, count) -> sum / (count * count)),
+        column("COUNT(*) / SUM(profit - 50)", (sum, count) -> count / (sum - 50 * count)),
+        column("ROUND(AVG(profit), 2)", (sum, count) -> Math.round(100 * sum / count) / 100.0),
+        column("SUM(profit) / 0", (sum, count) -> Double.NaN),
+        column("CAST(SUM(profit) AS INT)", (sum, count) -> sum));
+  }
+
+  private static Arguments column(String sql, DoubleBinaryOperator ofSumAndCount) {
+    return Arguments.of(sql, ofSumAndCount);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @MethodSource("arithmetic")
+  void arithmeticOnExactAggregatesIsExact(String column, DoubleBinaryOperator ofSumAndCount) {
+    OrderStream stream =
+        new OrderStream("SELECT " + column + " FROM orders GROUP BY " + HOP, false, 1, 200, 10);
+
+    ComposedWindow window = stream.run(10, pane -> Reading.EXACT).get(0);
+
+    double[] truth = truth(stream.ordersOf(window));
+    assertThat(window.answer().rows().get(0).measures())
+        .containsExactly(Bound.exact(ofSumAndCount.applyAsDouble(truth[3], truth[1])));
+  }
+
   @Test
   void eachEventThatMissedAWindowOrHadAWildTimeIsReportedOnce() {
     OrderStream stream = new OrderStream(select(WINDOWS.get(4)), false, 24, 200, 2);
@@ -132,7 +162,7 @@ class ComposedWindowsTest {
   void boundsHoldAndAreFinite(String window, boolean keyed, Reading reading) {
     OrderStream stream =
         new OrderStream(select(window), keyed, reading == Reading.SAMPLED ? 3 : 24, 2000, 3);
-    int panes = reading == Reading.SAMPLED ? 120 : 30; // Only a few large shops are sampled.
+    int panes = reading == Reading.SAMPLED ? 40 : 30; // Only a few large shops are sampled.
     int[] held = new int[6];
     int rows = 0;
     List<Double> arms = new ArrayList<>();
@@ -157,6 +187,38 @@ class ComposedWindowsTest {
     assertThat(IntStream.of(held).min().orElseThrow()).isGreaterThan(rows * 95 / 100);
     assertThat(held[5]).isEqualTo(rows);
     assertThat(median(arms)).isPositive().isFinite();
+  }
+
+  /** Above, the peek gives each sampled sum exactly. A breakdown's sums rest on the draw. */
+  @Test
+  void aSampledBreakdownErrsAndItsBoundsHold() {
+    OrderStream stream =
+        new OrderStream(
+            "SELECT shop, item, " + COLUMNS + " FROM orders GROUP BY shop, item, " + HOP,
+            true,
+            3,
+            2000,
+            3);
+    int[] held = new int[6];
+    int rows = 0;
+
+    for (ComposedWindow each : stream.run(120, pane -> Reading.SAMPLED)) {
+      Map<List<String>, List<Order>> groups =
+          stream.ordersOf(each).stream().collect(groupingBy(o -> List.of(o.shop(), o.item())));
+      for (Result.Row row : each.answer().rows()) {
+        double[] truth = truth(groups.get(row.group()));
+        if (Math.abs(row.measures().get(0).estimate() - truth[0]) > 0.01) {
+          rows++;
+          for (int m = 0; m < truth.length; m++) {
+            Bound bound = row.measures().get(m);
+            held[m] += bound.low() <= truth[m] && truth[m] <= bound.high() ? 1 : 0;
+          }
+        }
+      }
+    }
+
+    assertThat(rows).isGreaterThan(500);
+    assertThat(IntStream.of(held).min().orElseThrow()).isGreaterThan(rows * 95 / 100);
   }
 
   private static double median(List<Double> values) {
