@@ -94,7 +94,7 @@ class WindowsByArrivalIT {
   @Test
   void eventTimeFollowsTheProducersTimestampsAndCountsTheLateAndTheWild() throws Exception {
     String byRecordTime =
-        JobFile.defaultText().replace("TUMBLE(", "TUMBLE(record_time, ") + "\nlateness: 2s\n";
+        JobFile.defaultText().replace("TUMBLE(", "TUMBLE(record_time, ") + "\nlateness: 10s\n";
     try (Site site = new Site(folder, "60s", byRecordTime);
         var producer = Impressions.producer(Map.of())) {
       site.createInput(1, "CreateTime");
