@@ -68,12 +68,17 @@ public final class Toy {
   }
 
   public static EventBatch block(long from, long to, long timestampMs) {
-    return new Offsets(from, to, timestampMs, (int) (to - from));
+    return new Offsets(from, to, timestampMs, (int) (to - from), EventBatch.UNKNOWN_EPOCH);
+  }
+
+  /** Events that a given leader took, and that no broker stamped. */
+  public static EventBatch blockOfEpoch(long from, long to, int leaderEpoch) {
+    return new Offsets(from, to, 0, (int) (to - from), leaderEpoch);
   }
 
   /** An offset that is not an event. */
   public static EventBatch marker(long offset, long timestampMs) {
-    return new Offsets(offset, offset + 1, timestampMs, 0);
+    return new Offsets(offset, offset + 1, timestampMs, 0, EventBatch.UNKNOWN_EPOCH);
   }
 
   /** The exact partial of spans in which every offset is an event. It is its own source. */
@@ -90,7 +95,8 @@ public final class Toy {
     return scanner.finish(header).partials().get(0);
   }
 
-  private record Offsets(long baseOffset, long nextOffset, long timestampMs, int events)
+  private record Offsets(
+      long baseOffset, long nextOffset, long timestampMs, int events, int leaderEpoch)
       implements EventBatch {
     @Override
     public Events open() {

@@ -34,6 +34,9 @@ public final class CutInputLog implements InputLog {
 
   private final Map<Integer, Sighting> sightings = new HashMap<>();
 
+  /** By partition, the epoch of the leader that last gave its end. */
+  private final Map<Integer, Integer> answeringEpochs = new HashMap<>();
+
   public CutInputLog(OffsetLog log, CutSchedule schedule) {
     this.log = log;
     this.schedule = schedule;
@@ -44,6 +47,10 @@ public final class CutInputLog implements InputLog {
     return log.nowMs();
   }
 
+  /**
+   * A reader takes the offsets that it skips to be of this epoch at most, and has the log checked
+   * against that. The last cut's epoch would not do, since a later leader may have written them.
+   */
   @Override
   public Optional<Leader> leaderOf(int partition) {
     CutTable table = log.cuts();
@@ -51,8 +58,12 @@ public final class CutInputLog implements InputLog {
     if (cuts.isEmpty()) {
       return Optional.empty();
     }
+    int epoch =
+        Math.max(
+            cuts.lastLeaderEpoch(),
+            answeringEpochs.getOrDefault(partition, EventBatch.UNKNOWN_EPOCH));
     return log.leaderOf(partition).stream()
-        .mapToObj(id -> new Leader(id, cuts.lastLeaderEpoch(), List.of(id), table.topicId()))
+        .mapToObj(id -> new Leader(id, epoch, List.of(id), table.topicId()))
         .findAny();
   }
 
@@ -182,6 +193,7 @@ public final class CutInputLog implements InputLog {
     log.extents(
         questions.stream().map(Question::partition).toList(),
         extents -> {
+          extents.forEach((partition, told) -> answeringEpochs.put(partition, told.leaderEpoch()));
           Map<Integer, Place> places = new HashMap<>();
           for (Question question : questions) {
             Optional.ofNullable(extents.get(question.partition()))

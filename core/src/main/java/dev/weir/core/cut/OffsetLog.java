@@ -13,8 +13,12 @@ import java.util.function.Consumer;
  * are called as those of an {@link InputLog} are.
  */
 public interface OffsetLog {
-  /** The offsets [start, end) that a partition has for a reader of committed records. */
-  record Extent(long start, long end) {}
+  /**
+   * The offsets [start, end) that a partition has for a reader of committed records.
+   *
+   * @param leaderEpoch that of the leader which gave the end
+   */
+  record Extent(long start, long end, int leaderEpoch) {}
 
   /** The time by the log's clock. */
   long nowMs();

@@ -33,6 +33,7 @@ class CutInputLogTest {
 
   private final OnePartition log = new OnePartition();
   private final List<Partial> partials = new ArrayList<>();
+  private final List<InputFeed.Loss> losses = new ArrayList<>();
   private final Reader reader =
       new Reader(
           new Reader.Setup(
@@ -44,7 +45,9 @@ class CutInputLogTest {
       new InputFeed(
           reader,
           new CutInputLog(log, new CutSchedule(window(0), timeMs -> WINDOW_MS)),
-          (partition, from, to, why) -> {});
+          (partition, from, to, why) -> losses.add(why));
+
+  private double busyShare = 0.01;
 
   @BeforeEach
   void begin() {
@@ -109,10 +112,37 @@ class CutInputLogTest {
     assertThat(used(0)).isEqualTo(whole(50, 1050));
   }
 
+  @Test
+  void skippingOverAChangeOfLeaderLosesNothing() {
+    log.mostFetched = 20;
+    busyShare = 1;
+    runUntil(window(0) + 6000, 200);
+    log.elect(log.end);
+    runUntil(window(1), 200);
+    log.cuts = log.cuts.plus(log.cutAt(1));
+    runUntil(window(1) + 3000, 200);
+
+    assertThat(log.fetchedOffsets).isLessThan(log.end / 2);
+    assertThat(losses).isEmpty();
+    assertThat(used(0)).isEqualTo(whole(0, 200_000));
+  }
+
+  @Test
+  void aNewLeaderThatLacksWhatWasReadIsALoss() {
+    runUntil(window(0) + 3000, 1);
+    log.elect(100);
+    runUntil(window(1), 1);
+    log.cuts = log.cuts.plus(log.cutAt(1));
+    runUntil(window(1) + 500, 1);
+
+    assertThat(losses).contains(InputFeed.Loss.TRUNCATED);
+    assertThat(used(0).lossy()).isTrue();
+  }
+
   private void runUntil(long timeMs, int offsetsEachStep) {
     for (; log.nowMs < timeMs; log.nowMs += STEP_MS) {
       log.end += offsetsEachStep;
-      reader.tick(log.nowMs, 0.01);
+      reader.tick(log.nowMs, busyShare);
       feed.ask(log.nowMs);
       List<Runnable> answers = List.copyOf(log.answers);
       log.answers.clear();
@@ -138,25 +168,47 @@ class CutInputLogTest {
     long nowMs = window(0);
     long start;
     long end;
+    long mostFetched = 1000;
+    long fetchedOffsets;
+    int epoch;
+    long firstEpochEnd = Long.MAX_VALUE;
+
+    /** The second leader has the first one's offsets up to the given one. */
+    void elect(long keptTo) {
+      epoch = 1;
+      firstEpochEnd = end = keptTo;
+    }
+
+    Cut cutAt(int window) {
+      return Cuts.of(window, false, "topic", 1, List.of(new Cut.End(0, end, epoch, false)));
+    }
 
     @Override
     public void fetch(List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler) {
       Map<Integer, Fetched<?>> fetched = new HashMap<>();
-      for (Want want : wants) {
-        List<EventBatch> batches =
-            want.offset() < end ? List.of(Toy.block(want.offset(), end, 0)) : List.of();
-        fetched.put(
-            0,
-            want.offset() < start
-                ? Fetched.failed(Outcome.OUT_OF_RANGE)
-                : new Fetched<>(Outcome.READ, batches, end, -1));
-      }
+      wants.forEach(want -> fetched.put(0, answer(want)));
       answers.add(() -> handler.accept(fetched));
+    }
+
+    private Fetched<?> answer(Want want) {
+      long from = want.offset();
+      if (from < start) {
+        return Fetched.failed(Outcome.OUT_OF_RANGE);
+      } else if (want.lastEpoch().orElse(epoch) == 0 && from > firstEpochEnd) {
+        return new Fetched<>(Outcome.DIVERGED, List.of(), firstEpochEnd, -1);
+      } else if (from >= end) {
+        return new Fetched<>(Outcome.READ, List.of(), end, -1);
+      }
+      boolean isFirst = from < firstEpochEnd;
+      long to = Math.min(from + mostFetched, isFirst ? Math.min(firstEpochEnd, end) : end);
+      fetchedOffsets += to - from;
+      EventBatch batch = Toy.blockOfEpoch(from, to, isFirst ? 0 : 1);
+      return new Fetched<>(Outcome.READ, List.of(batch), end, -1);
     }
 
     @Override
     public void extents(List<Integer> partitions, Consumer<Map<Integer, Extent>> handler) {
-      answers.add(() -> handler.accept(Map.of(0, new Extent(start, end))));
+      answers.add(() -> handler.accept(Map.of(0, new Extent(start, end, epoch))));
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.weir.engine.InputSetup;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.InputOffsets.Description;
+import dev.weir.kafka.log.LeaderEpochWatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ final class BoundaryCutter implements WorkerThread.Task {
   private final LogClock clock;
   private final InputOffsets offsets;
   private final CutsTopic cuts;
+  private final LeaderEpochWatch leaders;
 
   private long boundaryMs;
 
@@ -46,6 +48,7 @@ final class BoundaryCutter implements WorkerThread.Task {
     clock = setup.clock();
     this.offsets = offsets;
     this.cuts = cuts;
+    leaders = new LeaderEpochWatch(setup.kafka(), offsets.topic(), offsets::heardOfLeader);
     schedule = cuts.schedule();
     boundaryMs = schedule.boundaryBy(clock.nowMs());
   }
@@ -55,10 +58,10 @@ final class BoundaryCutter implements WorkerThread.Task {
 
     long leftMs = boundaryMs - clock.nowMs();
     if (leftMs > DESCRIBE_AHEAD_MS) {
-      WorkerThread.rest(Math.min(DESCRIBE_EVERY_MS, leftMs - DESCRIBE_AHEAD_MS));
+      leaders.watch(Math.min(DESCRIBE_EVERY_MS, leftMs - DESCRIBE_AHEAD_MS));
       offsets.describe();
     } else if (leftMs > 0) {
-      WorkerThread.rest(leftMs);
+      leaders.watch(leftMs);
     } else {
       if (clock.nowMs() < schedule.missedMs(boundaryMs)) {
         awaitTurn();
@@ -127,5 +130,7 @@ final class BoundaryCutter implements WorkerThread.Task {
   }
 
   @Override
-  public void finish() {}
+  public void finish() {
+    leaders.close();
+  }
 }

@@ -3,6 +3,7 @@ package dev.weir.engine.arrival;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.cut.OffsetLog.Extent;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.KafkaFutures;
 import java.util.Collection;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.FencedLeaderEpochException;
 
 /**
  * Asks an admin client about the input's partitions and committed offsets. Each partition is
@@ -38,10 +40,13 @@ final class InputOffsets {
     }
   }
 
+  private record Partition(String topicId, int number) {}
+
   private static final int ANSWER_MS = 1000;
 
   private final Admin admin;
   private final String topic;
+  private final Map<Partition, Integer> leaderEpochs = new ConcurrentHashMap<>();
   private volatile Description description;
 
   /** Waits for the topic's description. */
@@ -69,6 +74,12 @@ final class InputOffsets {
             .topicNameValues()
             .get(topic)
             .thenApply(found -> description = Description.of(found));
+    leaderEpochs.keySet().removeIf(known -> !known.topicId().equals(description.topicId()));
+  }
+
+  /** From now on, no earlier leader is believed about where the partition ends. */
+  void heardOfLeader(String topicId, int partition, int leaderEpoch) {
+    leaderEpochs.merge(new Partition(topicId, partition), leaderEpoch, Math::max);
   }
 
   OptionalInt leaderOf(int partition) {
@@ -86,9 +97,24 @@ final class InputOffsets {
     Map<Integer, CompletableFuture<ListOffsetsResultInfo>> answers = new HashMap<>();
     for (int partition : partitions) {
       var answer = result.partitionResult(new TopicPartition(topic, partition));
+      if (spec instanceof OffsetSpec.LatestSpec) {
+        answer = answer.thenApply(end -> requireCurrentLeader(partition, end));
+      }
       answers.put(partition, answer.toCompletionStage().toCompletableFuture());
     }
     return answers;
+  }
+
+  /**
+   * An admin client asks the leader that it last knew. One that was cut off or frozen goes on
+   * answering for a while after it has been replaced, with an end that readers have long passed.
+   */
+  private ListOffsetsResultInfo requireCurrentLeader(int partition, ListOffsetsResultInfo end) {
+    int known = leaderEpochs.getOrDefault(new Partition(description.topicId(), partition), 0);
+    if (end.leaderEpoch().orElse(known) < known) {
+      throw new FencedLeaderEpochException("A deposed leader answered for partition " + partition);
+    }
+    return end;
   }
 
   /** The same, for all at once. It never fails, but leaves out the partitions that did. */
@@ -109,9 +135,11 @@ final class InputOffsets {
             (ends, starts) ->
                 ends.keySet().stream()
                     .filter(starts::containsKey)
-                    .collect(
-                        toMap(
-                            p -> p,
-                            p -> new Extent(starts.get(p).offset(), ends.get(p).offset()))));
+                    .collect(toMap(p -> p, p -> extent(starts.get(p), ends.get(p)))));
+  }
+
+  private static Extent extent(ListOffsetsResultInfo start, ListOffsetsResultInfo end) {
+    return new Extent(
+        start.offset(), end.offset(), end.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH));
   }
 }
