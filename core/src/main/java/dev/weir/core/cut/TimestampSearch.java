@@ -1,15 +1,17 @@
 package dev.weir.core.cut;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Finds where a partition's timestamps pass a boundary at which nobody read its end.
  *
  * <p>A broker's own search stops at the first record that is stamped late enough, so one record
- * from the future misleads it for as long as that record is kept. Its answer is therefore taken
- * only if that record belongs to the very next window. Otherwise this bisects the offsets, and
- * judges each place by the median of a few records.
+ * from the future misleads it for as long as that record is kept. Its answer is therefore only the
+ * first place that this tries, in a bisection that judges each place by the median of a few
+ * records.
  */
 public final class TimestampSearch {
   /** How many records in a row give a place its time. */
@@ -38,12 +40,10 @@ public final class TimestampSearch {
    *
    * @param hint what the broker's search found, or null if no record is stamped so late
    */
-  public Stamp find(long from, long boundaryMs, long nextBoundaryMs, Stamp hint) {
+  public Stamp find(long from, long boundaryMs, Stamp hint) {
     Stamp none = new Stamp(Math.max(from, end), Long.MAX_VALUE);
     if (hint == null || hint.offset() >= end || from >= end) {
       return none;
-    } else if (hint.offset() >= from && hint.timestampMs() < nextBoundaryMs) {
-      return hint;
     }
     long low = Math.max(from, hint.offset());
     long high = end;
@@ -56,14 +56,20 @@ public final class TimestampSearch {
       } else {
         high = at;
         found =
-            next.stream()
-                .filter(stamp -> stamp.timestampMs() >= boundaryMs)
-                .findFirst()
+            firstToPass(next, boundaryMs)
                 .map(first -> new Stamp(first.offset(), Math.min(first.timestampMs(), typicalMs)))
                 .orElse(none);
       }
     }
     return found;
+  }
+
+  /** The first record that is stamped so late, and that the one after it does not contradict. */
+  private static Optional<Stamp> firstToPass(List<Stamp> stamps, long boundaryMs) {
+    return IntStream.range(0, stamps.size())
+        .filter(i -> stamps.stream().skip(i).limit(2).allMatch(s -> s.timestampMs() >= boundaryMs))
+        .mapToObj(stamps::get)
+        .findFirst();
   }
 
   /** The median timestamp, or the end of time if there are no records. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.cut.TimestampSearch.Stamp;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -16,9 +17,9 @@ class TimestampSearchTest {
   private int reads;
 
   @Test
-  void theBrokersAnswerIsTakenIfItIsPlausible() {
+  void theBrokersAnswerIsTakenIfItsNeighboursAgree() {
     assertThat(find(0, 5000)).isEqualTo(new Stamp(5000, 5000));
-    assertThat(reads).isZero();
+    assertThat(reads).isOne();
   }
 
   @Test
@@ -32,6 +33,29 @@ class TimestampSearchTest {
       assertThat(find(boundaryMs - 1000, boundaryMs).offset()).isEqualTo(boundaryMs);
     }
     assertThat(find(9000, 11_000).offset()).isGreaterThanOrEqualTo(9999);
+  }
+
+  @Test
+  void aTimestampFromTheVeryNextWindowMovesNoCut() {
+    for (int ahead : new int[] {4100, 4997, 4998}) {
+      stampsMs[ahead] = 5500;
+
+      assertThat(find(4000, 5000)).isEqualTo(new Stamp(5000, 5000));
+      stampsMs[ahead] = ahead;
+    }
+  }
+
+  @Test
+  void aSteadyShareOfTimestampsThatRunAheadMovesCutsByAFewRecordsAtMost() {
+    Random random = new Random(1);
+    for (int offset = 0; offset < stampsMs.length; offset++) {
+      stampsMs[offset] += random.nextInt(40) == 0 ? random.nextInt(2000) : 0;
+    }
+
+    for (long boundaryMs = 1000; boundaryMs < 10_000; boundaryMs += 1000) {
+      assertThat(find(boundaryMs - 1000, boundaryMs).offset())
+          .isBetween(boundaryMs - 3, boundaryMs);
+    }
   }
 
   @Test
@@ -55,8 +79,7 @@ class TimestampSearchTest {
             .filter(stamp -> stamp.timestampMs() >= boundaryMs)
             .findFirst()
             .orElse(null);
-    return new TimestampSearch(this::read, stampsMs.length)
-        .find(from, boundaryMs, boundaryMs + 1000, hint);
+    return new TimestampSearch(this::read, stampsMs.length).find(from, boundaryMs, hint);
   }
 
   private List<Stamp> read(long offset) {

@@ -60,7 +60,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       Stamp hint = found.offset() < 0 ? null : new Stamp(found.offset(), found.timestamp());
       at =
           new TimestampSearch(o -> probe().read(end.partition(), o, end.offset()), end.offset())
-              .find(Math.max(start, at.offset()), nextMs, schedule.boundaryAfter(nextMs), hint);
+              .find(Math.max(start, at.offset()), nextMs, hint);
     }
 
     /**
