@@ -62,11 +62,12 @@ bill and all three gateways' totals equal the log's sum over all versions.
 
 | Trial | Events a second | Windows | Late | Lost or repeated | Outcome |
 |---|---|---|---|---|---|
-| Six versions, first try | 80,000 | 31 | 0 | 17 lost | Failed; see below |
+| Six versions, first try | 80,000 | 31 | 0 | 18 lost | Failed; see below |
 | Six versions, before gateways followed changes | 80,000 | 30 | 1, the job's first | 0 | All but the totals held |
 | Six versions, brokers with stock settings | 200,000 | 30 | The first, and 2 while all nodes were stopped | 0 | Held |
 | Six versions, `--cpus 0.15` | 200,000, until the generator fell behind | 37 | 8 | 0 | A recount failed; see below |
 | Six versions, producers' timestamps, hopping and event-time queries | 40,000 | 34 | 2, while all nodes were stopped | 0 | Held, after a first run whose recounts looped; see below |
+| Six versions, `--cpus 0.2`, with those two queries removed in the fifth | 160,000 | 30 | 2, while all nodes were stopped | 0 | Held but for two false alarms of `verify`; see below |
 | Upgrade, rollback, upgrade and new format, before gateways followed changes | 80,000 | 21 | 1, the job's first | 0 | All but one gateway's total held |
 | The same with `--cpus 0.15`, so that nodes sample | 200,000 | 24 | 0 | 0 | Held |
 
@@ -85,6 +86,9 @@ trial does not say which of those cost more.
   was closed twice.
 - **An event-time query lost its last windows** if it was removed or stopped being composed, since
   neither version owed them. The composer now publishes them at the boundary, flagged.
+- **A resumed stream could pass over the last window of a query that had been replaced.** It now gets 410.
+- **`verify` refused the recounts of a new query's first composed windows.** They began before the query
+  did, and are rightly published as unrecountable.
 
 ## Left as it is
 

@@ -134,6 +134,26 @@ class ChangedJobTest {
   }
 
   @Test
+  void aStreamCannotResumePastTheLastWindowsOfAQueryThatWasReplaced() throws Exception {
+    served.add(window(0, 1).commit());
+    String id;
+    try (var stream = served.subscribe("")) {
+      id = stream.next().id();
+    }
+    ShardResult last = window(1, 1).commit();
+    log.change(
+        store,
+        2,
+        file -> file.replace("FROM impressions", "FROM impressions WHERE region = 'east'"));
+    served.add(last, window(2, 1).commit());
+
+    assertThat(served.get(PACING + "stream", "Last-Event-ID", id).error()).isEqualTo("410 too_old");
+    try (var stream = served.subscribe("job_version=1", "Last-Event-ID", id)) {
+      assertThat(stream.next().data().get("window_start").asLong()).isEqualTo(START + WINDOW);
+    }
+  }
+
+  @Test
   void aStreamOfARemovedQueryEndsAfterItsLastWindow() throws Exception {
     served.add(window(0, 1).commit());
     Log.Draft last = window(1, 1);

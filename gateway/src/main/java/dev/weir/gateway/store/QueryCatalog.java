@@ -74,7 +74,10 @@ final class QueryCatalog {
       byKey.put(key, history);
       keys.put(query, key);
       lineages.put(
-          key, earlier != null && earlier.extend(history) ? earlier : new QueryLineage(history));
+          key,
+          earlier != null && earlier.extend(history)
+              ? earlier
+              : new QueryLineage(history, earlier));
     }
   }
 

@@ -25,7 +25,11 @@ final class QueryLineage {
   /** Oldest first. */
   private final List<QueryHistory> versions = new ArrayList<>();
 
-  QueryLineage(QueryHistory first) {
+  /** The query that had this name in the version before and is not continued here, or null. */
+  private final QueryLineage replaced;
+
+  QueryLineage(QueryHistory first, QueryLineage replaced) {
+    this.replaced = replaced;
     versions.add(first);
   }
 
@@ -159,11 +163,26 @@ final class QueryLineage {
 
   /** A cursor that covers the query's results so far, and none that is still to be added. */
   ResultsCursor head(ResultsCursor tail) {
-    ResultsCursor head = tail;
+    ResultsCursor head = replaced == null ? tail : replaced.head(tail);
     for (QueryHistory version : versions) {
       head = version.head(head);
     }
     return head;
+  }
+
+  /**
+   * Throws if a subscriber at a cursor has yet to get windows of a query that this one replaced.
+   */
+  void requirePastReplaced(ResultsCursor cursor, int shards) {
+    for (QueryLineage old = replaced; old != null; old = old.replaced) {
+      old.requireResumable(cursor);
+      if (old.after(cursor, shards) != null) {
+        throw new UnanswerableException(
+            UnanswerableException.Why.FORGOTTEN,
+            "The query was replaced after this event id. Resume with job_version=%d to get its last windows, and then subscribe without Last-Event-ID."
+                .formatted(old.last().jobVersion()));
+      }
+    }
   }
 
   void requireResumable(ResultsCursor cursor) {

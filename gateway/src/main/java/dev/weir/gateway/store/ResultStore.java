@@ -490,6 +490,7 @@ public final class ResultStore {
       throw rebuilding() ? stillRebuilding() : QueryHistory.cannotResume();
     }
     catalog.lineage(query).requireResumable(cursor);
+    catalog.lineage(query).requirePastReplaced(cursor, shards);
   }
 
   /** Whether a cursor comes from a gateway that has read further than this one. */

@@ -105,7 +105,8 @@ final class RecountAudit {
       exact += cause.isEmpty() ? 1 : 0;
       if (cause.isPresent()
           && start >= demandedFromMs.orElse(Long.MAX_VALUE)
-          && !isPlausible(cause.get(), start, census)) {
+          && !isPlausible(cause.get(), start, census)
+          && !openedBefore(span, written, census)) {
         String claim = "it says " + cause.get() + ", but the log has its input";
         breaches.add(ContractBreach.LOST_RECOUNT, written.get(0).at(claim));
       }
@@ -128,6 +129,19 @@ final class RecountAudit {
         .flatMap(answer -> answer.closings().stream())
         .flatMap(closing -> closing.unrecountable().stream())
         .findFirst();
+  }
+
+  /** A window that was open when its query began has panes that were never decided on. */
+  private boolean openedBefore(
+      WindowRange span, List<PublishedWindow> written, InputCensus census) {
+    return written.stream()
+        .filter(each -> causeOf(List.of(each)).isPresent())
+        .allMatch(
+            each ->
+                new QueryTruth(job, each.query(), census).arrivals(each.endMs()).fromMs()
+                        < span.fromMs()
+                    && results.ending(each.query(), each.endMs()).closings().stream()
+                        .anyMatch(closing -> closing.eventsMissing().isEmpty()));
   }
 
   /** A reader may have seen input that the log has since lost without a trace. */

@@ -149,7 +149,9 @@ public final class ResultParser {
             ? OptionalLong.empty()
             : OptionalLong.of(count(json, "events_missing")),
         count(json, "events_invalid"),
-        heading.query().isInEventTime() ? count(json, "events_late") : 0,
+        heading.query().isInEventTime() && !json.has("unrecountable")
+            ? count(json, "events_late")
+            : 0,
         json.path("events_wild").asLong(),
         unlisted,
         Optional.ofNullable(json.path("unrecountable").textValue()));
