@@ -64,10 +64,17 @@ final class LoadShedder {
   /** A turn wastes a batch and a half, so it reads at least this many. */
   private static final double LEAST_BATCHES = 2;
 
+  /**
+   * Where every event that is read is decoded, that waste matters less, and a whole batch for each
+   * partition can take a starved reader past the cutoff.
+   */
+  private static final double LEAST_BATCHES_IF_DECODED = 0.25;
+
   /** A reader decodes everything again once that would take less than this share of its time. */
   private static final double EXACT_FITS_BELOW = 0.85;
 
   private final DeadlineSchedule schedule;
+  private final boolean decodesAllItReads;
   private final ThroughputEstimator throughput;
   private final LongUnaryOperator fixedDueMs;
 
@@ -81,7 +88,11 @@ final class LoadShedder {
    * @param fixedDueMs when a window must be finished, or null to go by its close
    */
   LoadShedder(
-      DeadlineSchedule schedule, ThroughputEstimator throughput, LongUnaryOperator fixedDueMs) {
+      DeadlineSchedule schedule,
+      ThroughputEstimator throughput,
+      LongUnaryOperator fixedDueMs,
+      boolean decodesAllItReads) {
+    this.decodesAllItReads = decodesAllItReads;
     this.schedule = schedule;
     this.throughput = throughput;
     this.fixedDueMs = fixedDueMs;
@@ -223,7 +234,7 @@ final class LoadShedder {
    * @param fit the share of its quota that its connection can carry in a round
    */
   Turn plan(PartitionCursor cursor, double fit, long nowMs) {
-    double quota = Math.max(fit * quota(cursor), LEAST_BATCHES * cursor.arrivals.blockOffsets());
+    double quota = Math.max(fit * quota(cursor), leastOffsets(cursor, LEAST_BATCHES));
     if (!isBehind(cursor, nowMs)) {
       return new Turn(1 + (long) quota, 1 + (long) quota);
     }
@@ -241,8 +252,13 @@ final class LoadShedder {
       return new Turn(length, length);
     }
     long chosen = 1.5 * range < (double) passable ? (long) range : passable;
-    double length = Math.max(keep * (double) chosen, cursor.arrivals.blockOffsets());
+    double length = Math.max(keep * (double) chosen, leastOffsets(cursor, 1));
     return new Turn(chosen, Math.min(chosen, 1 + (long) length));
+  }
+
+  private double leastOffsets(PartitionCursor cursor, double usualBatches) {
+    double batches = decodesAllItReads ? LEAST_BATCHES_IF_DECODED : usualBatches;
+    return batches * cursor.arrivals.blockOffsets();
   }
 
   /**

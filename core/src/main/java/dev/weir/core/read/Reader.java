@@ -125,7 +125,7 @@ public final class Reader {
     return new CursorGroup(
         schedule,
         scanners,
-        new LoadShedder(schedule, scanners.throughput, fixedDueMs),
+        new LoadShedder(schedule, scanners.throughput, fixedDueMs, !scanners.gainsByShedding()),
         !setup.keepsOrder(),
         setup.ids(),
         (output, isLast) ->
