@@ -3,6 +3,8 @@ package dev.weir.lab.faults.rig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.disjoint;
 
+import dev.weir.core.failover.LedgerClaim;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
@@ -56,7 +58,8 @@ public final class CurrentRoles implements AutoCloseable {
 
   private void hearLedger(ConsumerRecord<byte[], byte[]> record) {
     if (new String(record.key(), UTF_8).equals("publisher")) {
-      publishers.put(record.partition(), hostOf(new String(record.value(), UTF_8)));
+      LedgerClaim.parse(record.value(), JobManifest.FORMAT)
+          .ifPresent(claim -> publishers.put(record.partition(), hostOf(claim.node())));
     }
   }
 
