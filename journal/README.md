@@ -78,11 +78,13 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [A bot that paces](pacing-bot.md)
 - [Telling whoever is on call the cause](on-call.md)
 - [Signing in](sign-in.md)
+- [Serving windows that overlap or select](composed-results.md)
 
 ## Testing and measuring
 
 - [An audit of the promises](audit.md)
 - [How verify judges coverage and lateness](verifier.md)
+- [Random jobs against DuckDB](differential-test.md)
 - [A simulator](simulator.md)
 - [What the simulator charges for](simulator-costs.md)
 - [Breaking a real cluster](fault-harness.md)

@@ -92,7 +92,12 @@ final class QueryComposer {
   }
 
   /** Takes every shard's result for the next pane. */
-  void add(long paneMs, List<PaneResult> panes) {
+  void add(long paneMs, List<PaneResult> ofAllShards) {
+    // A shard that can have no group learns nothing, and would only add its worst case.
+    List<PaneResult> panes =
+        ofAllShards.stream()
+            .filter(pane -> shape.compiled.mayHaveGroups(pane.result().shard()))
+            .toList();
     PaneInputCounts arrivals = PaneInputCounts.of(shape, panes);
     for (PaneResult pane : panes) {
       pane.answerTo(name())

@@ -220,6 +220,11 @@ public final class CompiledJob {
     return divisions;
   }
 
+  /** False for every shard but the first if the queries have no group field in common. */
+  public boolean mayHaveGroups(int shard) {
+    return shard == 0 || !shardFields.isEmpty();
+  }
+
   /** Hashes the fields by which every query groups, so that no group is split between shards. */
   public int shardOf(Stratum stratum, int shards) {
     if (shards == 1 || shardFields.isEmpty()) {
