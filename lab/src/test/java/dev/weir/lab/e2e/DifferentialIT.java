@@ -35,7 +35,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * One random job on a real node and a real Kafka, against DuckDB. The verifier, the API and {@code
- * tail} must agree with the same results. Set {@code weir.cpus} low to have the node sample.
+ * tail} must agree with the same results. Set {@code weir.cpus} low to have the node sample, and
+ * the verifier check the bills as well.
  */
 class DifferentialIT {
 
@@ -75,7 +76,7 @@ class DifferentialIT {
           records,
           new Database.Panes(fromMs, toMs, job.windowLengthMs()),
           fromMs + Composition.leadInMs(job));
-      System.out.println(site.verify());
+      System.out.println(CPUS == null ? site.verify("--no-bill") : site.verify());
       for (Query query : job.queries()) {
         assertServed(port, query, records);
       }

@@ -150,6 +150,10 @@ class GenerateAndVerifyIT {
       producer.send(new ProducerRecord<>("ahead", 0, aheadMs, null, new byte[0])).get();
       setTimestampType("ahead", "LogAppendTime");
     }
+    // Between two stamps of one window, the record would be placed in that window.
+    Job parsed = JobFile.parse(Files.readString(job));
+    long windowMs = parsed.windowOf(System.currentTimeMillis());
+    await().until(() -> parsed.windowOf(System.currentTimeMillis()) > windowMs);
     weir(generate);
 
     var windows = census(job, List.of()).windows().values();
