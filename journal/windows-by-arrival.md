@@ -78,5 +78,22 @@ after 442,000, in runs at different times, which is within this machine's noise.
 | `--start earliest` on two hours of data in 4 partitions, with one timestamp 50 minutes ahead | The node was running after 21 s, and all 720 windows were out within 52 s. Every whole window had its 200 events |
 | A log truncated under a dead broker; the topic created again; records deleted under a paused node; panes changed from 4 s to 3 s | Each loss was `missing_input`, and its windows were refused a recount. Later windows were exact |
 
+## What longer fault runs found
+
+**A change of leader was taken for lost input**, in two ways. A reader that skips offsets assumes that they are
+of the leader's epoch, and that epoch came from the last cut. After an election it was stale until the next
+cut, so Kafka was asked whether the old epoch reached offsets that the new leader had written, and said no.
+The epoch now comes with the end up to which the reader skips. Dropping the epoch after a skip would have been
+simpler, but would have hidden a real truncation there.
+
+The second way needed no skipping, and the first guess, that it had the same cause, was wrong. A broker that had
+been cut off for 4 s still answered the admin client as leader, so a cut was made 20,000 offsets behind the
+readers. An admin client neither sends nor shows the current epoch, so nodes now ask brokers for it, and drop an
+end from an older one.
+
+**One timestamp could move a cut by a whole window.** The broker's search was believed whenever its record
+was stamped in the next window. With 2.5% of events up to 20 s ahead, windows of about 4,500, 15,000 and 15,000 events
+had 287, 281 and 34,300. The answer is now checked like any other place, at the cost of one small read for each cut.
+
 **Not done.** The simulator has no windows by arrival, so the seeded fault runs do not cover them.
 Gateways still follow the job's own results with Weir's fetcher, which works on Kafka 3.9.

@@ -67,7 +67,11 @@ final class DoctorCommand implements Callable<Integer> {
                 topics.ofVersion(manifest.map(JobManifest::jobVersion).orElse(1)),
                 shards,
                 byArrival));
-    if (manifest.isPresent() && manifest.get().job().composes()) {
+    if (manifest.isEmpty()) { // A job may yet begin with either kind of window.
+      TopicSpec.unsharded(topics, false).stream()
+          .filter(spec -> !own.contains(spec))
+          .forEach(own::add);
+    } else if (manifest.get().job().composes()) {
       own.addAll(TopicSpec.ofComposers(topics, shards));
     }
     List<String> names = new ArrayList<>(List.of(input, TopicNames.TRANSACTION_LOG));

@@ -4,7 +4,8 @@ import java.util.Locale;
 
 /** Why a window can never be recounted. */
 public enum UnrecountableReason {
-  INPUT_DELETED("retention has deleted some of its input"),
+  INPUT_DELETED(
+      "retention has deleted some of its input, or the cuts of a window by arrival are gone"),
   INPUT_LOST(
       "the log has lost some of its input, or holds events that no broker stamped in time; the"
           + " topic may have been truncated, compacted or created again"),
