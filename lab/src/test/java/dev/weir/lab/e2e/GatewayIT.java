@@ -51,7 +51,8 @@ class GatewayIT {
     KafkaSettings kafka = SharedKafka.get().settings();
     Job job = createJob(kafka, "markers", "LogAppendTime");
     try (var results = new SyntheticResults(kafka, "markers.results", 1, 2)) {
-      results.write(0);
+      long abortedMs = job.windowOf(System.currentTimeMillis()) - 6 * WINDOW_MS;
+      results.write(abortedMs);
       results.abort();
       long startMs = job.windowOf(System.currentTimeMillis() + 1000 - job.deadlineMs());
       results.write(startMs);
@@ -63,7 +64,7 @@ class GatewayIT {
         JsonNode late = awaitAnswer(gateway.port(), "latest", answer -> answer.has("rows"));
         assertThat(late.get("late").asBoolean()).isTrue();
         assertThat(late.get("committed_at").asLong()).isGreaterThan(deadlineMs);
-        assertThat(ask(gateway.port(), "history?from=0").get("windows")).hasSize(1);
+        assertThat(ask(gateway.port(), "history?from=" + abortedMs).get("windows")).hasSize(1);
 
         results.write(startMs + 7_200_000);
         results.abort();
