@@ -94,6 +94,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Which warm-up machinery pays on a whole core](whole-cores.md)
 - [The baseline](baseline.md)
 - [A Flink baseline that is fair to Flink](flink-baseline.md)
+- [The Yahoo job and an access log, measured](other-jobs-measured.md)
 - [Earlier benchmark runs](earlier-benchmarks.md)
 
 ## The project
