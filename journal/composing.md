@@ -73,6 +73,24 @@ Each pane is sampled to the whole target, so a window of many panes is more prec
 pane's target could be looser by the root of their number. That was not done, since a burst can put
 most of a window in one pane.
 
+## Memory
+
+The first limit was 192 MiB of slices for each composer. That left out a hopping window's sums, the
+rows, the copies of a snapshot and the second composer, and so could pass the default heap of 1 GiB.
+These were weighed by argument, and the peak is counted, not measured.
+
+| Option | Against |
+|---|---|
+| A share of the node's heap | Nodes and replays would keep different groups |
+| A limit in the job's manifest | A new format, and a smaller node must still refuse |
+| Stream the snapshots | A new writer and reader, to win back about a third of the room |
+| **Halve the limit, count the rest, and refuse a smaller heap** | Half as many groups in a hopping window, and a small job needs the same heap as a large one |
+
+Sums and rows are each no larger than their slices. A snapshot is no larger either, and is held twice,
+but never beside those. So a composer peaks at three times 96 MiB, plus 32 MiB of waiting panes.
+Readers, mergers and the gateway have shares of their own, and the heap does not hold all of those
+full at once.
+
 ## What went wrong
 
 - **The seeded test of faults found a lost pane.** A buffer that had gone back for one pane could go
@@ -80,3 +98,5 @@ most of a window in one pane.
 - **A job's lead-in was published** for its plain queries, as five empty windows marked late.
 - **A standby fenced a leader that was only slow**, in a cold first window. It now adds the time that
   it took over the window itself to its patience.
+- **A sampled breakdown could omit a row that qualified, with no flag**, since only `unlisted` told of
+  groups that the sample never saw. The window is now flagged unless their bounds rule them out.

@@ -19,8 +19,14 @@ import java.util.Map;
  */
 public final class Composer {
 
-  /** For all queries together. It is not taken from the heap's size, which differs by node. */
-  private static final long MOST_BYTES = 192 << 20;
+  /** For all queries' slices. It is not taken from the heap's size, which differs by node. */
+  private static final long MOST_BYTES = 96 << 20;
+
+  /**
+   * The most heap that one takes. Beside its slices it holds either their sums and those windows'
+   * rows, or two copies of a snapshot, and none of those is larger than the slices are.
+   */
+  public static final long PEAK_BYTES = 3 * MOST_BYTES;
 
   /** Says which windows are worth building. */
   public interface Demand {
@@ -81,6 +87,7 @@ public final class Composer {
     for (long endMs = versions.at(version.firstMs()).endMs();
         endMs <= timeMs || (queries.isEmpty() && endMs != Long.MAX_VALUE);
         endMs = version.endMs()) {
+      unprepare();
       Map<String, QueryComposer> before = queries;
       begin(versions.at(endMs), endMs);
       before.keySet().retainAll(queries.keySet());
@@ -136,6 +143,16 @@ public final class Composer {
   /** Does what it can of the next closes now, so that they are quicker. */
   void prepare() {
     queries.values().forEach(QueryComposer::prepare);
+  }
+
+  /** What its slices count for, which is also room enough to write them. */
+  int bytes() {
+    return queries.values().stream().mapToInt(QueryComposer::bytes).sum();
+  }
+
+  /** Undoes {@link #prepare}, to make room. */
+  void unprepare() {
+    queries.values().forEach(QueryComposer::unprepare);
   }
 
   void write(WireWriter out) {

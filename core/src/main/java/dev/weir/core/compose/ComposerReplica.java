@@ -158,12 +158,19 @@ public final class ComposerReplica {
   }
 
   private void saveSnapshot() {
-    WireWriter out = new WireWriter().number(SNAPSHOT_VERSION);
-    composer.write(out.list(inbox.resumeOffsets(), (offset, to) -> to.number(offset)));
+    byte[] snapshot = snapshot();
     // This is reset even if saving fails, so that repeated attempts cannot delay windows for ever.
     panesSinceSnapshot = 0;
-    bytesUntilSnapshot = out.size();
-    log.save(out.seal());
+    bytesUntilSnapshot = snapshot.length;
+    log.save(snapshot);
+  }
+
+  /** The writer has room from the start, since growing would take a third copy. */
+  private byte[] snapshot() {
+    composer.unprepare();
+    WireWriter out = new WireWriter(composer.bytes()).number(SNAPSHOT_VERSION);
+    composer.write(out.list(inbox.resumeOffsets(), (offset, to) -> to.number(offset)));
+    return out.seal();
   }
 
   private boolean addNextPane() {

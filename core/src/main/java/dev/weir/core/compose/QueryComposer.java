@@ -67,11 +67,15 @@ final class QueryComposer {
    */
   void succeed(QueryComposer before) {
     if (shape.meansTheSameAs(before.shape)) {
-      WireWriter state = new WireWriter();
+      WireWriter state = new WireWriter(before.bytes());
       before.write(state);
+      before.slices.clear();
       long firstPaneMs = sinceMs;
       read(new WireReader(state.toBytes()));
       slices.values().forEach(SliceTotals::forgetShards);
+      if (bytesPerSlice < before.bytesPerSlice) {
+        slices.replaceAll((startMs, slice) -> slice.withinLimit());
+      }
       skipTo(firstPaneMs);
     } else {
       startedMs = Math.max(before.startedMs, sinceMs - before.composition.closeMs(0));
@@ -188,6 +192,14 @@ final class QueryComposer {
       var older = slices.subMap(windows.startOf(nextEndMs), nextEndMs - windows.slideMs());
       olderPart = SliceTotals.sum(shape, shards, List.copyOf(older.values()));
     }
+  }
+
+  void unprepare() {
+    olderPart = null;
+  }
+
+  int bytes() {
+    return Math.toIntExact(slices.values().stream().mapToLong(SliceTotals::bytes).sum());
   }
 
   /** The totals of the next window. Unless it hops, they are all in its first slice by now. */

@@ -53,13 +53,11 @@ final class RowSelector {
    * @param unseen bounds each group that is no candidate; empty if there is none
    */
   List<Selected> select(List<Candidate> candidates, Optional<RowEvaluator> unseen) {
-    boolean selects =
-        composition.top().isPresent() || !composition.having().equals(RowCondition.ALWAYS);
     List<Selected> passing = new ArrayList<>();
     for (Candidate candidate : candidates) {
       RowEvaluator.Verdict verdict = candidate.row().test(composition.having(), IntervalValue.NULL);
       if (verdict.possibly()) {
-        boolean uncertain = !verdict.surely() || (selects && !candidate.exists());
+        boolean uncertain = !verdict.surely() || (selects() && !candidate.exists());
         passing.add(new Selected(candidate.row(), IntervalValue.NULL, uncertain));
       }
     }
@@ -81,6 +79,36 @@ final class RowSelector {
     List<Selected> top = new ArrayList<>();
     partitions(passing).forEach(rows -> top.addAll(first(rows, firstUnseen, isExact)));
     return top;
+  }
+
+  /** Whether the query has a {@code HAVING} or a top-N. */
+  boolean selects() {
+    return composition.top().isPresent() || !composition.having().equals(RowCondition.ALWAYS);
+  }
+
+  /**
+   * Whether a group that was never seen might have been given beside the candidates. It may be the
+   * first of a partition that has no row, so only a top-N without partitions can rule it out.
+   */
+  boolean mayQualify(RowEvaluator unseen, List<Candidate> candidates) {
+    if (!unseen.test(composition.having(), IntervalValue.NULL).possibly()) {
+      return false;
+    }
+    if (composition.top().filter(top -> top.partitionBy().isEmpty()).isEmpty()) {
+      return true;
+    }
+    List<TopN.SortKey> keys = sortKeys();
+    SortPosition first = SortPosition.of(unseen, keys, End.FIRST);
+    int limit = composition.top().orElseThrow().limit();
+    long surelyBefore =
+        candidates.stream()
+            .filter(Candidate::exists)
+            .map(Candidate::row)
+            .filter(row -> row.test(composition.having(), IntervalValue.NULL).surely())
+            .filter(row -> SortPosition.of(row, keys, End.LAST).compareTo(first) < 0)
+            .limit(limit)
+            .count();
+    return surelyBefore < limit;
   }
 
   private IntStream rankingMeasures() {

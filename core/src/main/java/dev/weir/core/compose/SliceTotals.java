@@ -29,6 +29,9 @@ final class SliceTotals {
 
   private static final int BYTES_PER_VALUE = 48;
 
+  /** The most that a character takes, which is in a snapshot's UTF-8. */
+  private static final int BYTES_PER_CHAR = 3;
+
   private final PaneColumns shape;
   private final long mostBytes;
   private final int bytesPerTotal;
@@ -82,7 +85,7 @@ final class SliceTotals {
     }
     bytes += bytesPerTotal;
     for (String value : key) {
-      bytes += BYTES_PER_VALUE + (value == null ? 0 : value.length());
+      bytes += BYTES_PER_VALUE + (value == null ? 0 : BYTES_PER_CHAR * value.length());
     }
     return true;
   }
@@ -153,6 +156,20 @@ final class SliceTotals {
       otherGroups[shard] = new GroupTotal(shape, shard);
       otherGroups[shard].add(otherGroups[anyShard]);
     }
+  }
+
+  /** Itself, or as much as fits if it was read from a slice that had more room. */
+  SliceTotals withinLimit() {
+    if (bytes <= mostBytes) {
+      return this;
+    }
+    SliceTotals smaller = new SliceTotals(shape, anyShard, mostBytes);
+    smaller.add(this);
+    return smaller;
+  }
+
+  long bytes() {
+    return bytes;
   }
 
   /** Adds the totals of another stretch of time, which it leaves as they are. */

@@ -91,13 +91,19 @@ final class WindowBuilder {
       uncertain.set(rows.size(), each.uncertain());
       rows.add(row(each, drawnOn, offTarget));
     }
-    boolean isOffTarget =
-        rows.stream().anyMatch(row -> row.reasons().contains(Reason.ACCURACY))
-            || totals.hasDropped()
-            || ((!shape.breakdown || shape.extremes.length > 0) && drawnOn.unlisted[0] > 0);
     Map<String, Result.Unlisted> most = new LinkedHashMap<>();
     Map<String, Double> least = new LinkedHashMap<>();
     boundUnlisted(whole, most, least);
+    boolean mayLackARow =
+        drawnOn.unlisted[0] > 0
+            && (!shape.breakdown
+                || shape.extremes.length > 0
+                || ((selector.selects() || most.isEmpty())
+                    && selector.mayQualify(ofUnseen, candidates)));
+    boolean isOffTarget =
+        rows.stream().anyMatch(row -> row.reasons().contains(Reason.ACCURACY))
+            || totals.hasDropped()
+            || mayLackARow;
     var answer = new Result.Answer(stated, rows, most, isOffTarget ? offTarget : drawnOn.reasons);
     return new ComposedWindow(
         composition,

@@ -59,6 +59,38 @@ class ComposerTest {
     assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
   }
 
+  /** Each name takes three times as much room in a snapshot as it has characters. */
+  @Test
+  void aSnapshotIsNoLargerThanTheTablesMayBe() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(2000));
+    Composer composer = new Composer(JobVersions.of(job.compiled, FIRST_PANE_MS), 1, 100_000);
+
+    add(job, composer, IntStream.range(0, 200).mapToObj(i -> "€".repeat(500) + i).toList());
+
+    WireWriter state = new WireWriter();
+    composer.write(state);
+    assertThat(state.size()).isBetween(50_000, 100_000);
+  }
+
+  @Test
+  void anOpenWindowShrinksToItsNewShareWhenAChangeAddsQueries() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(2000));
+    PaneColumns shape = new PaneColumns(job.compiled, job.compiled.outputs().get(0));
+    QueryComposer before = new QueryComposer(shape, 1, 100_000, FIRST_PANE_MS, FIRST_PANE_MS);
+    List<String> names = IntStream.range(0, 100).mapToObj(i -> "g" + i).toList();
+    before.add(
+        FIRST_PANE_MS, List.of(PaneResult.of(job.result(FIRST_PANE_MS, 0, names, Bound.exact(1)))));
+    long changedMs = FIRST_PANE_MS + 1000;
+    QueryComposer after = new QueryComposer(shape, 1, 10_000, changedMs, changedMs);
+
+    after.succeed(before);
+
+    Result.Answer answer = after.close(changedMs + 1000, Composer.Demand.ALL).get(0).answer();
+    assertThat(answer.rows()).hasSizeBetween(10, 50);
+    assertThat(answer.unlisted().get("n").together()).isEqualTo(100.0 - answer.rows().size());
+    assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
+  }
+
   @Test
   void aWindowWithNoEventsIsGivenToo() {
     CountingJob job = new CountingJob(WindowSpec.tumble(2000));

@@ -1,6 +1,7 @@
 package dev.weir.engine.compose;
 
 import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerReplica;
 import dev.weir.core.job.Job;
@@ -23,6 +24,10 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
   private static final Logger LOG = LoggerFactory.getLogger(ComposerTask.class);
 
   private static final long BUFFER_BYTES = 32 << 20;
+
+  /** The most heap that one takes. */
+  static final long PEAK_BYTES = Composer.PEAK_BYTES + BUFFER_BYTES;
+
   private static final long IDLE_MS = 100;
   private static final long REST_AFTER_FAILURE_MS = 20;
   private static final long QUIET_AFTER_WARNING_MS = 10_000;

@@ -1,6 +1,7 @@
 package dev.weir.engine.compose;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
@@ -29,21 +30,44 @@ public final class ComposerThreads implements AutoCloseable {
     this.publishesShardZero = publishesShardZero;
   }
 
-  /** Starts each of them once some version of the job has work for it. */
+  /**
+   * Starts each of them once some version of the job has work for it.
+   *
+   * @throws SetupException if they could outgrow the heap
+   */
   public synchronized void startAsNeeded(JobHistory history) {
     List<Job> composing =
         history.versions().stream().map(history::job).filter(Job::composes).toList();
-    if (ofResults == null && !composing.isEmpty()) {
+    if (composing.isEmpty()) {
+      return;
+    }
+    boolean recounts = composing.stream().anyMatch(job -> job.recounts() != Job.Recounts.OFF);
+    requireHeapFor(recounts ? 2 : 1);
+    if (ofResults == null) {
       ofResults =
           context.start(
               "composer", new ComposerTask(context, false, mergesShardZero, publishesShardZero));
     }
-    if (ofRecounts == null
-        && composing.stream().anyMatch(job -> job.recounts() != Job.Recounts.OFF)) {
+    if (ofRecounts == null && recounts) {
       ofRecounts =
           context.start(
               "recount-composer",
               new ComposerTask(context, true, publishesShardZero, publishesShardZero));
+    }
+  }
+
+  /**
+   * A smaller heap cannot be met by keeping fewer groups, since every node and every replay must
+   * keep the same ones. A fifth of the heap is left for the rest of the node.
+   */
+  private static void requireHeapFor(int composers) {
+    long neededBytes = composers * ComposerTask.PEAK_BYTES * 5 / 4;
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    if (heapBytes < neededBytes) {
+      throw new SetupException(
+          ("A merger of a job with composed windows needs a heap of at least %d MiB, and this node"
+                  + " has %d MiB. Give it a larger one, such as WEIR_JAVA_OPTS=-Xmx1g.")
+              .formatted(neededBytes >> 20, heapBytes >> 20));
     }
   }
 

@@ -27,6 +27,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -219,6 +220,28 @@ class ComposedWindowsTest {
 
     assertThat(rows).isGreaterThan(500);
     assertThat(IntStream.of(held).min().orElseThrow()).isGreaterThan(rows * 95 / 100);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "COUNT(*)   | HAVING COUNT(*) < 20        | true",
+        "COUNT(*)   | HAVING AVG(price) > 9000    | true",
+        "COUNT(*)   | ORDER BY x LIMIT 1          | true",
+        "AVG(price) | ''                          | true",
+        "COUNT(*)   | HAVING COUNT(*) > 100000    | false",
+        "COUNT(*)   | ORDER BY x DESC LIMIT 1     | false"
+      })
+  void aSampledBreakdownIsFlaggedIfAGroupThatItNeverSawMayQualify(
+      String column, String selection, boolean mayQualify) {
+    String sql = "SELECT shop, item, %s AS x FROM orders GROUP BY shop, item, %s %s";
+    OrderStream stream = new OrderStream(sql.formatted(column, HOP, selection), true, 1, 2000, 3);
+
+    Result.Answer answer = stream.run(20, pane -> Reading.SAMPLED).get(10).answer();
+
+    assertThat(answer.rows()).allMatch(row -> row.reasons().isEmpty());
+    assertThat(answer.reasons().contains(Result.Reason.ACCURACY)).isEqualTo(mayQualify);
   }
 
   private static double median(List<Double> values) {

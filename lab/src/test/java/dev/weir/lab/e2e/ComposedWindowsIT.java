@@ -156,6 +156,35 @@ class ComposedWindowsIT {
     }
   }
 
+  @Test
+  void aPlainQueryBesideComposedOnesBeginsWithTheWindowInWhichTheJobWasStarted() throws Exception {
+    String mixed = JOB.replace("queries:\n", ANOTHER_QUERY.formatted("impressions"));
+    try (Site site = new Site(folder, "30s", mixed)) {
+      site.createInput(2, "LogAppendTime");
+      long startMs = System.currentTimeMillis();
+      site.startNode("--start", startMs);
+
+      site.awaitWindows(windows -> windows.stream().anyMatch(w -> w.query().equals("hopping")));
+
+      assertThat(windows(site, site.topics().results(), "plain"))
+          .isNotEmpty()
+          .allMatch(window -> window.windowEnd() > startMs);
+    }
+  }
+
+  @Test
+  void aNodeWhoseHeapCannotHoldItsComposersSaysSoAndExits() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB)) {
+      site.createInput(2, "LogAppendTime");
+      site.limitHeap("256m");
+
+      ChildProcess node = site.startNode();
+
+      assertThat(node.awaitExit(Site.PATIENCE)).isNotZero();
+      assertThat(node.output()).contains("needs a heap of at least 800 MiB");
+    }
+  }
+
   private List<ResultRecord> missingInput(List<ResultRecord> windows) {
     return windows.stream()
         .filter(window -> window.reasons().contains("missing_input") && !truth(window).isEmpty())
