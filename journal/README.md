@@ -33,6 +33,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Scaling out on separate machines](scale.md)
 - [The runs on 904 machines](904-machines.md)
 - [Kestrel's whole burst](full-size.md)
+- [When to begin skipping, and when to stop](first-skip.md)
 
 ## Failures
 

@@ -41,11 +41,14 @@ final class LoadShedder {
   /** Above this keep probability, fetching a range in pieces costs what skipping it saves. */
   private static final double WORTH_SKIPPING = 0.9;
 
-  /** Below this keep probability, a cursor skips at once, without waiting to be proved right. */
+  /** Below this keep probability, a cursor that is behind skips without waiting for more lag. */
   private static final double SURELY_SHORT = 0.55;
 
   /** A lag of this share of the time left in a window may still be made good by its close. */
   private static final double RECOVERABLE_LAG = 0.2;
+
+  /** That lag is never taken to be more than this share of the deadline. */
+  private static final double MOST_RECOVERABLE_LAG = 0.45;
 
   /** However idle a partition has been, it gets this much of an equal share. */
   private static final double LEAST_SHARE = 0.1;
@@ -272,7 +275,7 @@ final class LoadShedder {
     }
     double recoverableMs =
         Math.min(
-            0.45 * (double) schedule.deadlineMs(),
+            MOST_RECOVERABLE_LAG * (double) schedule.deadlineMs(),
             slackMs() + RECOVERABLE_LAG * leftMs(cursor, nowMs));
     double evidence = Math.min(1, lagMs(cursor, nowMs) / recoverableMs);
     return SURELY_SHORT + (WORTH_SKIPPING - SURELY_SHORT) * evidence * evidence;
