@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 /** Whose tokens a gateway accepts, and how people get one. */
 final class AuthOptions {
 
-  @Mixin private TokenOptions token = new TokenOptions();
+  @Mixin private JwtSigningOptions token = new JwtSigningOptions();
 
   @Option(
       names = "--jwt-jwks-file",

@@ -6,7 +6,7 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.query.binary.BinaryMemberReader;
+import dev.weir.query.binary.BinaryAllFieldsReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -93,11 +93,11 @@ final class InitCommand implements Callable<Integer> {
   private String draft(TopicSample sample) {
     if (registry != null) {
       List<byte[]> values = sample.entries().stream().map(TopicSample.Entry::value).toList();
-      return JobDraft.of(sample, namespace, BinaryMemberReader.ofRegistry(registry, values));
+      return JobDraft.of(sample, namespace, BinaryAllFieldsReader.ofRegistry(registry, values));
     }
     return schemaFile == null
         ? JobDraft.of(sample, namespace)
-        : JobDraft.of(sample, namespace, BinaryMemberReader.ofSchema(encodingOfSchemaFile()));
+        : JobDraft.of(sample, namespace, BinaryAllFieldsReader.ofSchema(encodingOfSchemaFile()));
   }
 
   private Encoding encodingOfSchemaFile() {

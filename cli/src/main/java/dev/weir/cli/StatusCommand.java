@@ -1,6 +1,6 @@
 package dev.weir.cli;
 
-import dev.weir.cli.watch.ClusterStatus;
+import dev.weir.cli.watch.JobStatusSnapshot;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.KafkaState;
@@ -27,7 +27,7 @@ final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    ClusterStatus status = read(kafkaOptions.connect());
+    JobStatusSnapshot status = read(kafkaOptions.connect());
     if (json) {
       System.out.writeBytes(JsonRecords.write(status));
       System.out.println();
@@ -37,12 +37,12 @@ final class StatusCommand implements Callable<Integer> {
     return status.problems().isEmpty() ? 0 : 1;
   }
 
-  private ClusterStatus read(KafkaSettings kafka) {
+  private JobStatusSnapshot read(KafkaSettings kafka) {
     KafkaState state = BrokerLivenessProbe.look(kafka, jobOptions.topics(), Optional.empty());
     if (!state.stuck().isEmpty()) {
-      return ClusterStatus.ofOutage(jobOptions.topics().namespace(), state);
+      return JobStatusSnapshot.ofOutage(jobOptions.topics().namespace(), state);
     }
     JobManifest manifest = jobOptions.manifest(kafka);
-    return ClusterStatus.read(kafka, manifest.job(), manifest);
+    return JobStatusSnapshot.read(kafka, manifest.job(), manifest);
   }
 }

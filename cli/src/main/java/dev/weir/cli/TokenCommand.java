@@ -24,7 +24,7 @@ final class TokenCommand implements Runnable {
 
   @Spec private CommandSpec spec;
 
-  @Mixin private TokenOptions token;
+  @Mixin private JwtSigningOptions token;
 
   @Option(
       names = "--only",

@@ -1,7 +1,7 @@
 /**
  * What all of a node's threads share: the {@link dev.weir.engine.NodeContext}, the job's {@link
  * dev.weir.engine.JobManifest}, the {@link dev.weir.engine.BrokerClock} and the {@link
- * dev.weir.engine.CpuLimit}. The subpackages run the core's logic on Kafka, and {@code engine.node}
- * starts them.
+ * dev.weir.engine.ReaderCpuBudget}. The subpackages run the core's logic on Kafka, and {@code
+ * engine.node} starts them.
  */
 package dev.weir.engine;

@@ -12,7 +12,7 @@ import dev.weir.gateway.http.HttpListener;
 import dev.weir.gateway.http.MonitoringPort;
 import dev.weir.gateway.http.Router;
 import dev.weir.gateway.log.BrokerAndDeadLetterWatcher;
-import dev.weir.gateway.log.FollowerSupervisor;
+import dev.weir.gateway.log.StoreRebuildSupervisor;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
 import io.micrometer.core.instrument.Gauge;
@@ -86,7 +86,7 @@ public final class Gateway implements AutoCloseable {
   private final HttpListener listener;
   private volatile HttpListener monitoring;
   private final String urlHost;
-  private volatile FollowerSupervisor follower;
+  private volatile StoreRebuildSupervisor follower;
   private volatile CoverageAuditMetrics auditMetrics;
   private volatile BrokerAndDeadLetterWatcher brokerWatcher;
 
@@ -150,7 +150,7 @@ public final class Gateway implements AutoCloseable {
     store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
-    follower = new FollowerSupervisor(kafka, store, history, cluster, cpus, this::wake);
+    follower = new StoreRebuildSupervisor(kafka, store, history, cluster, cpus, this::wake);
     serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
     brokerWatcher =

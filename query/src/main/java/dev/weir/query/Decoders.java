@@ -4,8 +4,8 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.query.binary.BinaryFieldValidator;
-import dev.weir.query.binary.SchemaAvailability;
+import dev.weir.query.binary.SchemaReadyBatchGate;
+import dev.weir.query.binary.ValidatingBinaryReader;
 import dev.weir.query.json.NestedJsonReader;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,7 +23,7 @@ public final class Decoders {
               : new PeeklessDecoder(job, new NestedJsonReader(job.members()));
 
   private static final Format BINARY =
-      job -> new PeeklessDecoder(job, new BinaryFieldValidator(job));
+      job -> new PeeklessDecoder(job, new ValidatingBinaryReader(job));
 
   private Decoders() {}
 
@@ -51,7 +51,7 @@ public final class Decoders {
   public static Predicate<EventBatch> decodableNow(Job job) {
     return job.encoding()
         .registry()
-        .<Predicate<EventBatch>>map(SchemaAvailability::new)
+        .<Predicate<EventBatch>>map(SchemaReadyBatchGate::new)
         .orElse(batch -> true);
   }
 

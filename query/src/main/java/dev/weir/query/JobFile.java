@@ -54,7 +54,7 @@ public final class JobFile {
    */
   public static String read(Path file) {
     try {
-      return ReferencedFiles.inline(Files.readString(file), file);
+      return ReferencedFileInliner.inline(Files.readString(file), file);
     } catch (IOException e) {
       throw new SetupException(
           "Cannot read the job file " + file + ". Check the path in --job.", e);

@@ -6,18 +6,18 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.json.FieldReader;
 import dev.weir.query.json.IllegalValueLocation;
-import dev.weir.query.json.JsonValidator;
 import dev.weir.query.json.KeyReader;
 import dev.weir.query.json.MemberNameSearch;
+import dev.weir.query.json.ValidatingJsonScanner;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Reads events that are JSON objects. A decode checks every byte with a {@link JsonValidator}; a
- * peek goes straight to the members that it wants with a {@link MemberNameSearch}. Both hand the
- * values that they find to the same {@link FieldReader}s, so they cannot disagree about what a
- * value means. One thread owns an instance.
+ * Reads events that are JSON objects. A decode checks every byte with a {@link
+ * ValidatingJsonScanner}; a peek goes straight to the members that it wants with a {@link
+ * MemberNameSearch}. Both hand the values that they find to the same {@link FieldReader}s, so they
+ * cannot disagree about what a value means. One thread owns an instance.
  */
 public final class JsonDecoder implements Decoder {
 
@@ -31,7 +31,7 @@ public final class JsonDecoder implements Decoder {
   /** Null if the job reads no keys. */
   private final KeyReader keys;
 
-  private final JsonValidator validator;
+  private final ValidatingJsonScanner validator;
   private final MemberNameSearch sizeSearch;
   private final MemberNameSearch sizeAndStratumSearch;
 
@@ -51,7 +51,8 @@ public final class JsonDecoder implements Decoder {
             .map(field -> readers[field])
             .toList();
     keys = job.keySeparator().map(separator -> new KeyReader(keyParts, separator)).orElse(null);
-    validator = new JsonValidator(fields.stream().map(field -> field.path().get(0)).toList());
+    validator =
+        new ValidatingJsonScanner(fields.stream().map(field -> field.path().get(0)).toList());
     sizeSearch = searchFor(IntStream.of(summed));
     sizeAndStratumSearch = searchFor(IntStream.concat(IntStream.of(summed), IntStream.of(strata)));
   }
@@ -112,16 +113,19 @@ public final class JsonDecoder implements Decoder {
     int end = start + length;
     String problem = validator.check(buffer, start, end);
     if (problem != null) {
-      illegal.set(buffer, JsonValidator.ABSENT, end);
+      illegal.set(buffer, ValidatingJsonScanner.ABSENT, end);
       return problem;
     }
     for (int field = 0; field < readers.length; field++) {
       int at = validator.valueStart(field);
-      if (at == JsonValidator.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
+      if (at == ValidatingJsonScanner.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
         // The value is known to be well formed, so if it begins with an n it is null.
-        if (!fields.get(field).optional() || (at != JsonValidator.ABSENT && buffer[at] != 'n')) {
+        if (!fields.get(field).optional()
+            || (at != ValidatingJsonScanner.ABSENT && buffer[at] != 'n')) {
           illegal.set(buffer, at, end);
-          return at == JsonValidator.ABSENT ? readers[field].missing() : readers[field].illegal();
+          return at == ValidatingJsonScanner.ABSENT
+              ? readers[field].missing()
+              : readers[field].illegal();
         }
         into.setNull(field);
       }

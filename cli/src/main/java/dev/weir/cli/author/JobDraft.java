@@ -8,7 +8,7 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.SetupException;
 import dev.weir.query.JobFile;
-import dev.weir.query.binary.BinaryMemberReader;
+import dev.weir.query.binary.BinaryAllFieldsReader;
 import dev.weir.query.sql.SqlTableSchema;
 import java.io.IOException;
 import java.time.Instant;
@@ -68,7 +68,7 @@ public final class JobDraft {
   }
 
   /** The same for Avro or Protobuf. */
-  public static String of(TopicSample sample, String namespace, BinaryMemberReader binary) {
+  public static String of(TopicSample sample, String namespace, BinaryAllFieldsReader binary) {
     JobDraft draft = new JobDraft(sample, binary.encoding());
     for (TopicSample.Entry entry : sample.entries()) {
       binary.read(entry.value()).ifPresent(event -> draft.addBinary(event, entry.timestampMs()));

@@ -34,7 +34,7 @@ final class JsonMemberProfile {
   private final List<String> path;
   private final Set<Field.Type> types = EnumSet.noneOf(Field.Type.class);
   private final Set<String> distinct = new HashSet<>();
-  private final EventTimeProposal times = new EventTimeProposal();
+  private final EventTimeSuitability times = new EventTimeSuitability();
   private int present;
   private int scale;
   private int wholeDigits;

@@ -3,8 +3,8 @@ package dev.weir.cli.demo;
 import dev.weir.cli.demo.DemoControlServer.Answer;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.cli.watch.ClusterStatus;
 import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.cli.watch.JobStatusSnapshot;
 import dev.weir.cli.watch.ResultRecord;
 import dev.weir.cli.watch.TerminalFormats;
 import dev.weir.cli.watch.WindowSummarizer;
@@ -190,7 +190,7 @@ public final class Demo implements AutoCloseable {
       return new Answer(false, "The demo is about to end.");
     }
     List<NodeStatus> nodes =
-        ClusterStatus.nodes(processes.kafka(), TOPICS, System.currentTimeMillis());
+        JobStatusSnapshot.nodes(processes.kafka(), TOPICS, System.currentTimeMillis());
     double exactCapacity = nodes.stream().mapToDouble(NodeStatus::exactCapacity).sum();
     int factor = size.burstFactor(exactCapacity);
     long extra = (factor - 1) * size.eventsPerSecond();

@@ -91,7 +91,7 @@ class JsonFuzzTest {
     List<NodeStatus> read =
         junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
 
-    assertThat(new ClusterStatus("w", "in", 1, read, List.of(), List.of(), List.of()).lines())
+    assertThat(new JobStatusSnapshot("w", "in", 1, read, List.of(), List.of(), List.of()).lines())
         .hasSizeGreaterThan(100);
   }
 

@@ -12,7 +12,7 @@ public interface ComposerLog {
 
   /** Hears committed records, in order within each feed and within the ledger. */
   interface Listener {
-    /** A record of one of the {@linkplain PaneInbox feeds}. */
+    /** A record of one of the {@linkplain PaneAssembler feeds}. */
     void pane(int feed, long offset, byte[] record);
 
     /** Another replica has fenced every earlier one. */

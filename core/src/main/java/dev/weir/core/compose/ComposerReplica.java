@@ -73,7 +73,7 @@ public final class ComposerReplica {
   private final ComposerLog.Listener records = new Records();
 
   private Composer composer;
-  private PaneInbox inbox;
+  private PaneAssembler inbox;
 
   /** The windows that closed with the last pane. It takes no other until they are published. */
   private List<ComposedWindow> inHand = List.of();
@@ -149,7 +149,7 @@ public final class ComposerReplica {
 
   private void begin(Composer restored, List<Long> offsets) {
     composer = restored;
-    inbox = new PaneInbox(setup.shards(), offsets, setup.bufferBytes());
+    inbox = new PaneAssembler(setup.shards(), offsets, setup.bufferBytes());
   }
 
   private boolean isSnapshotDue() {

@@ -5,7 +5,7 @@ import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.merge.LeaderWindowOffsets;
-import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.sample.EventBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -69,7 +69,7 @@ public final class WindowOffsetFinder {
     }
 
     boolean lacksStart() {
-      return needsStart && (edges == null || edges.from() == WindowExtent.UNKNOWN_START);
+      return needsStart && (edges == null || edges.from() == PartitionWindowOffsets.UNKNOWN_START);
     }
 
     boolean isDone() {
@@ -309,7 +309,7 @@ public final class WindowOffsetFinder {
     List<Attempt> lacking = new ArrayList<>();
     for (Attempt attempt : attempts) {
       LeaderWindowOffsets known = attempt.search.edges;
-      record(attempt, known == null ? WindowExtent.UNKNOWN_START : known.from());
+      record(attempt, known == null ? PartitionWindowOffsets.UNKNOWN_START : known.from());
       if (attempt.search.lacksStart()) {
         lacking.add(attempt);
       } else {

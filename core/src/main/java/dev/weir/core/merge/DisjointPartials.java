@@ -101,7 +101,7 @@ final class DisjointPartials {
     return edges;
   }
 
-  WindowExtent extent(int partition) {
+  PartitionWindowOffsets extent(int partition) {
     long first = Long.MAX_VALUE;
     long to = 0;
     boolean opened = false;
@@ -112,7 +112,8 @@ final class DisjointPartials {
       opened |= span.opens();
       closed |= span.closes();
     }
-    return new WindowExtent(opened ? first : WindowExtent.UNKNOWN_START, to, closed);
+    return new PartitionWindowOffsets(
+        opened ? first : PartitionWindowOffsets.UNKNOWN_START, to, closed);
   }
 
   /** The lowest offset of a partition in any span, or {@code Long.MAX_VALUE} if there is none. */
@@ -121,7 +122,7 @@ final class DisjointPartials {
   }
 
   boolean isWhole(int partition) {
-    WindowExtent extent = extent(partition);
+    PartitionWindowOffsets extent = extent(partition);
     long covered = 0;
     for (OffsetSpan span : spansOf(partition)) {
       covered += span.length();

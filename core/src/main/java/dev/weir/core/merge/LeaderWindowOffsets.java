@@ -5,7 +5,8 @@ import java.util.Set;
 /**
  * Where a window lies in one partition, as the partition's leader told a merger.
  *
- * @param from its first offset, or {@link WindowExtent#UNKNOWN_START} if that was not asked for
+ * @param from its first offset, or {@link PartitionWindowOffsets#UNKNOWN_START} if that was not
+ *     asked for
  * @param to the offset after its last
  * @param logStart the first offset that the log still holds
  * @param isStable whether no transaction that began before {@code to} is still open

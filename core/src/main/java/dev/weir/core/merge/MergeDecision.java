@@ -56,15 +56,15 @@ public record MergeDecision(
    * @param isSafe whether its leader said that the offsets which no partial covers are in the log,
    *     and behind no open transaction
    */
-  public record Used(int partition, boolean lossy, WindowExtent extent, boolean isSafe) {
+  public record Used(int partition, boolean lossy, PartitionWindowOffsets extent, boolean isSafe) {
 
     Used asLossy() {
       return new Used(partition, true, extent, false);
     }
 
     /** The offsets of a partition that lost input may be those of another log. */
-    WindowExtent trustedExtent() {
-      return lossy ? WindowExtent.UNKNOWN : extent;
+    PartitionWindowOffsets trustedExtent() {
+      return lossy ? PartitionWindowOffsets.UNKNOWN : extent;
     }
   }
 
@@ -182,7 +182,7 @@ public record MergeDecision(
   private static List<Used> readExtents(WireReader in) {
     List<Used> used = new ArrayList<>();
     for (int partitions = in.count(); partitions > 0; partitions--) {
-      used.add(new Used(in.integer(), in.flag(), WindowExtent.read(in), false));
+      used.add(new Used(in.integer(), in.flag(), PartitionWindowOffsets.read(in), false));
     }
     return used;
   }
@@ -197,7 +197,7 @@ public record MergeDecision(
     for (int partitions = in.count(); partitions > 0; partitions--) {
       int partition = in.integer();
       in.list(WireReader::word); // The spans.
-      used.add(new Used(partition, in.flag(), WindowExtent.read(in), false));
+      used.add(new Used(partition, in.flag(), PartitionWindowOffsets.read(in), false));
     }
     return used;
   }

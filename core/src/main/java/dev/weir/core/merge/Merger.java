@@ -325,7 +325,8 @@ public final class Merger {
           sums.add(partial);
           List<MergeDecision.Used> withUnread = new ArrayList<>();
           for (OffsetSpan span : partial.spans()) {
-            WindowExtent longer = new WindowExtent(span.from(), span.to() + 1, true);
+            PartitionWindowOffsets longer =
+                new PartitionWindowOffsets(span.from(), span.to() + 1, true);
             withUnread.add(new MergeDecision.Used(span.partition(), false, longer, true));
           }
           return draft(windowMs, sums, withUnread, false);
@@ -356,11 +357,11 @@ public final class Merger {
   }
 
   /** Each partition's extent in the window before. */
-  private IntFunction<WindowExtent> before(long windowMs) {
+  private IntFunction<PartitionWindowOffsets> before(long windowMs) {
     PendingWindow unpublished = pending.get(windowMs - schedule.windowLengthMs());
     return unpublished == null
         ? partition -> ledger.boundaries().before(windowMs, partition)
-        : partition -> unpublished.used(partition, WindowExtent.UNKNOWN).trustedExtent();
+        : partition -> unpublished.used(partition, PartitionWindowOffsets.UNKNOWN).trustedExtent();
   }
 
   /** A draft's decision, with the late marks for a commit requested now. */
@@ -392,11 +393,13 @@ public final class Merger {
     }
     Draft draft = pending(windowMs).draft;
     OutlierMemory outliers = ledger.outliers();
-    IntFunction<WindowExtent> before = before(windowMs);
-    List<WindowExtent> extents =
+    IntFunction<PartitionWindowOffsets> before = before(windowMs);
+    List<PartitionWindowOffsets> extents =
         IntStream.range(0, partitions)
             .mapToObj(p -> pending(windowMs).used(p, before.apply(p)))
-            .map(used -> windowMs > replacedMs ? used.trustedExtent() : WindowExtent.UNKNOWN)
+            .map(
+                used ->
+                    windowMs > replacedMs ? used.trustedExtent() : PartitionWindowOffsets.UNKNOWN)
             .toList();
     return ledger
         .plus(windowMs, schedule.endMs(windowMs), resume)

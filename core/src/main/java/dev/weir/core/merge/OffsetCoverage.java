@@ -53,7 +53,7 @@ final class OffsetCoverage {
     long[] first = addUp(partials);
     for (MergeDecision.Used each : used) {
       int p = each.partition();
-      WindowExtent extent = each.extent();
+      PartitionWindowOffsets extent = each.extent();
       long from = extent.hasStart() ? extent.from() : first[p];
       // After a loss, a partition's spans may belong to two different logs, so the distance between
       // them is meaningless.

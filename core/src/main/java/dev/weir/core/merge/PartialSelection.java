@@ -142,8 +142,10 @@ public final class PartialSelection {
   }
 
   /** Where a partition's window lies, as far as the chosen partials show. */
-  WindowExtent extent(int partition) {
-    return voidedAt.containsKey(partition) ? WindowExtent.UNKNOWN : chosen.extent(partition);
+  PartitionWindowOffsets extent(int partition) {
+    return voidedAt.containsKey(partition)
+        ? PartitionWindowOffsets.UNKNOWN
+        : chosen.extent(partition);
   }
 
   /**

@@ -129,7 +129,7 @@ final class PendingWindow {
 
   /** What to ask leaders, given each partition's extent in the window before. */
   LeaderWindowOffsets.Request request(
-      long windowMs, int partitions, IntFunction<WindowExtent> before, long nowMs) {
+      long windowMs, int partitions, IntFunction<PartitionWindowOffsets> before, long nowMs) {
     askedMs = askedMs == 0 ? nowMs : askedMs;
     Set<Integer> wanted = new TreeSet<>();
     Set<Integer> lackingStart = new TreeSet<>();
@@ -148,10 +148,10 @@ final class PendingWindow {
    * What is known of every partition. One is marked lossy if it does not begin where the previous
    * window ended.
    */
-  List<MergeDecision.Used> used(int partitions, IntFunction<WindowExtent> before) {
+  List<MergeDecision.Used> used(int partitions, IntFunction<PartitionWindowOffsets> before) {
     List<MergeDecision.Used> all = new ArrayList<>();
     for (int partition = 0; partition < partitions; partition++) {
-      WindowExtent last = before.apply(partition);
+      PartitionWindowOffsets last = before.apply(partition);
       MergeDecision.Used used = used(partition, last);
       all.add(last.adjoins(used.extent()) ? used : used.asLossy());
     }
@@ -164,8 +164,8 @@ final class PendingWindow {
    *
    * @param before the extent of the window before, whose end is this one's start
    */
-  MergeDecision.Used used(int partition, WindowExtent before) {
-    WindowExtent read = cover().extent(partition);
+  MergeDecision.Used used(int partition, PartitionWindowOffsets before) {
+    PartitionWindowOffsets read = cover().extent(partition);
     LeaderWindowOffsets told = edges.get(partition);
     boolean lossy = cover().isLossy(partition);
     if (told == null || lossy || cover().isWhole(partition)) {
@@ -173,7 +173,7 @@ final class PendingWindow {
     }
     long from = read.hasStart() ? read.from() : before.closed() ? before.to() : told.from();
     boolean agrees =
-        from != WindowExtent.UNKNOWN_START
+        from != PartitionWindowOffsets.UNKNOWN_START
             && from <= Math.min(told.to(), cover().firstOffset(partition))
             && (read.closed() ? read.to() == told.to() : read.to() <= told.to());
     if (!agrees) {
@@ -181,6 +181,6 @@ final class PendingWindow {
     }
     boolean isSafe = told.isStable() && told.logStart() <= from;
     return new MergeDecision.Used(
-        partition, false, new WindowExtent(from, told.to(), true), isSafe);
+        partition, false, new PartitionWindowOffsets(from, told.to(), true), isSafe);
   }
 }

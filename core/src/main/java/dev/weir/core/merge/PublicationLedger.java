@@ -91,7 +91,7 @@ public record PublicationLedger(
   }
 
   /** A copy that records a published window's extent in each partition. */
-  PublicationLedger reaching(long windowEndMs, List<WindowExtent> extents) {
+  PublicationLedger reaching(long windowEndMs, List<PartitionWindowOffsets> extents) {
     return new PublicationLedger(
         published,
         resumeOffset,

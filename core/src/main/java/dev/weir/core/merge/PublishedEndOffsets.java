@@ -15,7 +15,7 @@ import java.util.TreeMap;
  *
  * @param byTime for the end of each run of published windows, its last window's extents
  */
-public record PublishedEndOffsets(NavigableMap<Long, List<WindowExtent>> byTime) {
+public record PublishedEndOffsets(NavigableMap<Long, List<PartitionWindowOffsets>> byTime) {
 
   static final PublishedEndOffsets NONE = new PublishedEndOffsets(new TreeMap<>());
 
@@ -23,18 +23,20 @@ public record PublishedEndOffsets(NavigableMap<Long, List<WindowExtent>> byTime)
   private static final int MOST_RUNS = 8;
 
   /** The extent of the window that ends at a time. A partition that was added since was empty. */
-  WindowExtent before(long timeMs, int partition) {
-    List<WindowExtent> extents = byTime.get(timeMs);
+  PartitionWindowOffsets before(long timeMs, int partition) {
+    List<PartitionWindowOffsets> extents = byTime.get(timeMs);
     if (extents == null) {
-      return WindowExtent.UNKNOWN;
+      return PartitionWindowOffsets.UNKNOWN;
     }
-    return partition < extents.size() ? extents.get(partition) : WindowExtent.BEFORE_FIRST_OFFSET;
+    return partition < extents.size()
+        ? extents.get(partition)
+        : PartitionWindowOffsets.BEFORE_FIRST_OFFSET;
   }
 
   /** With one more window's extents, and without those that no longer end a run. */
   PublishedEndOffsets plus(
-      long windowEndMs, List<WindowExtent> extents, Collection<Long> runEndsMs) {
-    NavigableMap<Long, List<WindowExtent>> next = new TreeMap<>(byTime);
+      long windowEndMs, List<PartitionWindowOffsets> extents, Collection<Long> runEndsMs) {
+    NavigableMap<Long, List<PartitionWindowOffsets>> next = new TreeMap<>(byTime);
     next.put(windowEndMs, extents);
     next.keySet().retainAll(runEndsMs);
     while (next.size() > MOST_RUNS) {
@@ -53,12 +55,12 @@ public record PublishedEndOffsets(NavigableMap<Long, List<WindowExtent>> byTime)
   }
 
   static PublishedEndOffsets read(WireReader in) {
-    NavigableMap<Long, List<WindowExtent>> byTime = new TreeMap<>();
+    NavigableMap<Long, List<PartitionWindowOffsets>> byTime = new TreeMap<>();
     for (int times = in.count(); times > 0; times--) {
-      List<WindowExtent> extents = new ArrayList<>();
+      List<PartitionWindowOffsets> extents = new ArrayList<>();
       byTime.put(in.number(), extents);
       for (int partitions = in.count(); partitions > 0; partitions--) {
-        extents.add(WindowExtent.read(in));
+        extents.add(PartitionWindowOffsets.read(in));
       }
     }
     return new PublishedEndOffsets(byTime);

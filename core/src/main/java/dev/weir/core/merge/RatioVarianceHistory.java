@@ -49,7 +49,7 @@ final class RatioVarianceHistory {
    * @param share what that aim is multiplied by, which is less than 1 in a ratio
    */
   private record Demand(
-      int source, ConfidenceConstants confidence, SourceTarget target, double share) {}
+      int source, ConfidenceConstants confidence, PerSumErrorTarget target, double share) {}
 
   private final ConfidenceConstants confidence;
   private final Demand[] demands;
@@ -71,7 +71,7 @@ final class RatioVarianceHistory {
     List<Demand> demands = new ArrayList<>();
     for (Measure measure : query.measures()) {
       int top = output.sourceOf().get(measure.numerator());
-      SourceTarget target = SourceTarget.of(output, measure);
+      PerSumErrorTarget target = PerSumErrorTarget.of(output, measure);
       if (measure.denominator().isEmpty()) {
         demands.add(new Demand(top, ConfidenceConstants.stated(query.confidence()), target, 1));
       } else {

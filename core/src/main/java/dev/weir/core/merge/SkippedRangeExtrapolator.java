@@ -1,8 +1,8 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.BlockEstimate;
 import dev.weir.core.estimate.BlockVarianceEstimator;
 import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.SkippedBlockEstimate;
 import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
@@ -61,7 +61,7 @@ final class SkippedRangeExtrapolator {
   private final int[] mostStrata;
 
   // Scratch space for the current group.
-  private final BlockEstimate[] worths;
+  private final SkippedBlockEstimate[] worths;
   private final double[][] slots;
   private final BitSet[] seenIn;
   private final double[] ratios;
@@ -91,8 +91,8 @@ final class SkippedRangeExtrapolator {
     typicalEvent = new double[termOf.length];
     strayShare = new double[termOf.length];
     mostStrata = new int[termOf.length];
-    worths = new BlockEstimate[compiled.terms().size()];
-    Arrays.setAll(worths, term -> new BlockEstimate());
+    worths = new SkippedBlockEstimate[compiled.terms().size()];
+    Arrays.setAll(worths, term -> new SkippedBlockEstimate());
     slots = new double[termOf.length][samples.slots()];
     seenIn = new BitSet[termOf.length];
     Arrays.setAll(seenIn, source -> new BitSet());
@@ -266,7 +266,7 @@ final class SkippedRangeExtrapolator {
       if (slot == SampledBlockLayout.NONE) {
         slot = readerSlot = ofReader[block];
       }
-      for (BlockEstimate worth : worths) {
+      for (SkippedBlockEstimate worth : worths) {
         worth.read(in);
       }
       for (int i = 0; i < fed; i++) {

@@ -201,7 +201,9 @@ final class LoadShedder {
     decodesAll = decodesAll ? !isBehind || load <= 1 : exactFits;
   }
 
-  /** The {@linkplain HeadStartPlanner level} at which a window's reservoirs should be now. */
+  /**
+   * The {@linkplain ReservoirHeadStartPlanner level} at which a window's reservoirs should be now.
+   */
   double headStart(
       List<PartitionCursor> cursors, long windowMs, long read, boolean keysAreHashed, long nowMs) {
     if (decodesAll || fixedDueMs != null) {
@@ -213,8 +215,9 @@ final class LoadShedder {
     }
     double dueMs = (double) schedule.endMs(windowMs) + USUAL_LAG * (double) schedule.readerLagMs();
     double leftMs = Math.max((double) schedule.roundMs(), dueMs - (double) nowMs);
-    var outlook = new HeadStartPlanner.Outlook((double) read, 1 + left, leftMs, keysAreHashed);
-    return new HeadStartPlanner(throughput).level(outlook);
+    var outlook =
+        new ReservoirHeadStartPlanner.Outlook((double) read, 1 + left, leftMs, keysAreHashed);
+    return new ReservoirHeadStartPlanner(throughput).level(outlook);
   }
 
   /** How many offsets a cursor gets in one round. */
@@ -327,7 +330,7 @@ final class LoadShedder {
     boolean leavesMore =
         cursor.circularSample() != null || (double) cursor.backlog() > quota(cursor);
     var round =
-        new TurnHistory.Round(
+        new PartitionReadTimeShare.Round(
             roundMs, schedule.roundMs(), speedOf(cursor), throughput.idleMs(), isSkipping(nowMs));
     cursor.pace.beginTurn(round, leavesMore, nowMs);
   }

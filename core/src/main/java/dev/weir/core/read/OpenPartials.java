@@ -24,7 +24,10 @@ final class OpenPartials {
     void send(BatchScanner.Output output, boolean isLast);
   }
 
-  /** Chooses the {@linkplain HeadStartPlanner level} at which a window's next partial begins. */
+  /**
+   * Chooses the {@linkplain ReservoirHeadStartPlanner level} at which a window's next partial
+   * begins.
+   */
   interface HeadStart {
     double level(long windowMs, long eventsRead);
   }

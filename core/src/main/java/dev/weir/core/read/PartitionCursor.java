@@ -26,7 +26,7 @@ public final class PartitionCursor {
   private static final long MOST_AHEAD_MS = 60_000;
 
   final PartitionGrowthTracker arrivals = new PartitionGrowthTracker();
-  final TurnHistory pace = new TurnHistory();
+  final PartitionReadTimeShare pace = new PartitionReadTimeShare();
 
   /** How many runs of offsets it has left unread in its window. */
   int gaps;

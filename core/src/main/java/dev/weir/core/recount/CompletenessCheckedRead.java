@@ -1,6 +1,6 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.sample.EventBatch;
 import java.util.Optional;
 import java.util.function.LongFunction;
@@ -29,7 +29,11 @@ public final class CompletenessCheckedRead {
    * @param known by a window's start, the offsets that results show it to have had
    */
   public record Range(
-      int partition, long fromMs, long toMs, long windowMs, LongFunction<WindowExtent> known) {}
+      int partition,
+      long fromMs,
+      long toMs,
+      long windowMs,
+      LongFunction<PartitionWindowOffsets> known) {}
 
   /**
    * Receives the batches. It must discard them if the read ends with an {@link
@@ -45,13 +49,13 @@ public final class CompletenessCheckedRead {
   private final Range range;
   private final Receiver receiver;
   private final long knownStart;
-  private final WindowExtent knownLast;
+  private final PartitionWindowOffsets knownLast;
 
-  private long position = WindowExtent.UNKNOWN_START;
+  private long position = PartitionWindowOffsets.UNKNOWN_START;
   private boolean startIsProven;
 
   /** The range's first offset, once it has been reached. */
-  private long start = WindowExtent.UNKNOWN_START;
+  private long start = PartitionWindowOffsets.UNKNOWN_START;
 
   private long windowMs;
   private boolean done;
@@ -75,7 +79,7 @@ public final class CompletenessCheckedRead {
   }
 
   public boolean isLocated() {
-    return position != WindowExtent.UNKNOWN_START;
+    return position != PartitionWindowOffsets.UNKNOWN_START;
   }
 
   /** The next offset to read, once it is located. */
@@ -156,7 +160,7 @@ public final class CompletenessCheckedRead {
   }
 
   private boolean hasStarted() {
-    return start != WindowExtent.UNKNOWN_START;
+    return start != PartitionWindowOffsets.UNKNOWN_START;
   }
 
   /** Whether live readers closed the range by this offset, so that only stragglers could follow. */

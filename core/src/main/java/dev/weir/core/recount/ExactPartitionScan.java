@@ -1,7 +1,7 @@
 package dev.weir.core.recount;
 
 import dev.weir.core.control.LatestSamplePlans;
-import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
@@ -82,7 +82,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   @Override
   public void finish(long from, long to) {
     long knownStart = range.known().apply(range.fromMs()).from();
-    followsStragglers = knownStart != WindowExtent.UNKNOWN_START && from > knownStart;
+    followsStragglers = knownStart != PartitionWindowOffsets.UNKNOWN_START && from > knownStart;
     position = to;
     if (!started) {
       beginSpan();

@@ -1,6 +1,6 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +17,7 @@ import java.util.random.RandomGenerator;
 public final class NodeRecountQueue {
 
   /** One partition of one request. */
-  public record Task(long requestId, long windowMs, int partition, WindowExtent known) {}
+  public record Task(long requestId, long windowMs, int partition, PartitionWindowOffsets known) {}
 
   /**
    * A coordinator repeats its requests every few seconds. If none has come for this long, there is

@@ -1,7 +1,7 @@
 package dev.weir.core.recount;
 
 import dev.weir.core.merge.MergeDecision;
-import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,27 +58,29 @@ public final class PublishedOffsetRanges {
   }
 
   /** A window's offsets in a partition. It begins where the one before it was closed. */
-  public WindowExtent of(long startMs, int partition) {
+  public PartitionWindowOffsets of(long startMs, int partition) {
     Window window = windows.get(startMs);
-    WindowExtent own =
+    PartitionWindowOffsets own =
         window == null || partition >= window.partitions()
-            ? WindowExtent.UNKNOWN
+            ? PartitionWindowOffsets.UNKNOWN
             : window.extent(partition);
-    WindowExtent before = before(startMs, partition);
-    return new WindowExtent(
+    PartitionWindowOffsets before = before(startMs, partition);
+    return new PartitionWindowOffsets(
         before.closed() ? before.to() : own.from(), Math.max(before.to(), own.to()), own.closed());
   }
 
   /** The previous window's extent, as far as it can be relied on. */
-  private WindowExtent before(long startMs, int partition) {
+  private PartitionWindowOffsets before(long startMs, int partition) {
     Window previous = windows.get(startMs - windowMs);
     if (previous == null || previous.isReplaced) {
-      return WindowExtent.UNKNOWN;
+      return PartitionWindowOffsets.UNKNOWN;
     }
     if (partition >= previous.partitions()) {
-      return WindowExtent.BEFORE_FIRST_OFFSET;
+      return PartitionWindowOffsets.BEFORE_FIRST_OFFSET;
     }
-    return previous.isLossy(partition) ? WindowExtent.UNKNOWN : previous.extent(partition);
+    return previous.isLossy(partition)
+        ? PartitionWindowOffsets.UNKNOWN
+        : previous.extent(partition);
   }
 
   /**
@@ -93,7 +95,7 @@ public final class PublishedOffsetRanges {
             (startMs, window) -> {
               boolean isLost = window.isReplaced;
               for (int partition = 0; partition < window.partitions(); partition++) {
-                WindowExtent before = before(startMs, partition);
+                PartitionWindowOffsets before = before(startMs, partition);
                 boolean followsStragglers =
                     before.closed() && window.extent(partition).from() > before.to();
                 isLost |= window.isLossy(partition) && !followsStragglers;
@@ -122,11 +124,11 @@ public final class PublishedOffsetRanges {
       if (partition >= partitions()) {
         int had = partitions();
         froms = Arrays.copyOf(froms, partition + 1);
-        Arrays.fill(froms, had, froms.length, WindowExtent.UNKNOWN_START);
+        Arrays.fill(froms, had, froms.length, PartitionWindowOffsets.UNKNOWN_START);
         tos = Arrays.copyOf(tos, partition + 1);
         flags = Arrays.copyOf(flags, partition + 1);
       }
-      WindowExtent both = extent(partition).with(used.extent());
+      PartitionWindowOffsets both = extent(partition).with(used.extent());
       froms[partition] = both.from();
       tos[partition] = both.to();
       flags[partition] |= (byte) ((both.closed() ? CLOSED : 0) | (used.lossy() ? LOSSY : 0));
@@ -136,8 +138,9 @@ public final class PublishedOffsetRanges {
       return flags.length;
     }
 
-    WindowExtent extent(int partition) {
-      return new WindowExtent(froms[partition], tos[partition], (flags[partition] & CLOSED) != 0);
+    PartitionWindowOffsets extent(int partition) {
+      return new PartitionWindowOffsets(
+          froms[partition], tos[partition], (flags[partition] & CLOSED) != 0);
     }
 
     boolean isLossy(int partition) {

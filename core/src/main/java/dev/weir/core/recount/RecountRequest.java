@@ -1,6 +1,6 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -14,7 +14,7 @@ import java.util.TreeMap;
  *
  * @param id is new whenever earlier reports of the window no longer count
  */
-public record RecountRequest(long id, long windowMs, Map<Integer, WindowExtent> wanted) {
+public record RecountRequest(long id, long windowMs, Map<Integer, PartitionWindowOffsets> wanted) {
 
   private static final int VERSION = 1;
 
@@ -37,7 +37,7 @@ public record RecountRequest(long id, long windowMs, Map<Integer, WindowExtent> 
     for (int left = in.count(); left > 0; left--) {
       RecountRequest request = new RecountRequest(in.word(), in.number(), new TreeMap<>());
       for (int partitions = in.count(); partitions > 0; partitions--) {
-        request.wanted.put(in.integer(), WindowExtent.read(in));
+        request.wanted.put(in.integer(), PartitionWindowOffsets.read(in));
       }
       requests.add(request);
     }

@@ -12,7 +12,7 @@ import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartialSelection;
-import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.EventBatch;
@@ -87,7 +87,7 @@ class CutInputLogTest {
     runUntil(window(1) + 1000, 1);
 
     assertThat(used(0).lossy()).isTrue();
-    assertThat(used(0).extent()).isEqualTo(WindowExtent.UNKNOWN);
+    assertThat(used(0).extent()).isEqualTo(PartitionWindowOffsets.UNKNOWN);
   }
 
   @Test
@@ -159,7 +159,7 @@ class CutInputLogTest {
   }
 
   private static MergeDecision.Used whole(long from, long to) {
-    return new MergeDecision.Used(0, false, new WindowExtent(from, to, true), false);
+    return new MergeDecision.Used(0, false, new PartitionWindowOffsets(from, to, true), false);
   }
 
   private static final class OnePartition implements OffsetLog {

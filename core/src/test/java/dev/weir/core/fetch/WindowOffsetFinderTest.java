@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.merge.LeaderWindowOffsets;
-import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.sample.EventBatch;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
@@ -45,7 +45,8 @@ class WindowOffsetFinderTest {
     append(BEFORE, INSIDE, INSIDE, AFTER);
 
     assertThat(find(false))
-        .containsEntry(0, new LeaderWindowOffsets(WindowExtent.UNKNOWN_START, 30, 0, true));
+        .containsEntry(
+            0, new LeaderWindowOffsets(PartitionWindowOffsets.UNKNOWN_START, 30, 0, true));
     assertThat(asked).containsExactly("search", "search");
   }
 
@@ -102,7 +103,7 @@ class WindowOffsetFinderTest {
         stub(EventBatch.class, (name, args) -> name.equals("isSound") ? false : unsound(name)));
     append(BEFORE, INSIDE, AFTER);
 
-    assertThat(find(true).get(0).from()).isEqualTo(WindowExtent.UNKNOWN_START);
+    assertThat(find(true).get(0).from()).isEqualTo(PartitionWindowOffsets.UNKNOWN_START);
   }
 
   private static Object unsound(String method) {
@@ -113,7 +114,7 @@ class WindowOffsetFinderTest {
   void anEdgeAtTheStartOfWhatRetentionLeftProvesNothing() {
     append(INSIDE, INSIDE, AFTER);
     logStart = 10;
-    assertThat(find(true).get(0).from()).isEqualTo(WindowExtent.UNKNOWN_START);
+    assertThat(find(true).get(0).from()).isEqualTo(PartitionWindowOffsets.UNKNOWN_START);
   }
 
   @Test

@@ -17,7 +17,7 @@ class CountingTest {
 
   private static final long CUTOFF_MS =
       new DeadlineSchedule(Toy.COMPILED.job()).cutoffMs(window(0));
-  private static final long NO_START = WindowExtent.UNKNOWN_START;
+  private static final long NO_START = PartitionWindowOffsets.UNKNOWN_START;
 
   private final Merger merger =
       new Merger(
@@ -68,7 +68,8 @@ class CountingTest {
     assertThat(sum(0).estimate()).isBetween(read * 1.05, read * 1.06);
     assertThat(sum(0).high()).isBetween(2 * Toy.sum(0, 100), 1.5 * read);
     assertThat(merger.draft(window(0)).decision().used().get(1))
-        .isEqualTo(new MergeDecision.Used(1, false, new WindowExtent(0, 100, true), true));
+        .isEqualTo(
+            new MergeDecision.Used(1, false, new PartitionWindowOffsets(0, 100, true), true));
   }
 
   @Test

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
-import dev.weir.core.merge.WindowExtent;
 import dev.weir.core.sample.EventBatch;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -76,7 +76,7 @@ class BillTest {
   @Test
   void aPartitionThatWasAddedBeginsAtItsFirstOffsetThoughNoReaderReportedIt() {
     published(1, closed(0, 10));
-    published(2, closed(10, 20), WindowExtent.UNKNOWN);
+    published(2, closed(10, 20), PartitionWindowOffsets.UNKNOWN);
 
     assertThat(known.of(window(2), 1).from()).isZero();
   }
@@ -102,16 +102,16 @@ class BillTest {
         new PublishedOffsetRanges.Input(topicId, isOriginal, 2));
   }
 
-  private static WindowExtent closed(long from, long to) {
-    return new WindowExtent(from, to, true);
+  private static PartitionWindowOffsets closed(long from, long to) {
+    return new PartitionWindowOffsets(from, to, true);
   }
 
-  private void published(int window, WindowExtent... extents) {
+  private void published(int window, PartitionWindowOffsets... extents) {
     known.add(decision(window, TOPIC, false, extents));
   }
 
   private static MergeDecision decision(
-      int window, String topicId, boolean lossy, WindowExtent... extents) {
+      int window, String topicId, boolean lossy, PartitionWindowOffsets... extents) {
     List<MergeDecision.Used> used =
         IntStream.range(0, extents.length)
             .mapToObj(p -> new MergeDecision.Used(p, lossy, extents[p], false))

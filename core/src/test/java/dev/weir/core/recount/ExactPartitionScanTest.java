@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Toy;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.WindowExtent;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
@@ -57,7 +57,7 @@ class ExactPartitionScanTest {
 
   @Test
   void whatLiveReadersProvedNeedsNoBlockOutsideTheWindow() {
-    ExactPartitionScan scan = scan(new WindowExtent(10, 20, true));
+    ExactPartitionScan scan = scan(new PartitionWindowOffsets(10, 20, true));
     scan.read().located(10, 10, true);
     take(scan, block(10, 20, INSIDE));
     assertThat(scan.read().isAtKnownEnd()).isTrue();
@@ -77,7 +77,7 @@ class ExactPartitionScanTest {
 
   @Test
   void aWindowThatIsKnownToBeEmptyNeedsNoReadingEvenIfAllElseHasExpired() {
-    ExactPartitionScan scan = scan(new WindowExtent(10, 10, true));
+    ExactPartitionScan scan = scan(new PartitionWindowOffsets(10, 10, true));
     scan.read().located(50, 50, true);
 
     assertThat(scan.read().isDone()).isTrue();
@@ -96,7 +96,7 @@ class ExactPartitionScanTest {
 
   @Test
   void theWindowAfterStragglersStaysOpen() {
-    ExactPartitionScan scan = scan(new WindowExtent(10, 10, false));
+    ExactPartitionScan scan = scan(new PartitionWindowOffsets(10, 10, false));
     scan.read().located(15, 0, true);
 
     assertLost(scan, block(10, 15, BEFORE), block(15, 20, INSIDE), block(20, 21, AFTER));
@@ -126,7 +126,7 @@ class ExactPartitionScanTest {
   @Test
   void aWindowThatBeginsBeforeItsKnownStartIsInAnotherLog() {
     assertLost(known(10, 30, true), block(5, 30, INSIDE));
-    ExactPartitionScan early = scan(new WindowExtent(10, 30, true));
+    ExactPartitionScan early = scan(new PartitionWindowOffsets(10, 30, true));
     early.read().located(5, 0, true);
     assertLost(early, block(0, 5, BEFORE), block(5, 30, INSIDE));
   }
@@ -185,20 +185,20 @@ class ExactPartitionScanTest {
     }
   }
 
-  private ExactPartitionScan scan(WindowExtent known) {
+  private ExactPartitionScan scan(PartitionWindowOffsets known) {
     var task = new NodeRecountQueue.Task(1, window(1), 0, known);
     return new ExactPartitionScan(Toy.scanning(Toy.COMPILED), task, 7, partials::addAll);
   }
 
   /** One whose search found the start that live readers did. */
   private ExactPartitionScan known(long from, long to, boolean closed) {
-    ExactPartitionScan scan = scan(new WindowExtent(from, to, closed));
+    ExactPartitionScan scan = scan(new PartitionWindowOffsets(from, to, closed));
     scan.read().located(from, 0, true);
     return scan;
   }
 
   private ExactPartitionScan located(long offset, long logStart, boolean originalTopic) {
-    ExactPartitionScan scan = scan(WindowExtent.UNKNOWN);
+    ExactPartitionScan scan = scan(PartitionWindowOffsets.UNKNOWN);
     scan.read().located(offset, logStart, originalTopic);
     return scan;
   }

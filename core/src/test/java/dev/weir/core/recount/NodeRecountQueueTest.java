@@ -2,7 +2,7 @@ package dev.weir.core.recount;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.merge.WindowExtent;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -11,8 +11,8 @@ import org.junit.jupiter.api.Test;
 
 class NodeRecountQueueTest {
 
-  private static final Map<Integer, WindowExtent> BOTH =
-      Map.of(0, WindowExtent.UNKNOWN, 1, new WindowExtent(3, 9, true));
+  private static final Map<Integer, PartitionWindowOffsets> BOTH =
+      Map.of(0, PartitionWindowOffsets.UNKNOWN, 1, new PartitionWindowOffsets(3, 9, true));
   private static final List<RecountRequest> REQUESTS =
       RecountRequest.parse(
               RecountRequest.toBytes(

@@ -17,11 +17,11 @@ import dev.weir.core.job.Stratum;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.WindowExtent;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.RecountBacklog;
@@ -58,7 +58,7 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
             0,
             MergeDecision.METHOD,
             "topic",
-            List.of(new MergeDecision.Used(0, false, WindowExtent.UNKNOWN, false)),
+            List.of(new MergeDecision.Used(0, false, PartitionWindowOffsets.UNKNOWN, false)),
             List.of(1L),
             10,
             PriorWindowEvidence.none(Toy.COMPILED),
@@ -69,7 +69,8 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
     Job job = Toy.COMPILED.job();
     RecountBacklog backlog = new RecountBacklog(w -> job, 1, window(0), "id");
     backlog.saw(window(1), 0, RecountBacklog.Need.OPEN, 5);
-    RecountRequest request = new RecountRequest(1, window(1), Map.of(0, WindowExtent.UNKNOWN));
+    RecountRequest request =
+        new RecountRequest(1, window(1), Map.of(0, PartitionWindowOffsets.UNKNOWN));
     PartitionRecountReport report =
         new PartitionRecountReport(1, 0, 2, Optional.of(UnrecountableReason.INPUT_LOST));
     var largest = new LargestEvents(List.of(new LargestEvents.OfGroup(1, 2, 30, 400, 50)));

@@ -2,8 +2,8 @@ package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.CutTable;
 import dev.weir.engine.InputConnection;
-import dev.weir.engine.InputSetup;
 import dev.weir.engine.InputSource;
+import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.WorkerThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,11 +18,11 @@ public final class ArrivalWindowInput implements InputSource {
   private static final long CUT_PROPAGATION_MS = 100;
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
-  private final InputSetup setup;
+  private final InputSourceConfig setup;
   private InputOffsets offsets;
   private CutsTopic cuts;
 
-  private ArrivalWindowInput(InputSetup setup) {
+  private ArrivalWindowInput(InputSourceConfig setup) {
     this.setup = setup;
   }
 
@@ -30,7 +30,7 @@ public final class ArrivalWindowInput implements InputSource {
    * Returns once the boundaries that have been missed so far are cut, since until then no later
    * window can be read.
    */
-  public static ArrivalWindowInput open(InputSetup setup) {
+  public static ArrivalWindowInput open(InputSourceConfig setup) {
     ArrivalWindowInput input = new ArrivalWindowInput(setup);
     try {
       input.start();

@@ -5,7 +5,7 @@ import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.CutTable;
 import dev.weir.core.cut.PartitionCuts;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.engine.InputSetup;
+import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.InputOffsets.Description;
@@ -43,7 +43,7 @@ final class BoundaryCutter implements WorkerThread.Task {
 
   private long boundaryMs;
 
-  BoundaryCutter(InputSetup setup, InputOffsets offsets, CutsTopic cuts) {
+  BoundaryCutter(InputSourceConfig setup, InputOffsets offsets, CutsTopic cuts) {
     node = setup.node();
     clock = setup.clock();
     this.offsets = offsets;

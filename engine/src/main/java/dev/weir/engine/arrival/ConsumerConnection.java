@@ -7,7 +7,7 @@ import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.engine.InputConnection;
-import dev.weir.engine.InputSetup;
+import dev.weir.engine.InputSourceConfig;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,7 +21,7 @@ import org.apache.kafka.common.errors.InterruptException;
 /** One thread's way to a topic with windows by arrival: a consumer, and the node's admin client. */
 final class ConsumerConnection implements InputConnection, OffsetLog {
 
-  private final InputSetup setup;
+  private final InputSourceConfig setup;
   private final InputOffsets offsets;
   private final CutsTopic cuts;
   private final CutInputLog log;
@@ -32,7 +32,7 @@ final class ConsumerConnection implements InputConnection, OffsetLog {
   private final Map<Integer, Extent> lastExtents = new HashMap<>();
   private ConsumerFetcher fetcher;
 
-  ConsumerConnection(InputSetup setup, InputOffsets offsets, CutsTopic cuts) {
+  ConsumerConnection(InputSourceConfig setup, InputOffsets offsets, CutsTopic cuts) {
     this.setup = setup;
     this.offsets = offsets;
     this.cuts = cuts;

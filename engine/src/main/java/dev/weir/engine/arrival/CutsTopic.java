@@ -3,7 +3,7 @@ package dev.weir.engine.arrival;
 import dev.weir.core.cut.Cut;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.CutTable;
-import dev.weir.engine.InputSetup;
+import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -42,7 +42,7 @@ final class CutsTopic implements WorkerThread.Task {
 
   private long firstBoundaryMs = Long.MAX_VALUE;
 
-  CutsTopic(InputSetup setup) {
+  CutsTopic(InputSourceConfig setup) {
     KafkaSettings kafka = setup.kafka();
     schedule =
         new CutSchedule(

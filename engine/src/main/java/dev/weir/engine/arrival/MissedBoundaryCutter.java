@@ -5,7 +5,7 @@ import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.CutTable;
 import dev.weir.core.cut.TimestampSearch;
 import dev.weir.core.cut.TimestampSearch.Stamp;
-import dev.weir.engine.InputSetup;
+import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
@@ -89,7 +89,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
 
   private TimestampProbe probe;
 
-  MissedBoundaryCutter(InputSetup setup, InputOffsets offsets, CutsTopic cuts) {
+  MissedBoundaryCutter(InputSourceConfig setup, InputOffsets offsets, CutsTopic cuts) {
     node = setup.node();
     kafka = setup.kafka();
     clock = setup.clock();

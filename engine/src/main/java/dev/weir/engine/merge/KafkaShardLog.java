@@ -12,7 +12,7 @@ import dev.weir.core.merge.Result;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
-import dev.weir.kafka.log.KafkaConventions;
+import dev.weir.kafka.log.KafkaInternalRules;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -147,7 +147,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     }
     broker = leader;
     if (publisher == null) {
-      String address = KafkaConventions.address(leader);
+      String address = KafkaInternalRules.address(leader);
       publisher = TransactionalPublisher.open(context, context.kafka().at(address), shard);
       publisher.prepare(context.compiled().job().composes());
     }

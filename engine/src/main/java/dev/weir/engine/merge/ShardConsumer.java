@@ -11,7 +11,7 @@ import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.log.KafkaConventions;
+import dev.weir.kafka.log.KafkaInternalRules;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -112,7 +112,7 @@ final class ShardConsumer implements AutoCloseable {
           "Reading shard {} afresh, since broker {} leads it", ledger.partition(), leader.id());
       restartedFrom = leader;
       close();
-      connect(KafkaConventions.address(leader));
+      connect(KafkaInternalRules.address(leader));
     }
   }
 

@@ -2,16 +2,16 @@ package dev.weir.engine.node;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.InputSettingsWatcher;
-import dev.weir.engine.InputSetup;
 import dev.weir.engine.InputSource;
+import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeNote;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.group.GroupMembership;
@@ -133,7 +133,7 @@ public final class Node implements AutoCloseable {
       NodeContext context = context(options, admin, producer, meters, retrier);
       work(context, options, bootstrap.sessionTimeoutMs(), request);
       closers.push(
-          context.start("topics", new JobTopicWatcher(context, bootstrap.ownTopics()))::abandon);
+          context.start("topics", new JobTopicRepairLoop(context, bootstrap.ownTopics()))::abandon);
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
   }
@@ -152,7 +152,7 @@ public final class Node implements AutoCloseable {
     Job job = history.get().job(latest);
     InputSettingsWatcher input = new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
     closers.push(new WorkerThread("input", input, failure)::abandon);
-    var setup = new InputSetup(kafka, history, clock, input, options.name(), failure);
+    var setup = new InputSourceConfig(kafka, history, clock, input, options.name(), failure);
     InputSource source =
         retrier.waitFor("Kafka to serve the input", () -> InputSources.open(setup));
     closers.push(source::close);
@@ -177,7 +177,7 @@ public final class Node implements AutoCloseable {
 
   private void work(
       NodeContext context, Options options, int sessionTimeoutMs, StartupJobFileHandler request) {
-    CpuLimit cpu = new CpuLimit(options.cpus());
+    ReaderCpuBudget cpu = new ReaderCpuBudget(options.cpus());
     GroupMembership.Offer offer =
         new GroupMembership.Offer(
             cpu.cpus(),

@@ -1,10 +1,10 @@
 package dev.weir.engine.node;
 
 import dev.weir.core.read.Reader;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeStatus;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.node.Pipelines.Total;
@@ -40,7 +40,7 @@ final class NodeMetrics implements WorkerThread.Task {
   private final String process = "pid " + ProcessHandle.current().pid() + " on " + host();
   private final NodeContext context;
   private final List<String> roles;
-  private final CpuLimit cpu;
+  private final ReaderCpuBudget cpu;
   private final Pipelines pipelines;
   private final IntSupplier asksFor;
 
@@ -56,7 +56,7 @@ final class NodeMetrics implements WorkerThread.Task {
   NodeMetrics(
       NodeContext context,
       List<String> roles,
-      CpuLimit cpu,
+      ReaderCpuBudget cpu,
       Pipelines pipelines,
       IntSupplier asksFor) {
     this.context = context;

@@ -1,8 +1,8 @@
 package dev.weir.engine.node;
 
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.DecodeCapacityProbe;
@@ -37,7 +37,7 @@ final class Pipeline implements LivePipelineState, AutoCloseable {
   Pipeline(
       NodeContext node,
       JobManifest version,
-      CpuLimit cpu,
+      ReaderCpuBudget cpu,
       GroupMembership.Offer offer,
       boolean isWarm) {
     Producer<byte[], byte[]> control = RetryingProducers.forControl(node.kafka());
@@ -66,7 +66,7 @@ final class Pipeline implements LivePipelineState, AutoCloseable {
     closers.push(context.start("capacity", capacity)::abandon);
   }
 
-  private void startRescue(boolean reads, CpuLimit cpu) {
+  private void startRescue(boolean reads, ReaderCpuBudget cpu) {
     closers.push(
         context.start("rescue-planner", new RescuePlannerTask(context, replicas, plans))::close);
     if (reads) {

@@ -3,11 +3,11 @@ package dev.weir.engine.node;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Reader;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.group.GroupMembership;
@@ -48,7 +48,7 @@ final class Pipelines implements WorkerThread.Task, AutoCloseable {
   private static final long RESULT_PATIENCE_MS = 1500;
 
   private final NodeContext node;
-  private final CpuLimit cpu;
+  private final ReaderCpuBudget cpu;
   private final GroupMembership.Offer offer;
   private final CompletableFuture<Void> available = new CompletableFuture<>();
   private final Set<Integer> seenFinished = new HashSet<>();
@@ -83,7 +83,7 @@ final class Pipelines implements WorkerThread.Task, AutoCloseable {
   }
 
   /** Starts those that are due now. */
-  Pipelines(NodeContext node, CpuLimit cpu, GroupMembership.Offer offer) {
+  Pipelines(NodeContext node, ReaderCpuBudget cpu, GroupMembership.Offer offer) {
     this.node = node;
     this.cpu = cpu;
     this.offer = offer;

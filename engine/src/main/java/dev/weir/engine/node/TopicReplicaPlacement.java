@@ -5,7 +5,7 @@ import static dev.weir.kafka.KafkaFutures.await;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
-import dev.weir.kafka.log.KafkaConventions;
+import dev.weir.kafka.log.KafkaInternalRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -87,7 +87,7 @@ final class TopicReplicaPlacement {
         Map<Integer, List<Integer>> homes = new HashMap<>();
         for (int shard = 0; shard < shards; shard++) {
           int partition =
-              KafkaConventions.transactionLogPartition(topics.transactionalId(shard), log.size());
+              KafkaInternalRules.transactionLogPartition(topics.transactionalId(shard), log.size());
           homes.put(shard, replicasOf(log.get(partition)));
         }
         return homes.get(0).size() == replicas ? homes : Map.of();

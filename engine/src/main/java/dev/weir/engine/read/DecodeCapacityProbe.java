@@ -9,9 +9,9 @@ import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import dev.weir.query.Decoders;
 import java.lang.management.ManagementFactory;
@@ -63,7 +63,7 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   private static final double LEAST_IDLE_SHARE = 0.2;
 
   private final NodeContext context;
-  private final CpuLimit cpu;
+  private final ReaderCpuBudget cpu;
   private final Supplier<Collection<Integer>> partitions;
   private final BooleanSupplier isQuietMoment;
   private final Deque<Double> measuredNs = new ArrayDeque<>();
@@ -75,7 +75,7 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
 
   public DecodeCapacityProbe(
       NodeContext context,
-      CpuLimit cpu,
+      ReaderCpuBudget cpu,
       Supplier<Collection<Integer>> partitions,
       BooleanSupplier isQuietMoment) {
     this.context = context;

@@ -3,8 +3,8 @@ package dev.weir.engine.read;
 import dev.weir.core.job.Job;
 import dev.weir.engine.AcknowledgementClock;
 import dev.weir.engine.BrokerClock;
-import dev.weir.engine.InputSetup;
 import dev.weir.engine.InputSource;
+import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.arrival.ArrivalWindowInput;
 import dev.weir.kafka.KafkaSettings;
@@ -24,7 +24,7 @@ public final class InputSources {
         : new BrokerClock(kafka, admin, topics, job.topic(), job.windowLengthMs());
   }
 
-  public static InputSource open(InputSetup setup) {
+  public static InputSource open(InputSourceConfig setup) {
     if (setup.first().byArrival()) {
       return ArrivalWindowInput.open(setup);
     }

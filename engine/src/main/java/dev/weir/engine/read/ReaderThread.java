@@ -12,10 +12,10 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
 import dev.weir.core.sample.BatchScanner;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
 import dev.weir.query.Decoders;
@@ -51,7 +51,7 @@ final class ReaderThread implements WorkerThread.Task {
    * @param onSaved hears of checkpoints that may be committed
    */
   record Shared(
-      CpuLimit cpu,
+      ReaderCpuBudget cpu,
       IntSupplier readerThreads,
       Supplier<LatestSamplePlans> plans,
       BooleanSupplier publishes,
@@ -66,8 +66,8 @@ final class ReaderThread implements WorkerThread.Task {
   private final KafkaReaderOutbox outbox;
   private final Reader reader;
   private final InputFeed feed;
-  private final WindowCloseTimer closes;
-  private final ReaderDutyCycle meter;
+  private final WindowReadDelayMeter closes;
+  private final ReaderCpuMeterAndThrottle meter;
   private final Queue<Runnable> inbox = new ConcurrentLinkedQueue<>();
 
   private volatile Reader.Stats stats;
@@ -79,7 +79,7 @@ final class ReaderThread implements WorkerThread.Task {
     Job job = context.compiled().job();
     clock = context.clock();
     endMs = context::endMs;
-    meter = new ReaderDutyCycle(shared.cpu());
+    meter = new ReaderCpuMeterAndThrottle(shared.cpu());
     input = context.source().connect();
     outbox = new KafkaReaderOutbox(context, shared.onSaved(), input::wakeUp, shared.outboxBytes());
     Decoder decoder = Decoders.of(job);
@@ -103,8 +103,8 @@ final class ReaderThread implements WorkerThread.Task {
     stats = reader.stats();
     LongUnaryOperator liveWindow =
         context.exact() ? nowMs -> 0 : new DeadlineSchedule(job)::liveWindow;
-    var source = new WindowCloseTimer.Source(this::windows, this::leaderOf, liveWindow);
-    closes = new WindowCloseTimer(job, clock.nowMs(), context.closeTimes(), source);
+    var source = new WindowReadDelayMeter.Source(this::windows, this::leaderOf, liveWindow);
+    closes = new WindowReadDelayMeter(job, clock.nowMs(), context.closeTimes(), source);
   }
 
   private Map<Integer, Long> windows() {

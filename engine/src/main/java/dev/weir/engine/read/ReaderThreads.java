@@ -7,8 +7,8 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,7 +66,7 @@ public final class ReaderThreads implements AutoCloseable {
    */
   public ReaderThreads(
       NodeContext context,
-      CpuLimit cpu,
+      ReaderCpuBudget cpu,
       Supplier<LatestSamplePlans> plans,
       BooleanSupplier publishes) {
     this.context = context;

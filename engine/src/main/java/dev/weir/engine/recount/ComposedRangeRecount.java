@@ -1,6 +1,6 @@
 package dev.weir.engine.recount;
 
-import dev.weir.core.compose.ExactWindows;
+import dev.weir.core.compose.ExactComposedWindows;
 import dev.weir.core.job.Composition;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -23,14 +23,14 @@ public final class ComposedRangeRecount {
   private final JobHistory history;
   private final Job job;
   private final Query query;
-  private final ExactWindows windows;
+  private final ExactComposedWindows windows;
 
   /** For the windows that start in [fromMs, toMs), as a query of this job defines them. */
   public ComposedRangeRecount(JobHistory history, Job job, Query query, long fromMs, long toMs) {
     this.history = history;
     this.job = job;
     this.query = query;
-    windows = new ExactWindows(query.composition().orElseThrow(), fromMs, toMs);
+    windows = new ExactComposedWindows(query.composition().orElseThrow(), fromMs, toMs);
     if (windows.isEmpty()) {
       throw new SetupException("No window starts between --from and --to. Give a longer range.");
     }
@@ -70,7 +70,7 @@ public final class ComposedRangeRecount {
                         .formatted(query.name(), Instant.ofEpochMilli(version.firstWindowMs()))));
   }
 
-  public List<ExactWindows.Period> periods(ExactTotals totals) {
+  public List<ExactComposedWindows.Period> periods(ExactTotals totals) {
     return windows.periods(job, totals);
   }
 }

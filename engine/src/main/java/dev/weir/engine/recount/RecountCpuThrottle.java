@@ -2,8 +2,8 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Reader;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.LogClock;
+import dev.weir.engine.ReaderCpuBudget;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.function.Supplier;
@@ -40,14 +40,14 @@ final class RecountCpuThrottle {
   private static final long QUIET_BEFORE_CLOSE_MS = 100;
 
   private final LogClock clock;
-  private final CpuLimit cpu;
+  private final ReaderCpuBudget cpu;
   private final Supplier<LivePipelineState> live;
 
   private long filledNs = System.nanoTime();
   private double creditNs;
   private long shedMs;
 
-  RecountCpuThrottle(LogClock clock, CpuLimit cpu, Supplier<LivePipelineState> live) {
+  RecountCpuThrottle(LogClock clock, ReaderCpuBudget cpu, Supplier<LivePipelineState> live) {
     this.clock = clock;
     this.cpu = cpu;
     this.live = live;

@@ -1,7 +1,7 @@
 package dev.weir.engine.recount;
 
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -18,7 +18,7 @@ public final class RecountThreads implements AutoCloseable {
   private final NodeContext context;
   private final boolean merges;
   private final boolean reads;
-  private final CpuLimit cpu;
+  private final ReaderCpuBudget cpu;
   private final Supplier<LivePipelineState> live;
 
   /** The same threads serve every version of the job. */
@@ -26,7 +26,7 @@ public final class RecountThreads implements AutoCloseable {
       NodeContext context,
       boolean merges,
       boolean reads,
-      CpuLimit cpu,
+      ReaderCpuBudget cpu,
       Supplier<LivePipelineState> live) {
     this.context = context;
     this.merges = merges;
@@ -41,7 +41,7 @@ public final class RecountThreads implements AutoCloseable {
       return;
     }
     RecountCpuThrottle throttle = new RecountCpuThrottle(context.clock(), cpu, live);
-    FunctionCounter.builder("weir.recount.cpu.seconds", cpu, CpuLimit::backgroundSeconds)
+    FunctionCounter.builder("weir.recount.cpu.seconds", cpu, ReaderCpuBudget::backgroundSeconds)
         .description("CPU time spent on recounts")
         .register(context.meters());
     if (merges) {
@@ -56,7 +56,7 @@ public final class RecountThreads implements AutoCloseable {
       RecountRequestFollower requests = new RecountRequestFollower(context);
       workers.add(context.start("recount-requests", requests));
       for (int i = 0; i < Math.min(MOST_READERS, RecountCpuThrottle.MOST_SHARE * cpu.cpus()); i++) {
-        var reader = new RecountReader(context, live, throttle, requests, events);
+        var reader = new RecountScanTask(context, live, throttle, requests, events);
         workers.add(context.start("recount-" + i, reader));
       }
     }

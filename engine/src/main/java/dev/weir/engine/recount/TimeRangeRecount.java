@@ -10,8 +10,8 @@ import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputSettingsWatcher;
-import dev.weir.engine.InputSetup;
 import dev.weir.engine.InputSource;
+import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
@@ -123,7 +123,7 @@ public final class TimeRangeRecount {
         var settings = new InputSettingsWatcher(kafka, admin, job.topic(), manifest, clock);
         settings.look();
         var setup =
-            new InputSetup(
+            new InputSourceConfig(
                 kafka,
                 new JobHistoryFollower(kafka, new TopicNames(job.namespace()), history),
                 clock,

@@ -7,8 +7,8 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.LargestEvents;
 import dev.weir.core.merge.PartialSelection;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.WindowExtent;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.PartitionRecountReport;
 import dev.weir.core.recount.PublishedOffsetRanges;
@@ -48,7 +48,7 @@ final class WindowRecountState {
   private final long windowMs;
   private final String inputId;
   private final long requestId = ThreadLocalRandom.current().nextLong();
-  private final Map<Integer, WindowExtent> wanted = new TreeMap<>();
+  private final Map<Integer, PartitionWindowOffsets> wanted = new TreeMap<>();
 
   /** For each reported partition, the id that marks its partials. */
   private final Map<Integer, Long> spanIds = new TreeMap<>();

@@ -6,8 +6,8 @@ import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.read.ReaderThreads;
 import java.util.ArrayList;
@@ -32,7 +32,10 @@ final class DryRun implements AutoCloseable {
   private final BlockingQueue<byte[]> partials = new ArrayBlockingQueue<>(MOST_PARTIALS);
 
   DryRun(
-      NodeContext real, CpuLimit cpu, Supplier<LatestSamplePlans> plans, List<Integer> partitions) {
+      NodeContext real,
+      ReaderCpuBudget cpu,
+      Supplier<LatestSamplePlans> plans,
+      List<Integer> partitions) {
     context = real.withProducer(new DiscardingProducer(this::keep));
     readerThreads = new ReaderThreads(context, cpu, plans, () -> false);
     Checkpoint now = Checkpoint.startOf(context.compiled().job().windowOf(context.clock().nowMs()));

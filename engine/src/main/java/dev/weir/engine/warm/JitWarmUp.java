@@ -2,8 +2,8 @@ package dev.weir.engine.warm;
 
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.DeadlineSchedule;
-import dev.weir.engine.CpuLimit;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import java.lang.management.ManagementFactory;
 import java.util.List;
@@ -40,7 +40,7 @@ public final class JitWarmUp implements WorkerThread.Task {
   private static final long LONGEST_WAIT_FOR_CLOSE_MS = 10_000;
 
   private final NodeContext context;
-  private final CpuLimit cpu;
+  private final ReaderCpuBudget cpu;
   private final Supplier<LatestSamplePlans> plans;
   private final DeadlineSchedule schedule;
   private final long startedMs;
@@ -56,7 +56,7 @@ public final class JitWarmUp implements WorkerThread.Task {
 
   /** A node that is warm from an earlier version of the job stays so. */
   public JitWarmUp(
-      NodeContext context, CpuLimit cpu, Supplier<LatestSamplePlans> plans, boolean isWarm) {
+      NodeContext context, ReaderCpuBudget cpu, Supplier<LatestSamplePlans> plans, boolean isWarm) {
     this.context = context;
     this.cpu = cpu;
     this.plans = plans;

@@ -1,6 +1,6 @@
 package dev.weir.engine.warm;
 
-import dev.weir.engine.CpuLimit;
+import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import dev.weir.query.json.VectorApiSwitch;
 import java.lang.management.ManagementFactory;
@@ -25,11 +25,11 @@ public final class VectorWarmUp implements WorkerThread.Task {
   /** A JVM that has not compiled the loop after this much practice never will. */
   private static final long MOST_CPU_NS = 2_000_000_000L;
 
-  private final CpuLimit cpu;
+  private final ReaderCpuBudget cpu;
   private final BooleanSupplier isQuietMoment;
   private long spentNs;
 
-  public VectorWarmUp(CpuLimit cpu, BooleanSupplier isQuietMoment) {
+  public VectorWarmUp(ReaderCpuBudget cpu, BooleanSupplier isQuietMoment) {
     this.cpu = cpu;
     this.isQuietMoment = isQuietMoment;
   }

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
-import dev.weir.core.compose.ExactWindows;
+import dev.weir.core.compose.ExactComposedWindows;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.Result;
@@ -375,7 +375,7 @@ class ComposedWindowsTest {
             .filter(each -> fromMs <= each.result().windowMs() && each.result().windowMs() < toMs)
             .toList();
 
-    List<ExactWindows.Period> periods = stream.recount(fromMs, toMs);
+    List<ExactComposedWindows.Period> periods = stream.recount(fromMs, toMs);
 
     assertThat(periods).isNotEmpty().hasSameSizeAs(windows);
     for (int i = 0; i < periods.size(); i++) {

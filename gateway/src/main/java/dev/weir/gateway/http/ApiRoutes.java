@@ -66,7 +66,7 @@ record ApiRoutes(
         yield exchange -> streams.subscribe(view, exchange);
       }
       default -> {
-        GroupSelection selection = GroupSelection.take(job, query, params, access);
+        AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
         yield exchange -> streams.subscribe(selection, exchange);
       }
     };

@@ -5,8 +5,8 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
+import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
-import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.ShardRows;
 import dev.weir.gateway.store.WindowResult;
@@ -43,7 +43,7 @@ public final class CsvFormat {
     body.then(out -> out.writeRaw(header.toString()));
   }
 
-  static ChunkedBody windows(List<WindowResult> windows, GroupSelection selection) {
+  static ChunkedBody windows(List<WindowResult> windows, AuthorizedGroupFilter selection) {
     boolean selective = selection.query().isSelective();
     List<String> names = selection.query().columns().stream().map(ResultColumn::name).toList();
     CsvFormat csv = new CsvFormat(selection.fields(), names, selective);
@@ -87,7 +87,7 @@ public final class CsvFormat {
         });
   }
 
-  private StringJoiner start(long fromMs, long toMs, GroupValues group) {
+  private StringJoiner start(long fromMs, long toMs, GroupKeyValues group) {
     StringJoiner line = newLine();
     line.add(Instant.ofEpochMilli(fromMs).toString()).add(Instant.ofEpochMilli(toMs).toString());
     for (int position = 0; position < fields.size(); position++) {

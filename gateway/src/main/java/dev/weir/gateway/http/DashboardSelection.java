@@ -5,7 +5,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.GroupFilter;
-import dev.weir.gateway.store.GroupValues;
+import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.ResultStore;
 import java.util.Collections;
 import java.util.Optional;
@@ -18,7 +18,8 @@ import java.util.function.LongFunction;
  * @param covered every group that the token may see
  * @param pick the value, as a group of one field; of none if the query has no group fields
  */
-record DashboardSelection(GroupSelection covered, GroupValues pick, WindowRange.Asked period) {
+record DashboardSelection(
+    AuthorizedGroupFilter covered, GroupKeyValues pick, WindowRange.Asked period) {
 
   private static final long QUARTER_HOUR_MS = 15 * 60_000;
 
@@ -27,27 +28,27 @@ record DashboardSelection(GroupSelection covered, GroupValues pick, WindowRange.
     Optional<String> pick = params.one("pick");
     WindowRange.Asked period = WindowRange.Asked.takeLast(params).orToday();
     params.rejectRest();
-    GroupSelection covered = GroupSelection.take(job, query, params, access);
+    AuthorizedGroupFilter covered = AuthorizedGroupFilter.take(job, query, params, access);
     if (pick.isPresent() == covered.fields().isEmpty()) {
       throw ApiError.badRequest("Give 'pick' a value of the first group field, if there is one.");
     }
     if (pick.isEmpty()) {
-      return new DashboardSelection(covered, new GroupValues(), period);
+      return new DashboardSelection(covered, new GroupKeyValues(), period);
     }
     if (covered.filter().allowedAt(0).filter(own -> !own.contains(pick.get())).isPresent()) {
       throw ApiError.forbidden("Your token does not cover that. Pick one that it does.");
     }
     return new DashboardSelection(
-        covered, new GroupValues(pick.get().isEmpty() ? null : pick.get()), period);
+        covered, new GroupKeyValues(pick.get().isEmpty() ? null : pick.get()), period);
   }
 
   /** The rows that its stream carries. */
-  GroupSelection picked() {
+  AuthorizedGroupFilter picked() {
     if (pick.size() == 0) {
       return covered;
     }
     GroupFilter filter = covered.filter().and(0, Collections.singleton(pick.value(0)));
-    return new GroupSelection(covered.query(), covered.fields(), filter, covered.access());
+    return new AuthorizedGroupFilter(covered.query(), covered.fields(), filter, covered.access());
   }
 
   /** The token's limits on all but the first field. Most tokens have none, and share their sums. */

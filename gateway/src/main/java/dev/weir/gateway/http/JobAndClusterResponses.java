@@ -93,20 +93,20 @@ final class JobAndClusterResponses {
         currency.map(Currency::getCurrencyCode).orElse(null),
         job.recounts().name().toLowerCase(Locale.ROOT),
         job.queries().stream()
-            .filter(query -> GroupSelection.mayRead(job, query, access))
+            .filter(query -> AuthorizedGroupFilter.mayRead(job, query, access))
             .map(query -> query(job, query, access))
             .toList());
   }
 
   private static QueryView query(Job job, Query query, AccessRights access) {
-    List<String> groupBy = GroupSelection.names(job, query);
+    List<String> groupBy = AuthorizedGroupFilter.names(job, query);
     List<Measure> totalled = new TotalsRules(job, query).measures();
     return new QueryView(
         query.name(),
         groupBy,
         query.columns().stream().map(column -> column(job, column, totalled)).toList(),
         ResultsApi.breakdowns(job, query, access).stream()
-            .flatMap(other -> GroupSelection.names(job, other).stream())
+            .flatMap(other -> AuthorizedGroupFilter.names(job, other).stream())
             .filter(name -> !groupBy.contains(name))
             .distinct()
             .toList(),

@@ -11,8 +11,8 @@ import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CumulativeSeries;
+import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
-import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.ShardRows;
 import dev.weir.gateway.store.WindowCountsByCertainty;
@@ -33,7 +33,8 @@ final class JsonFormat {
 
   private JsonFormat() {}
 
-  static ChunkedBody window(ChunkedBody body, WindowResult window, GroupSelection selection) {
+  static ChunkedBody window(
+      ChunkedBody body, WindowResult window, AuthorizedGroupFilter selection) {
     List<String> names = window.query().columns().stream().map(ResultColumn::name).toList();
     boolean late = window.late();
     body.then(
@@ -64,7 +65,10 @@ final class JsonFormat {
   }
 
   static ChunkedBody history(
-      List<WindowResult> windows, WindowRange range, long missing, GroupSelection selection) {
+      List<WindowResult> windows,
+      WindowRange range,
+      long missing,
+      AuthorizedGroupFilter selection) {
     ChunkedBody body =
         ChunkedBody.json(
             out -> {
@@ -277,7 +281,7 @@ final class JsonFormat {
     out.writeBooleanField("clipped", range.clipped());
   }
 
-  private static void group(JsonGenerator out, List<Field> fields, GroupValues group)
+  private static void group(JsonGenerator out, List<Field> fields, GroupKeyValues group)
       throws IOException {
     out.writeObjectFieldStart("group");
     for (int position = 0; position < fields.size(); position++) {

@@ -32,25 +32,25 @@ final class RenderedSseEventCache {
     }
 
     /** The id comes last, so that no client holds the id of a window that it got only part of. */
-    ChunkedBody render(GroupSelection selection) {
+    ChunkedBody render(AuthorizedGroupFilter selection) {
       return JsonFormat.window(SseSubscriber.text("event: window\ndata: "), window, selection)
           .then(out -> out.writeRaw("\nid: " + id + "\n\n"));
     }
 
     /** Null unless a subscriber with an equal selection has shared it. */
-    ByteBuffer shared(GroupSelection selection) {
+    ByteBuffer shared(AuthorizedGroupFilter selection) {
       ByteBuffer whole = rendered(selection).get(selection.filter());
       return whole == null ? null : whole.duplicate();
     }
 
-    void share(GroupSelection selection, ByteBuffer whole) {
+    void share(AuthorizedGroupFilter selection, ByteBuffer whole) {
       if (sharedBytes < MOST_SHARED_BYTES) {
         sharedBytes += whole.remaining();
         rendered(selection).put(selection.filter(), whole.duplicate());
       }
     }
 
-    private Map<GroupFilter, ByteBuffer> rendered(GroupSelection selection) {
+    private Map<GroupFilter, ByteBuffer> rendered(AuthorizedGroupFilter selection) {
       return selection.access().operator() ? forOperators : forReaders;
     }
   }
@@ -64,7 +64,7 @@ final class RenderedSseEventCache {
   }
 
   /** As {@link ResultStore#next} answered since the last {@link #forget}. */
-  Optional<Event> after(ResultsCursor cursor, GroupSelection selection) {
+  Optional<Event> after(ResultsCursor cursor, AuthorizedGroupFilter selection) {
     Map<ResultsCursor, Optional<Event>> known =
         byQuery.computeIfAbsent(store.keyOf(selection.query()), name -> new HashMap<>());
     return known.computeIfAbsent(

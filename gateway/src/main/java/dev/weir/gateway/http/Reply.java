@@ -7,7 +7,7 @@ import org.eclipse.jetty.http.HttpHeader;
 /** An answer, ready to be sent without blocking. */
 interface Reply {
 
-  void send(ResponseChannel channel);
+  void send(MeteredResponseSender channel);
 
   static Reply of(String contentType, byte[] content) {
     return channel -> {

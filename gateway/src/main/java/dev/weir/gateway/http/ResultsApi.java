@@ -8,8 +8,8 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.BreakdownTotals;
 import dev.weir.gateway.store.CumulativeSeries;
+import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
-import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.TotalsRules;
 import dev.weir.gateway.store.WindowCountsByCertainty;
@@ -50,7 +50,7 @@ final class ResultsApi {
 
   ChunkedBody latest(Query query) {
     boolean csv = wantsCsv();
-    GroupSelection selection = GroupSelection.take(job, query, params, access);
+    AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     WindowResult window = latestWindow(query);
     return csv
         ? CsvFormat.windows(List.of(window), selection.of(window.query()))
@@ -60,7 +60,7 @@ final class ResultsApi {
   ChunkedBody history(Query query) {
     boolean csv = wantsCsv();
     WindowRange.Asked asked = WindowRange.Asked.take(params);
-    GroupSelection selection = GroupSelection.take(job, query, params, access);
+    AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     WindowRange range = resolve(asked, query);
     if (csv && !isUniform(query, range)) {
       throw ApiError.badRequest(
@@ -89,10 +89,10 @@ final class ResultsApi {
   ChunkedBody breakdown(Query query) {
     List<String> by = takeBy();
     List<String> needed = new ArrayList<>(by);
-    GroupSelection.names(job, query).stream().filter(params::hasField).forEach(needed::add);
+    AuthorizedGroupFilter.names(job, query).stream().filter(params::hasField).forEach(needed::add);
     List<Query> sources = breakdowns(job, query, access);
     for (Query source : sources) {
-      if (!by.isEmpty() && GroupSelection.names(job, source).containsAll(needed)) {
+      if (!by.isEmpty() && AuthorizedGroupFilter.names(job, source).containsAll(needed)) {
         return totals(source, by);
       }
     }
@@ -108,7 +108,7 @@ final class ResultsApi {
       return "This query has no breakdown. Add a query to the job that groups by one more field.";
     }
     return sources.stream()
-        .map(source -> String.join(", ", GroupSelection.names(job, source)))
+        .map(source -> String.join(", ", AuthorizedGroupFilter.names(job, source)))
         .collect(
             Collectors.joining(
                 "; or ", "Give 'by', and take it and any filters from among: ", "."));
@@ -123,7 +123,7 @@ final class ResultsApi {
             other ->
                 other.composition().isEmpty() || !new TotalsRules(job, other).measures().isEmpty())
         .filter(other -> other.isInEventTime() == query.isInEventTime())
-        .filter(other -> GroupSelection.mayRead(job, other, access))
+        .filter(other -> AuthorizedGroupFilter.mayRead(job, other, access))
         .toList();
   }
 
@@ -133,8 +133,8 @@ final class ResultsApi {
     int top = params.count("top", MOST_TOTALS);
     Optional<String> sort = params.one("sort");
     String search = params.one("search").orElse("").toLowerCase(Locale.ROOT);
-    GroupSelection selection = GroupSelection.take(job, query, params, access);
-    List<String> names = GroupSelection.names(job, query);
+    AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
+    List<String> names = AuthorizedGroupFilter.names(job, query);
     if (!names.containsAll(by)) {
       throw ApiError.badRequest("Choose 'by' from: " + String.join(", ", names) + ".");
     }
@@ -181,7 +181,7 @@ final class ResultsApi {
   ChunkedBody cumulative(Query query) {
     WindowRange.Asked asked = WindowRange.Asked.take(params);
     Optional<Long> step = params.one("step").map(text -> WindowRange.durationMs("step", text));
-    GroupSelection selection = GroupSelection.take(job, query, params, access);
+    AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     List<Measure> measures = totalled(query);
     WindowRange range = resolve(asked, query);
     long lengthMs = range.toMs() - range.fromMs();
@@ -202,14 +202,14 @@ final class ResultsApi {
   ChunkedBody audit(Query query) {
     WindowRange.Asked asked = WindowRange.Asked.take(params).orToday();
     params.rejectRest();
-    GroupSelection.take(job, query, params, access);
+    AuthorizedGroupFilter.take(job, query, params, access);
     WindowRange range = resolve(asked, query);
     return JsonFormat.audit(query, range, store.audit(query, range.fromMs(), range.toMs()));
   }
 
   private record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts) {}
 
-  private Sum add(GroupSelection selection, WindowRange range, int[] by) {
+  private Sum add(AuthorizedGroupFilter selection, WindowRange range, int[] by) {
     Query query = selection.query();
     for (Query whole : job.queries()) {
       Optional<BreakdownTotals> breakdown = BreakdownTotals.of(job, whole, query);
@@ -265,7 +265,7 @@ final class ResultsApi {
         .thenComparing(GroupTotal::group);
   }
 
-  private static boolean mentions(GroupValues group, String lowerCase) {
+  private static boolean mentions(GroupKeyValues group, String lowerCase) {
     return IntStream.range(0, group.size())
         .mapToObj(group::value)
         .anyMatch(value -> value != null && value.toLowerCase(Locale.ROOT).contains(lowerCase));

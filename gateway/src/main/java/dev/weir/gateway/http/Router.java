@@ -23,8 +23,8 @@ import org.eclipse.jetty.util.Callback;
 
 /**
  * Where every request arrives. Health, metrics and pages are answered on the server's own threads.
- * Questions about results queue for the {@link RequestWorkers}, so that they never hold up a health
- * check.
+ * Questions about results queue for the {@link FairRequestExecutor}, so that they never hold up a
+ * health check.
  */
 public final class Router extends Handler.Abstract {
 
@@ -58,15 +58,15 @@ public final class Router extends Handler.Abstract {
   private final Optional<Currency> currency;
   private final PrometheusMeterRegistry meters;
   private final ConnectionLimiter connections;
-  private final RequestWorkers workers = new RequestWorkers();
-  private final RequestWorkers archive = new RequestWorkers("weir-archive", 1, 256);
+  private final FairRequestExecutor workers = new FairRequestExecutor();
+  private final FairRequestExecutor archive = new FairRequestExecutor("weir-archive", 1, 256);
   private final Optional<SignInApi> signIn;
 
   /**
    * Sign-in requests wait for the identity provider, so they have their own workers and delay no
    * others.
    */
-  private final RequestWorkers signIns = new RequestWorkers("weir-sign-in", 8, 4000);
+  private final FairRequestExecutor signIns = new FairRequestExecutor("weir-sign-in", 8, 4000);
 
   private volatile ApiRoutes api;
   private volatile HealthMetrics healthMeters;
@@ -128,7 +128,8 @@ public final class Router extends Handler.Abstract {
     response.getHeaders().add(ALWAYS);
     String path = request.getHttpURI().getDecodedPath();
     Object address = ConnectionLimiter.addressOf(ConnectionLimiter.of(request));
-    ResponseChannel channel = new ResponseChannel(response, done, address, connections, workers);
+    MeteredResponseSender channel =
+        new MeteredResponseSender(response, done, address, connections, workers);
     if (path.startsWith("/api/")) {
       inTurn(channel, () -> admitOnceKeyIsKnown(path, request));
       return true;
@@ -251,13 +252,13 @@ public final class Router extends Handler.Abstract {
     }
   }
 
-  private void inTurn(ResponseChannel channel, Supplier<Reply> reply) {
+  private void inTurn(MeteredResponseSender channel, Supplier<Reply> reply) {
     channel.later(
         () -> send(reply, channel),
         () -> refuse(ApiError.tooMany("You have too many requests waiting. Send fewer."), channel));
   }
 
-  private void send(Supplier<Reply> reply, ResponseChannel channel) {
+  private void send(Supplier<Reply> reply, MeteredResponseSender channel) {
     try {
       if (channel.response().getRequest().getLength() > 0) {
         throw new ApiError(413, "too_large", "No request here takes a body. Leave it out.");
@@ -270,7 +271,7 @@ public final class Router extends Handler.Abstract {
     }
   }
 
-  private void refuse(ApiError problem, ResponseChannel channel) {
+  private void refuse(ApiError problem, MeteredResponseSender channel) {
     Counter.builder("weir.gateway.refusals")
         .description("Requests that were answered with an error")
         .tag("status", Integer.toString(problem.status()))

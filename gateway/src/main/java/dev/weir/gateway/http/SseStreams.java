@@ -18,15 +18,15 @@ final class SseStreams implements AutoCloseable {
   static final int MOST_SUBSCRIBERS = 5000;
 
   private final ApiDataSource source;
-  private final DashboardSummaries summaries;
+  private final DashboardTotalsCache summaries;
   private final long patienceMs;
   private final Counter dropped;
   private final FairSharePool<SseSubscriber> open;
   private final List<SseThread> streamThreads;
 
   SseStreams(
-      ApiDataSource source, Duration patience, RequestWorkers workers, MeterRegistry meters) {
-    summaries = new DashboardSummaries(source.store(), workers);
+      ApiDataSource source, Duration patience, FairRequestExecutor workers, MeterRegistry meters) {
+    summaries = new DashboardTotalsCache(source.store(), workers);
     this.source = source;
     this.patienceMs = patience.toMillis();
     streamThreads = List.of(new SseThread(source.store()), new SseThread(source.store()));
@@ -49,12 +49,12 @@ final class SseStreams implements AutoCloseable {
   }
 
   /** Begins after the request's Last-Event-ID or, without one, with the latest window. */
-  void subscribe(GroupSelection selection, ResponseChannel channel) {
+  void subscribe(AuthorizedGroupFilter selection, MeteredResponseSender channel) {
     subscribe(selection, Optional.empty(), channel);
   }
 
   /** The same, with summaries if the query has totals. */
-  void subscribe(DashboardSelection view, ResponseChannel channel) {
+  void subscribe(DashboardSelection view, MeteredResponseSender channel) {
     boolean totalled =
         !new TotalsRules(source.store().jobOf(view.covered().query()), view.covered().query())
             .measures()
@@ -64,9 +64,9 @@ final class SseStreams implements AutoCloseable {
   }
 
   private void subscribe(
-      GroupSelection selection,
+      AuthorizedGroupFilter selection,
       Optional<SseSubscriber.Dashboard> dashboard,
-      ResponseChannel channel) {
+      MeteredResponseSender channel) {
     ResultStore store = source.store();
     String lastId = channel.response().getRequest().getHeaders().get("Last-Event-ID");
     ResultStore.Head head;

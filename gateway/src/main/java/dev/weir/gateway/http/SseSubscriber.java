@@ -20,11 +20,11 @@ final class SseSubscriber {
   private static final long PING_MS = 15_000;
 
   /** What a dashboard's stream has besides windows: a summary after each that is the newest. */
-  record Dashboard(DashboardSelection view, DashboardSummaries summaries) {}
+  record Dashboard(DashboardSelection view, DashboardTotalsCache summaries) {}
 
   private final ResultStore store;
-  private final GroupSelection selection;
-  private final ResponseChannel channel;
+  private final AuthorizedGroupFilter selection;
+  private final MeteredResponseSender channel;
   private final SseThread streamThread;
   private final Callback afterWrite;
   private final int jobVersionAtStart;
@@ -35,7 +35,7 @@ final class SseSubscriber {
   private long summarizedToMs;
 
   /** A summary that has yet to be sent, if there is one. A newer one replaces it. */
-  private DashboardSummary summary;
+  private DashboardPeriodTotals summary;
 
   /** The unsent rest of the current event, if any. */
   private ChunkedBody rest;
@@ -47,8 +47,8 @@ final class SseSubscriber {
 
   SseSubscriber(
       ResultStore store,
-      GroupSelection selection,
-      ResponseChannel channel,
+      AuthorizedGroupFilter selection,
+      MeteredResponseSender channel,
       SseThread streamThread,
       Optional<Dashboard> dashboard) {
     this.dashboard = dashboard;
@@ -156,7 +156,7 @@ final class SseSubscriber {
     }
     summarizedToMs = toMs;
     summary = null;
-    Consumer<DashboardSummary> take =
+    Consumer<DashboardPeriodTotals> take =
         ready -> {
           if (toMs == summarizedToMs) {
             summary = ready;

@@ -27,7 +27,7 @@ final class CommittedResultReader {
 
   private static final long WARN_EVERY_MS = 60_000;
 
-  private final ResultReaders readers;
+  private final ResultReaderFactory readers;
   private final boolean recounts;
 
   private final Consumer<List<ShardResult>> onCommit;
@@ -39,7 +39,7 @@ final class CommittedResultReader {
   private long warnAtMs;
 
   CommittedResultReader(
-      ResultReaders readers,
+      ResultReaderFactory readers,
       boolean recounts,
       long[] starts,
       Consumer<List<ShardResult>> onCommit) {

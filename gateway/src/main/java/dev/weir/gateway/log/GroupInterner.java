@@ -1,6 +1,6 @@
 package dev.weir.gateway.log;
 
-import dev.weir.gateway.store.GroupValues;
+import dev.weir.gateway.store.GroupKeyValues;
 import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.Objects;
@@ -12,15 +12,15 @@ import java.util.WeakHashMap;
  */
 public final class GroupInterner {
 
-  private final Map<GroupValues, WeakReference<GroupValues>> known = new WeakHashMap<>();
+  private final Map<GroupKeyValues, WeakReference<GroupKeyValues>> known = new WeakHashMap<>();
 
   /**
    * Returns the equal group that is already in use. If there is none it returns null, and shares
    * this one from now on.
    */
-  synchronized GroupValues share(GroupValues group) {
-    WeakReference<GroupValues> reference = known.get(group);
-    GroupValues shared = reference == null ? null : reference.get();
+  synchronized GroupKeyValues share(GroupKeyValues group) {
+    WeakReference<GroupKeyValues> reference = known.get(group);
+    GroupKeyValues shared = reference == null ? null : reference.get();
     if (shared == null) {
       known.put(group, new WeakReference<>(group));
     }
@@ -28,7 +28,7 @@ public final class GroupInterner {
   }
 
   /** The object to use for a group. */
-  GroupValues intern(GroupValues group) {
+  GroupKeyValues intern(GroupKeyValues group) {
     return Objects.requireNonNullElse(share(group), group);
   }
 }

@@ -30,7 +30,7 @@ final class HistoryBackfill implements RetryingThread.Work {
 
   private final KafkaSettings kafka;
   private final ResultStore store;
-  private final ResultReaders readers;
+  private final ResultReaderFactory readers;
   private final DoubleSupplier cpus;
   private final String topic;
   private final long startMs;
@@ -46,7 +46,7 @@ final class HistoryBackfill implements RetryingThread.Work {
   HistoryBackfill(
       KafkaSettings kafka,
       ResultStore store,
-      ResultReaders readers,
+      ResultReaderFactory readers,
       DoubleSupplier cpus,
       long[] from,
       long fromMs) {

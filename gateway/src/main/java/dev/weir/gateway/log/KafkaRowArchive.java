@@ -17,7 +17,7 @@ import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads single results and recounts again, at their offsets in their topics. */
-record KafkaRowArchive(KafkaSettings kafka, int shards, ResultReaders readers)
+record KafkaRowArchive(KafkaSettings kafka, int shards, ResultReaderFactory readers)
     implements RowArchive {
 
   private static final long PATIENCE_MS = 10_000;

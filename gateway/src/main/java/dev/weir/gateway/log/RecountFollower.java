@@ -43,7 +43,7 @@ final class RecountFollower implements RetryingThread.Work {
 
   private final KafkaSettings kafka;
   private final ResultStore store;
-  private final ResultReaders readers;
+  private final ResultReaderFactory readers;
   private final LongSupplier resultsCompleteAsOfMs;
   private final String topic;
 
@@ -57,7 +57,7 @@ final class RecountFollower implements RetryingThread.Work {
   RecountFollower(
       KafkaSettings kafka,
       ResultStore store,
-      ResultReaders readers,
+      ResultReaderFactory readers,
       LongSupplier resultsCompleteAsOfMs) {
     this.kafka = kafka;
     this.store = store;

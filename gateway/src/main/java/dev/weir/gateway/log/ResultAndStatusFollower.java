@@ -47,7 +47,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   private final ClusterState cluster;
   private final DoubleSupplier rebuildCpus;
   private final Runnable onWindow;
-  private final ResultReaders readers;
+  private final ResultReaderFactory readers;
   private final RetryingThread following = new RetryingThread("weir-results", this::follow);
 
   private final List<RetryingThread> others = new CopyOnWriteArrayList<>();
@@ -96,7 +96,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
     this.origin = origin;
     this.topics = new TopicNames(store.job().namespace());
     this.store = store;
-    readers = new ResultReaders(store, history);
+    readers = new ResultReaderFactory(store, history);
     this.cluster = cluster;
     this.rebuildCpus = rebuildCpus;
     this.onWindow = onWindow;

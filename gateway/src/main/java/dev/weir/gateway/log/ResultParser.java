@@ -7,7 +7,7 @@ import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.Bound;
-import dev.weir.gateway.store.GroupValues;
+import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.ResultLocation;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.ShardRows;
@@ -220,8 +220,8 @@ public final class ResultParser {
       bounds.add(measures[measure]);
     }
     ShardRows.Builder rows = begun(shape.query, offset).rows;
-    GroupValues fresh = new GroupValues(values);
-    GroupValues shared = groups.share(fresh);
+    GroupKeyValues fresh = new GroupKeyValues(values);
+    GroupKeyValues shared = groups.share(fresh);
     rows.add(shared == null ? fresh : shared, bounds, errors, basis, uncertain, reasons);
     if (shared == null) {
       rows.own(fresh);

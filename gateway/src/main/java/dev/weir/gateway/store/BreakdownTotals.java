@@ -91,7 +91,7 @@ public final class BreakdownTotals {
 
   /** One whole group's parts in one window. */
   private static final class Siblings {
-    final Set<GroupValues> keys = new HashSet<>();
+    final Set<GroupKeyValues> keys = new HashSet<>();
     double[] narrowest;
   }
 
@@ -101,9 +101,9 @@ public final class BreakdownTotals {
    */
   private final class Adding {
 
-    final Map<GroupValues, double[]> sums = new HashMap<>();
-    private final Map<GroupValues, double[]> owedByWholes = new HashMap<>();
-    private final Map<GroupValues, double[]> excused = new HashMap<>();
+    final Map<GroupKeyValues, double[]> sums = new HashMap<>();
+    private final Map<GroupKeyValues, double[]> owedByWholes = new HashMap<>();
+    private final Map<GroupKeyValues, double[]> excused = new HashMap<>();
     private final double[] owedByUnlistedWholes = ofParts.noCeilings();
     private final GroupFilter filter;
     private final GroupFilter wholeFilter;
@@ -123,7 +123,7 @@ public final class BreakdownTotals {
     }
 
     void add(Pair pair) {
-      Map<GroupValues, Siblings> families = new HashMap<>();
+      Map<GroupKeyValues, Siblings> families = new HashMap<>();
       double[] allUnlisted = ofParts.noCeilings();
       for (ShardResult parts : pair.parts.shards()) {
         BoundAccumulator.addAll(allUnlisted, ofParts.unlisted(parts.summary()).amounts());
@@ -135,16 +135,16 @@ public final class BreakdownTotals {
         double[] unlisted = ofWholes.unlisted(wholes.summary()).amounts();
         BoundAccumulator.addAll(owedByUnlistedWholes, ofWholes.rearrange(unlisted, ofParts));
         for (int row : wholes.rows().select(wholeFilter)) {
-          GroupValues whole = wholes.rows().group(row);
+          GroupKeyValues whole = wholes.rows().group(row);
           double[] highs = ofWholes.rearrange(ofWholes.highs(wholes.rows(), row), ofParts);
           owe(whole, BoundAccumulator.least(highs, allUnlisted), families.get(whole));
         }
       }
     }
 
-    private void addPart(ShardResult parts, int row, Map<GroupValues, Siblings> families) {
-      GroupValues group = parts.rows().group(row);
-      GroupValues key = group.project(by);
+    private void addPart(ShardResult parts, int row, Map<GroupKeyValues, Siblings> families) {
+      GroupKeyValues group = parts.rows().group(row);
+      GroupKeyValues key = group.project(by);
       ofParts.addRow(sums.computeIfAbsent(key, k -> ofParts.zero()), parts, row);
       Siblings siblings =
           families.computeIfAbsent(group.project(wholePositions), g -> new Siblings());
@@ -154,7 +154,7 @@ public final class BreakdownTotals {
       siblings.keys.add(key);
     }
 
-    private void owe(GroupValues whole, double[] most, Siblings siblings) {
+    private void owe(GroupKeyValues whole, double[] most, Siblings siblings) {
       double[] ceiling = siblings == null ? most : BoundAccumulator.least(most, siblings.narrowest);
       BoundAccumulator.addAll(ceilingsOf(owedByWholes, whole.project(commonInWhole)), ceiling);
       if (siblings != null) {
@@ -162,7 +162,7 @@ public final class BreakdownTotals {
       }
     }
 
-    double[] owedTo(GroupValues key) {
+    double[] owedTo(GroupKeyValues key) {
       double[] owed = ceilingsOf(owedByWholes, key.project(commonInKey));
       double[] less = ceilingsOf(excused, key);
       double[] left = owedByUnlistedWholes.clone();
@@ -173,7 +173,7 @@ public final class BreakdownTotals {
       return left;
     }
 
-    private double[] ceilingsOf(Map<GroupValues, double[]> ceilings, GroupValues group) {
+    private double[] ceilingsOf(Map<GroupKeyValues, double[]> ceilings, GroupKeyValues group) {
       return ceilings.computeIfAbsent(group, g -> ofParts.noCeilings());
     }
   }

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  */
 final class ColumnarTable {
 
-  static final ColumnarTable EMPTY = new ColumnarTable(new GroupValues[0], new double[0][]);
+  static final ColumnarTable EMPTY = new ColumnarTable(new GroupKeyValues[0], new double[0][]);
 
   // How a column is written: as one of these, or as FIRST_TWIN plus the number of an equal column.
   private static final int CONSTANT = 0;
@@ -29,7 +29,7 @@ final class ColumnarTable {
   private static final int REAL = 2;
   private static final int FIRST_TWIN = 3;
 
-  private final GroupValues[] groups;
+  private final GroupKeyValues[] groups;
   private final IntToDoubleFunction[] columns;
 
   /** True of most columns of exact sums. */
@@ -38,7 +38,7 @@ final class ColumnarTable {
   private final long bytes;
 
   /** Packs rows that are all of one width, and in the order of their groups. */
-  static ColumnarTable of(List<GroupValues> groups, List<double[]> rows) {
+  static ColumnarTable of(List<GroupKeyValues> groups, List<double[]> rows) {
     if (rows.isEmpty()) {
       return EMPTY;
     }
@@ -49,10 +49,10 @@ final class ColumnarTable {
         values[column][row] = cells[column];
       }
     }
-    return new ColumnarTable(groups.toArray(GroupValues[]::new), values);
+    return new ColumnarTable(groups.toArray(GroupKeyValues[]::new), values);
   }
 
-  private ColumnarTable(GroupValues[] groups, double[][] values) {
+  private ColumnarTable(GroupKeyValues[] groups, double[][] values) {
     this.groups = groups;
     columns = new IntToDoubleFunction[values.length];
     allZero = new boolean[values.length];
@@ -123,7 +123,7 @@ final class ColumnarTable {
     return bytes;
   }
 
-  GroupValues group(int row) {
+  GroupKeyValues group(int row) {
     return groups[row];
   }
 
@@ -167,13 +167,13 @@ final class ColumnarTable {
   }
 
   static ColumnarTable read(
-      WireReader in, int fields, int width, UnaryOperator<GroupValues> sharing) {
+      WireReader in, int fields, int width, UnaryOperator<GroupKeyValues> sharing) {
     int size = in.integer();
     if (size == 0) {
       return EMPTY;
     }
-    GroupValues[] groups = new GroupValues[Objects.checkIndex(size, in.remaining())];
-    Arrays.setAll(groups, row -> sharing.apply(GroupValues.read(in, fields)));
+    GroupKeyValues[] groups = new GroupKeyValues[Objects.checkIndex(size, in.remaining())];
+    Arrays.setAll(groups, row -> sharing.apply(GroupKeyValues.read(in, fields)));
     double[][] values = new double[width][];
     for (int column = 0; column < width; column++) {
       int form = in.integer();
@@ -216,7 +216,7 @@ final class ColumnarTable {
     int high = groups.length;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (GroupValues.compareValues(groups[middle].value(0), value) < 0) {
+      if (GroupKeyValues.compareValues(groups[middle].value(0), value) < 0) {
         low = middle + 1;
       } else {
         high = middle;

@@ -22,7 +22,7 @@ public final class GroupFilter {
 
   /** A filter that is never wider than this one. */
   public GroupFilter and(int position, Collection<String> values) {
-    NavigableSet<String> both = new TreeSet<>(GroupValues.VALUE_ORDER);
+    NavigableSet<String> both = new TreeSet<>(GroupKeyValues.VALUE_ORDER);
     both.addAll(values);
     allowedAt(position).ifPresent(both::retainAll);
     SortedMap<Integer, NavigableSet<String>> narrowed = new TreeMap<>(allowed);
@@ -49,7 +49,7 @@ public final class GroupFilter {
     return new GroupFilter(kept);
   }
 
-  boolean test(GroupValues group) {
+  boolean test(GroupKeyValues group) {
     for (var restriction : allowed.entrySet()) {
       if (!restriction.getValue().contains(group.value(restriction.getKey()))) {
         return false;

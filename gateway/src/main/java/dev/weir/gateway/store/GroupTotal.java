@@ -12,7 +12,7 @@ import java.util.Map;
  *     A {@link BreakdownTotals} has none.
  */
 public record GroupTotal(
-    GroupValues group,
+    GroupKeyValues group,
     List<Bound> bounds,
     Basis basis,
     List<String> reasons,

@@ -77,7 +77,7 @@ final class OtherVersionContribution implements ShardContribution {
   }
 
   @Override
-  public GroupValues group(int row) {
+  public GroupKeyValues group(int row) {
     return piece.group(row);
   }
 

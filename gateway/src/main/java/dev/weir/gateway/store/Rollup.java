@@ -52,12 +52,12 @@ final class Rollup implements ShardContribution {
 
   /** A row while windows are being added to it. */
   private final class Line {
-    final GroupValues group;
+    final GroupKeyValues group;
     final double[] sums = rules.zero();
     final double[] peaks = rules.noCeilings();
     UnlistedAllowance beside;
 
-    Line(GroupValues group, UnlistedAllowance beside) {
+    Line(GroupKeyValues group, UnlistedAllowance beside) {
       this.group = group;
       this.beside = beside;
     }
@@ -106,7 +106,7 @@ final class Rollup implements ShardContribution {
     List<Line> merged = new ArrayList<>(lines.size());
     int old = 0;
     for (int row : window.select(GroupFilter.ALL)) {
-      GroupValues group = window.group(row);
+      GroupKeyValues group = window.group(row);
       for (; old < lines.size() && lines.get(old).group.compareTo(group) < 0; old++) {
         merged.add(lines.get(old).owing(windowUnlisted));
       }
@@ -127,7 +127,7 @@ final class Rollup implements ShardContribution {
   }
 
   @Override
-  public GroupValues group(int row) {
+  public GroupKeyValues group(int row) {
     return table.group(row);
   }
 
@@ -179,7 +179,7 @@ final class Rollup implements ShardContribution {
   }
 
   /** Reads what a rollup of the same query and certainty as this one wrote. */
-  Rollup read(WireReader in, UnaryOperator<GroupValues> sharing) {
+  Rollup read(WireReader in, UnaryOperator<GroupKeyValues> sharing) {
     Set<String> theirReasons = new HashSet<>();
     for (int left = in.count(); left > 0; left--) {
       theirReasons.add(Objects.requireNonNull(in.text()));

@@ -8,7 +8,7 @@ interface ShardContribution {
 
   int[] select(GroupFilter filter);
 
-  GroupValues group(int row);
+  GroupKeyValues group(int row);
 
   /**
    * Adds a row to some {@link BoundAccumulator}, and raises each peak to the row's busiest window.
@@ -40,7 +40,7 @@ interface ShardContribution {
     }
 
     @Override
-    public GroupValues group(int row) {
+    public GroupKeyValues group(int row) {
       return result.rows().group(row);
     }
 

@@ -181,12 +181,12 @@ public final class ShardQuarterHourSums {
    * @param sharing gives the object that is already in use for a group
    */
   public static Optional<ShardQuarterHourSums> parse(
-      byte[] bytes, Function<String, TotalsRules> rules, UnaryOperator<GroupValues> sharing) {
+      byte[] bytes, Function<String, TotalsRules> rules, UnaryOperator<GroupKeyValues> sharing) {
     return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in, rules, sharing) : null);
   }
 
   private static ShardQuarterHourSums read(
-      WireReader in, Function<String, TotalsRules> rules, UnaryOperator<GroupValues> sharing) {
+      WireReader in, Function<String, TotalsRules> rules, UnaryOperator<GroupKeyValues> sharing) {
     TotalsRules totalling = rules.apply(in.text());
     if (totalling == null) {
       return null;

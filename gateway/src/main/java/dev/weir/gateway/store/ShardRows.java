@@ -24,7 +24,7 @@ public final class ShardRows {
   private final List<List<String>> reasons;
   private final long bytes;
   private final int offTarget;
-  private final Set<GroupValues> uncertain;
+  private final Set<GroupKeyValues> uncertain;
   private final boolean anyExtrapolated;
 
   private ShardRows(Builder builder) {
@@ -54,7 +54,7 @@ public final class ShardRows {
     return table.select(filter);
   }
 
-  public GroupValues group(int row) {
+  public GroupKeyValues group(int row) {
     return table.group(row);
   }
 
@@ -100,9 +100,9 @@ public final class ShardRows {
   /** Collects rows in any order. */
   public static final class Builder {
 
-    private final SortedMap<GroupValues, double[]> rows = new TreeMap<>();
+    private final SortedMap<GroupKeyValues, double[]> rows = new TreeMap<>();
     private final List<List<String>> reasons = new ArrayList<>();
-    private final Set<GroupValues> uncertain = new HashSet<>();
+    private final Set<GroupKeyValues> uncertain = new HashSet<>();
     private boolean anyExtrapolated;
     private long newGroupBytes;
     private int offTarget;
@@ -111,7 +111,7 @@ public final class ShardRows {
 
     /** Adds a row, with any basis, and a bound and any standard error for each measure in order. */
     public Builder add(
-        GroupValues group,
+        GroupKeyValues group,
         List<Bound> bounds,
         double[] errors,
         Basis basis,
@@ -144,7 +144,7 @@ public final class ShardRows {
     }
 
     /** Counts a group toward these rows' size, because no earlier result shares it. */
-    public void own(GroupValues group) {
+    public void own(GroupKeyValues group) {
       newGroupBytes += group.bytes();
     }
 

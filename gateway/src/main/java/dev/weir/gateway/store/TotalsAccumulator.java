@@ -23,7 +23,7 @@ public final class TotalsAccumulator {
   private final TotalsRules rules;
   private final GroupFilter filter;
   private final int[] by;
-  private final Map<GroupValues, Parts> byGroup = new HashMap<>();
+  private final Map<GroupKeyValues, Parts> byGroup = new HashMap<>();
 
   /** Whether the filter and the kept fields leave each total just one group. */
   private final boolean isByGroup;
@@ -40,13 +40,13 @@ public final class TotalsAccumulator {
 
   /** The sums of a group or a total, with those of open windows kept apart for pacing. */
   private final class Parts {
-    final GroupValues key;
+    final GroupKeyValues key;
     final double[] bounded = rules.zero();
     final double[] open = rules.zero();
     final double[] peaks = rules.noCeilings();
     UnlistedAllowance owed = unlisted;
 
-    Parts(GroupValues key) {
+    Parts(GroupKeyValues key) {
       this.key = key;
     }
   }
@@ -100,7 +100,7 @@ public final class TotalsAccumulator {
     }
   }
 
-  private Parts partsOf(GroupValues group) {
+  private Parts partsOf(GroupKeyValues group) {
     Parts parts = byGroup.get(group);
     if (parts == null) {
       parts = new Parts(group.project(by));
@@ -116,7 +116,7 @@ public final class TotalsAccumulator {
     }
     unlisted = unlisted.plus(more);
     if (isByGroup) {
-      Map<GroupValues, UnlistedAllowance> beside = new HashMap<>();
+      Map<GroupKeyValues, UnlistedAllowance> beside = new HashMap<>();
       for (ShardContribution piece : shards) {
         for (int row : piece.select(filter)) {
           beside.put(piece.group(row), piece.unlistedBeside(row));
@@ -150,9 +150,9 @@ public final class TotalsAccumulator {
 
   /** In no order. With no fields to keep apart there is exactly one. */
   public List<GroupTotal> totals() {
-    Map<GroupValues, Parts> byKey = new HashMap<>();
+    Map<GroupKeyValues, Parts> byKey = new HashMap<>();
     if (by.length == 0) {
-      byKey.put(new GroupValues(), new Parts(new GroupValues()));
+      byKey.put(new GroupKeyValues(), new Parts(new GroupKeyValues()));
     }
     for (Parts group : byGroup.values()) {
       Parts total = byKey.computeIfAbsent(group.key, Parts::new);
@@ -165,7 +165,7 @@ public final class TotalsAccumulator {
   }
 
   /** The total of a key that has had no row. */
-  public GroupTotal withoutRows(GroupValues key) {
+  public GroupTotal withoutRows(GroupKeyValues key) {
     return finish(new Parts(key));
   }
 

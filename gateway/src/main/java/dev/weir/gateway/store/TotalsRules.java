@@ -217,7 +217,7 @@ public final class TotalsRules {
    * bounds.
    */
   GroupTotal finish(
-      GroupValues key,
+      GroupKeyValues key,
       double[] sums,
       Set<String> windowReasons,
       boolean hasUnseen,

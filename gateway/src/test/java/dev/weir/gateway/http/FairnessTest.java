@@ -39,7 +39,7 @@ class FairnessTest {
     Semaphore endless = new Semaphore(0);
     AtomicInteger refused = new AtomicInteger();
     AtomicInteger answered = new AtomicInteger();
-    try (RequestWorkers workers = new RequestWorkers()) {
+    try (FairRequestExecutor workers = new FairRequestExecutor()) {
       workers.start();
       for (int i = 0; i < 10_000; i++) {
         workers.submit("greedy", endless::acquireUninterruptibly, refused::incrementAndGet);

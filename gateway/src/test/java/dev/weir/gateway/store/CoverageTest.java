@@ -97,9 +97,9 @@ class CoverageTest {
   }
 
   private void score(
-      String name, List<GroupTotal> totals, List<Map<GroupValues, Long>> windows, int... by) {
-    Map<GroupValues, Long> truth = new HashMap<>();
-    for (Map<GroupValues, Long> window : windows) {
+      String name, List<GroupTotal> totals, List<Map<GroupKeyValues, Long>> windows, int... by) {
+    Map<GroupKeyValues, Long> truth = new HashMap<>();
+    for (Map<GroupKeyValues, Long> window : windows) {
       window.forEach((group, spend) -> truth.merge(group.project(by), spend, Long::sum));
     }
     Score score = scores.computeIfAbsent(name, n -> new Score());

@@ -71,7 +71,7 @@ final class SampledHour {
   final ResultStore store;
 
   /** Spend by window, and by campaign, region and publisher. */
-  final List<Map<GroupValues, Long>> truth = new ArrayList<>();
+  final List<Map<GroupKeyValues, Long>> truth = new ArrayList<>();
 
   private final Trouble trouble;
   private final SplittableRandom random;
@@ -186,7 +186,7 @@ final class SampledHour {
       if (valid) {
         truth
             .get(truth.size() - 1)
-            .merge(new GroupValues(campaign, region, publisher), cost, Long::sum);
+            .merge(new GroupKeyValues(campaign, region, publisher), cost, Long::sum);
       }
       String key = campaign + "|" + region;
       String value =

@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
     name = "bench",
     description = "Measure good answers for each CPU-second, on real processes and a fresh broker.",
     subcommands = {
-      OverloadCommand.class,
+      BoundsVersusCpuCommand.class,
       OneReaderCostCommand.class,
       UniformShedderCommand.class,
       SubscribersBenchCommand.class,

@@ -34,7 +34,7 @@ final class FaultScheduler {
   private final TestCluster cluster;
   private final CurrentRoles roles;
   private final FaultInjector injector;
-  private final Optional<OperatorActions> operator;
+  private final Optional<KafkaOperatorFaults> operator;
   private final StartupAnswerProbe firstAnswers;
   private final Set<FaultableHost> inTrouble = ConcurrentHashMap.newKeySet();
 
@@ -42,7 +42,7 @@ final class FaultScheduler {
       TestCluster cluster,
       CurrentRoles roles,
       FaultInjector injector,
-      Optional<OperatorActions> operator,
+      Optional<KafkaOperatorFaults> operator,
       StartupAnswerProbe firstAnswers) {
     this.cluster = cluster;
     this.roles = roles;

@@ -12,7 +12,7 @@ import dev.weir.lab.faults.judge.RunLog;
 import dev.weir.lab.faults.judge.WindowOutcome;
 import dev.weir.lab.faults.rig.CurrentRoles;
 import dev.weir.lab.faults.rig.FaultableHost;
-import dev.weir.lab.faults.rig.NodeCpuQuotaMeter;
+import dev.weir.lab.faults.rig.NodeCpuMeterAndLimiter;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.tools.generate.InputTopicSpec;
@@ -72,7 +72,7 @@ final class FaultTrial implements AutoCloseable {
   private final Plan plan;
   private final Consumer<String> news;
   private final TestCluster rig;
-  private final NodeCpuQuotaMeter cpuMeter;
+  private final NodeCpuMeterAndLimiter cpuMeter;
   private final TopicNames topics;
   private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(11);
   private final List<InjectedFault> injectedFaults = new CopyOnWriteArrayList<>();
@@ -82,20 +82,20 @@ final class FaultTrial implements AutoCloseable {
     this.plan = plan;
     this.news = news;
     rig = new TestCluster(plan.rig());
-    cpuMeter = new NodeCpuQuotaMeter(rig.nodes(), plan.rig());
+    cpuMeter = new NodeCpuMeterAndLimiter(rig.nodes(), plan.rig());
     topics = new TopicNames(plan.job().namespace());
   }
 
   RunLog run() throws InterruptedException {
-    Optional<RecordingProducer> recording = Optional.empty();
+    Optional<AckRecordingLoadSource> recording = Optional.empty();
     if (plan.profile() == FaultProfile.OPERATORS) {
       recording =
-          Optional.of(new RecordingProducer(rig.kafka(), plan.job(), plan.trafficOptions()));
+          Optional.of(new AckRecordingLoadSource(rig.kafka(), plan.job(), plan.trafficOptions()));
       if (plan.rig().fakeClocks()) {
         rig.brokers()
-            .get(OperatorActions.SLOW_BROKER)
+            .get(KafkaOperatorFaults.SLOW_BROKER)
             .clock()
-            .shift(-OperatorActions.SLOW_BY_SECONDS);
+            .shift(-KafkaOperatorFaults.SLOW_BY_SECONDS);
       }
     }
     rig.startBrokers();
@@ -109,7 +109,7 @@ final class FaultTrial implements AutoCloseable {
   }
 
   /** With a producer that keeps the truth itself, the log is left to an operator. */
-  private RunLog run(JobManifest manifest, Optional<RecordingProducer> recording)
+  private RunLog run(JobManifest manifest, Optional<AckRecordingLoadSource> recording)
       throws InterruptedException {
     LoadSource load =
         recording.isPresent() ? recording.get() : new GeneratorProcess(rig.kafka(), plan);
@@ -119,8 +119,9 @@ final class FaultTrial implements AutoCloseable {
       RollingVerifier verifier =
           new RollingVerifier(rig.kafka(), plan.job(), manifest, client, load);
       FaultInjector injector = new FaultInjector(rig, roles, forgeries, verifier);
-      Optional<OperatorActions> operator =
-          recording.map(p -> new OperatorActions(rig, plan.job(), p, client, verifier, forgeries));
+      Optional<KafkaOperatorFaults> operator =
+          recording.map(
+              p -> new KafkaOperatorFaults(rig, plan.job(), p, client, verifier, forgeries));
       injector.awaitBack(rig.nodes());
       load.start();
       long loadedMs = System.currentTimeMillis();
@@ -142,7 +143,7 @@ final class FaultTrial implements AutoCloseable {
       news.accept("The cluster is up and under load");
       StartupAnswerProbe firstAnswers = new StartupAnswerProbe(rig, client, plan.job());
       inflict(new FaultScheduler(rig, roles, injector, operator, firstAnswers), roles);
-      operator.ifPresent(OperatorActions::close);
+      operator.ifPresent(KafkaOperatorFaults::close);
 
       Wait.millis(REST_MS);
       List<String> crashes = new ArrayList<>(load.stop());

@@ -6,9 +6,9 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.faults.judge.RunLog;
 import dev.weir.lab.faults.judge.Verdict;
 import dev.weir.lab.faults.model.Fault;
-import dev.weir.lab.faults.rig.FakeClock;
 import dev.weir.lab.faults.rig.NetworkLink;
 import dev.weir.lab.faults.rig.NetworkNamespace;
+import dev.weir.lab.faults.rig.SkewableHostClock;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.slowness.SlownessCommand;
 import dev.weir.query.JobFile;
@@ -180,7 +180,7 @@ public final class FaultsCommand implements Callable<Integer> {
           "Faults are aimed for a 10 s window and a 2 s deadline. Give a --job that has those.");
     }
     boolean operated = needs(Fault.Need.OPERATOR);
-    boolean fakeClocks = (operated || needs(Fault.Need.CLOCKS)) && FakeClock.isPossible();
+    boolean fakeClocks = (operated || needs(Fault.Need.CLOCKS)) && SkewableHostClock.isPossible();
     if (operated && !fakeClocks) {
       say("Without libfaketime all clocks agree, so it cannot matter whose is read");
     }
@@ -215,7 +215,7 @@ public final class FaultsCommand implements Callable<Integer> {
             profile == FaultProfile.STOCK,
             inNamespace,
             fakeClocks,
-            operated ? OperatorActions.BROKER_SETTINGS : Map.of()));
+            operated ? KafkaOperatorFaults.BROKER_SETTINGS : Map.of()));
   }
 
   private void skipUnless(boolean available, Fault.Need need, Set<Fault> faults) {

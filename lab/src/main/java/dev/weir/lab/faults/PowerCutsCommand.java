@@ -86,7 +86,7 @@ final class PowerCutsCommand implements Callable<Integer> {
       new InputTopicSpec(job.topic(), 3, 0, 0).ensure(cluster.kafka());
       cluster.nodes().forEach(FaultableHost::start);
       List<String> load = List.of("--rate", "1000", "--scenario", "steady", "--duration", "0");
-      RecordingProducer producer = new RecordingProducer(cluster.kafka(), job, load);
+      AckRecordingLoadSource producer = new AckRecordingLoadSource(cluster.kafka(), job, load);
       producer.start();
       String results = new TopicNames(job.namespace()).results();
       TopicSubscription listening = new TopicSubscription(cluster.kafka(), results, 1, this::hear);
@@ -103,7 +103,7 @@ final class PowerCutsCommand implements Callable<Integer> {
   }
 
   private boolean cutAndJudge(
-      KafkaSettings kafka, PowerCutEmulator power, RecordingProducer producer) {
+      KafkaSettings kafka, PowerCutEmulator power, AckRecordingLoadSource producer) {
     Random dice = new Random(seed);
     int recovered = 0;
     int wrongBills = 0;
@@ -144,7 +144,7 @@ final class PowerCutsCommand implements Callable<Integer> {
 
   /** The bill across a cut may be refused, and that of the latest window after it may not. */
   private boolean billsAreRight(
-      KafkaSettings kafka, RecordingProducer producer, long beforeMs, long afterMs) {
+      KafkaSettings kafka, AckRecordingLoadSource producer, long beforeMs, long afterMs) {
     JobHistory history = JobHistory.read(kafka, new TopicNames(job.namespace())).orElseThrow();
     boolean right = true;
     for (long fromMs : List.of(beforeMs, afterMs)) {
@@ -175,12 +175,12 @@ final class PowerCutsCommand implements Callable<Integer> {
   }
 
   /** When the client had an exact result, of a window after a time, that matches the producer's. */
-  private OptionalLong awaitExact(RecordingProducer producer, long afterMs) {
+  private OptionalLong awaitExact(AckRecordingLoadSource producer, long afterMs) {
     Wait.until(PATIENCE, () -> firstExactMs(producer, afterMs).isPresent());
     return firstExactMs(producer, afterMs);
   }
 
-  private OptionalLong firstExactMs(RecordingProducer producer, long afterMs) {
+  private OptionalLong firstExactMs(AckRecordingLoadSource producer, long afterMs) {
     var truth = producer.count(new WindowRange(afterMs, Long.MAX_VALUE), false);
     return heard.tailMap(afterMs).entrySet().stream()
         .filter(window -> window.getValue().isExact() && window.getValue().events() > 0)

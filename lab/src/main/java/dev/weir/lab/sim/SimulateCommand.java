@@ -2,7 +2,6 @@ package dev.weir.lab.sim;
 
 import dev.weir.lab.sim.study.AllocationStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
-import dev.weir.lab.sim.study.FailoverStudy;
 import dev.weir.lab.sim.study.FaultStudy;
 import dev.weir.lab.sim.study.FeedbackLoopsStudy;
 import dev.weir.lab.sim.study.FlatThresholdStudy;
@@ -10,6 +9,7 @@ import dev.weir.lab.sim.study.FullScaleStudy;
 import dev.weir.lab.sim.study.HeavyTailsStudy;
 import dev.weir.lab.sim.study.LoadShedderStudy;
 import dev.weir.lab.sim.study.MutationStudy;
+import dev.weir.lab.sim.study.NodeLossStudy;
 import dev.weir.lab.sim.study.RealNodeBurstStudy;
 import dev.weir.lab.sim.study.RescueStudy;
 import dev.weir.lab.sim.study.SkippingStudy;
@@ -26,7 +26,7 @@ import picocli.CommandLine.Command;
     description = "Run the real readers, controller and mergers on a virtual clock.",
     subcommands = {
       FaultStudy.class,
-      FailoverStudy.class,
+      NodeLossStudy.class,
       RescueStudy.class,
       StragglerStudy.class,
       CoverageStudy.class,

@@ -2,7 +2,7 @@ package dev.weir.lab.differential;
 
 import dev.weir.core.job.Job;
 import dev.weir.lab.differential.InProcessCluster.Reading;
-import dev.weir.tools.verify.GatewayTotals;
+import dev.weir.tools.verify.InProcessGatewayTotals;
 import dev.weir.tools.verify.audit.Audit;
 import dev.weir.tools.verify.audit.AuditReport;
 import dev.weir.tools.verify.audit.ResultDelivery;
@@ -68,7 +68,7 @@ final class SaleLog {
     }
     InputCensus census = partition.finish(sales.size());
     Audit audit = new Audit(job, OptionalInt.of(job.shards()), Audit.Scope.EVERYTHING);
-    GatewayTotals totals = new GatewayTotals(job, job.shards());
+    InProcessGatewayTotals totals = new InProcessGatewayTotals(job, job.shards());
     audit.judgeTotals(totals::sources);
     ResultParser parser = new ResultParser(job);
     for (int offset = 0; offset < records.size(); offset++) {

@@ -5,8 +5,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.cli.watch.ClusterStatus;
 import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.cli.watch.JobStatusSnapshot;
 import dev.weir.cli.watch.ResultRecord;
 import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
@@ -161,8 +161,8 @@ final class Site implements AutoCloseable {
     return start("run", all.toArray());
   }
 
-  ClusterStatus status() {
-    return ClusterStatus.read(
+  JobStatusSnapshot status() {
+    return JobStatusSnapshot.read(
         kafka, JobFile.parse(jobText), JobManifest.read(kafka, topics()).orElseThrow());
   }
 

@@ -12,9 +12,9 @@ import dev.weir.cli.watch.ResultRecord;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
-import dev.weir.lab.faults.rig.FakeClock;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.PowerCutEmulator;
+import dev.weir.lab.faults.rig.SkewableHostClock;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.faults.rig.TopicSubscription;
@@ -132,7 +132,7 @@ class LostInputIT {
 
   @Test
   void stragglersInANewPartitionOrDuringARestartAreFlaggedAndBilled() throws IOException {
-    assumeThat(FakeClock.isPossible()).as("libfaketime is installed").isTrue();
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
     start(List.of(0, 1), true, 0);
     cluster.brokers().get(2).clock().shift(-2.5 * WINDOW_MS / 1e3);
     send(0, 400);
@@ -178,7 +178,7 @@ class LostInputIT {
 
   @Test
   void aNodeWhoseOwnClockIsHoursAheadPublishes() throws IOException {
-    assumeThat(FakeClock.isPossible()).as("libfaketime is installed").isTrue();
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
     start(List.of(0, 1, 2), true, 7200);
     long windowMs = windowOf(send(0, 1));
 

@@ -13,7 +13,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
-import dev.weir.query.binary.BinaryMemberReader;
+import dev.weir.query.binary.BinaryAllFieldsReader;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -57,12 +57,13 @@ class BinaryDraftTest {
       registry.register(1, "AVRO", older);
       registry.register(2, "AVRO", newer);
 
-      assertThat(draftThatReads(values, BinaryMemberReader.ofRegistry(registry.address(), values)))
+      assertThat(
+              draftThatReads(values, BinaryAllFieldsReader.ofRegistry(registry.address(), values)))
           .contains("format: avro", "SUM(\"price\")", "at: {type: timestamp}", "tags is left out")
           .contains("path: shop.country", "units: {type: integer, min: 0, optional: true}");
 
       registry.failWith(503);
-      assertThatThrownBy(() -> BinaryMemberReader.ofRegistry(registry.address(), values))
+      assertThatThrownBy(() -> BinaryAllFieldsReader.ofRegistry(registry.address(), values))
           .hasMessageContaining("Cannot get schema 1");
     }
   }
@@ -74,11 +75,11 @@ class BinaryDraftTest {
         new Encoding(
             Encoding.Kind.PROTOBUF, Optional.of(PROTO), Optional.of("Order"), Optional.empty());
 
-    assertThat(draftThatReads(values, BinaryMemberReader.ofSchema(encoding)))
+    assertThat(draftThatReads(values, BinaryAllFieldsReader.ofSchema(encoding)))
         .contains("format: protobuf", "SUM(\"cents\")", "at: {type: timestamp}");
   }
 
-  private static String draftThatReads(List<byte[]> values, BinaryMemberReader members) {
+  private static String draftThatReads(List<byte[]> values, BinaryAllFieldsReader members) {
     var entries = values.stream().map(value -> new TopicSample.Entry(value, 0)).toList();
     String draft = JobDraft.of(new TopicSample("orders", entries, 0), "weir", members);
     Job job = JobFile.parse(draft.replaceAll("# (\\S+: \\{)", "$1"));

@@ -8,10 +8,13 @@ import dev.weir.query.message.InvalidReasons;
 public final class IllegalValueLocation {
 
   private byte[] buffer;
-  private int at = JsonValidator.ABSENT;
+  private int at = ValidatingJsonScanner.ABSENT;
   private int end;
 
-  /** Notes a well-formed JSON value, or with {@link JsonValidator#ABSENT} that there is none. */
+  /**
+   * Notes a well-formed JSON value, or with {@link ValidatingJsonScanner#ABSENT} that there is
+   * none.
+   */
   public void set(byte[] buffer, int at, int end) {
     this.buffer = buffer;
     this.at = at;
@@ -20,7 +23,7 @@ public final class IllegalValueLocation {
 
   /** As the event writes it, or null. */
   public String text() {
-    if (at == JsonValidator.ABSENT) {
+    if (at == ValidatingJsonScanner.ABSENT) {
       return null;
     }
     if (buffer[at] == '{' || buffer[at] == '[') {

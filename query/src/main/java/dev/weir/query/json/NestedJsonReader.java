@@ -9,13 +9,13 @@ import java.util.stream.IntStream;
 
 /**
  * Reads JSON events whose fields lie at any depth. Each object on the way to a field has a {@link
- * JsonValidator} of its own, which passes over it once more. One thread owns an instance.
+ * ValidatingJsonScanner} of its own, which passes over it once more. One thread owns an instance.
  */
 public final class NestedJsonReader implements FullEventReader {
 
   /** An object that leads to some fields. */
   private final class Level {
-    final JsonValidator validator;
+    final ValidatingJsonScanner validator;
 
     // By member: the fields that it holds, and the object that it is, or null.
     final int[][] leaves;
@@ -23,7 +23,7 @@ public final class NestedJsonReader implements FullEventReader {
 
     Level(List<Integer> wanted, int depth) {
       List<String> names = wanted.stream().map(f -> path(f).get(depth)).distinct().toList();
-      validator = new JsonValidator(names);
+      validator = new ValidatingJsonScanner(names);
       leaves = new int[names.size()][];
       inner = new Level[names.size()];
       for (int member = 0; member < names.size(); member++) {
@@ -44,7 +44,7 @@ public final class NestedJsonReader implements FullEventReader {
         for (int field : leaves[member]) {
           valueStarts[field] = at;
         }
-        if (inner[member] != null && at != JsonValidator.ABSENT && buffer[at] == '{') {
+        if (inner[member] != null && at != ValidatingJsonScanner.ABSENT && buffer[at] == '{') {
           // The check stops at the object's end. Its only possible complaint is that more bytes
           // follow, so that is ignored.
           inner[member].validator.check(buffer, at, end);
@@ -77,17 +77,20 @@ public final class NestedJsonReader implements FullEventReader {
     int end = start + length;
     String problem = top.validator.check(buffer, start, end);
     if (problem != null) {
-      illegal.set(buffer, JsonValidator.ABSENT, end);
+      illegal.set(buffer, ValidatingJsonScanner.ABSENT, end);
       return problem;
     }
-    Arrays.fill(valueStarts, JsonValidator.ABSENT);
+    Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
     top.locate(buffer, end);
     for (int field = 0; field < readers.length; field++) {
       int at = valueStarts[field];
-      if (at == JsonValidator.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
-        if (!fields.get(field).optional() || (at != JsonValidator.ABSENT && buffer[at] != 'n')) {
+      if (at == ValidatingJsonScanner.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
+        if (!fields.get(field).optional()
+            || (at != ValidatingJsonScanner.ABSENT && buffer[at] != 'n')) {
           illegal.set(buffer, at, end);
-          return at == JsonValidator.ABSENT ? readers[field].missing() : readers[field].illegal();
+          return at == ValidatingJsonScanner.ABSENT
+              ? readers[field].missing()
+              : readers[field].illegal();
         }
         into.setNull(field);
       }

@@ -4,8 +4,8 @@ import static dev.weir.tools.traffic.Traffic.TRANSACTION_MS;
 
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.traffic.AdEvent;
-import dev.weir.tools.traffic.RecordWriter;
 import dev.weir.tools.traffic.Traffic;
+import dev.weir.tools.traffic.TrafficRecordEncoder;
 import java.util.List;
 import java.util.Optional;
 
@@ -23,7 +23,7 @@ final class SenderThread {
   private final WorkShare share;
   private final EventSink sink;
   private final Optional<AckFile> ackFile;
-  private final RecordWriter writer;
+  private final TrafficRecordEncoder writer;
   private final AdEvent event = new AdEvent();
 
   // Read or written by the supervising thread.

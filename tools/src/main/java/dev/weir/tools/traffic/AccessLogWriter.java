@@ -9,7 +9,7 @@ import java.util.stream.Stream;
  * browsers are skewed towards the first in their lists, and every id and version is random, so no
  * two lines are alike and a cache of parsed values would gain nothing.
  */
-final class AccessLogWriter implements RecordWriter {
+final class AccessLogWriter implements TrafficRecordEncoder {
 
   private static final byte[][] SECTIONS =
       starting(

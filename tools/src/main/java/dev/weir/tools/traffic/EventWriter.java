@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * <p>Decompression is a large part of a reader's cost, so the filler matters: values are about 450
  * bytes, with enough random identifiers that lz4 leaves about 180, as it does of real ad events.
  */
-public final class EventWriter implements RecordWriter {
+public final class EventWriter implements TrafficRecordEncoder {
 
   /** The producers' own clock. It is not the real time, so a seed always gives the same bytes. */
   private static final long EPOCH_MS = 1_700_000_000_000L;

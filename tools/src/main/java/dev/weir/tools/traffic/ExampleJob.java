@@ -20,7 +20,7 @@ public enum ExampleJob {
   }
 
   /** Only the pacing job's records have keys, and heed the scenarios that shape an event. */
-  public RecordWriter writer(Traffic traffic) {
+  public TrafficRecordEncoder writer(Traffic traffic) {
     return switch (this) {
       case PACING -> new EventWriter(traffic);
       case YAHOO -> new YahooEventWriter();

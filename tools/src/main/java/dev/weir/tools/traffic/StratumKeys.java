@@ -2,7 +2,7 @@ package dev.weir.tools.traffic;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.kafka.log.KafkaConventions;
+import dev.weir.kafka.log.KafkaInternalRules;
 
 /** Each stratum's key, and the partition to which a stock producer would hash it. */
 final class StratumKeys {
@@ -36,7 +36,7 @@ final class StratumKeys {
   }
 
   private int hash(byte[] key) {
-    return KafkaConventions.partitionOfKey(key, load.partitions());
+    return KafkaInternalRules.partitionOfKey(key, load.partitions());
   }
 
   private static int slot(AdEvent event) {

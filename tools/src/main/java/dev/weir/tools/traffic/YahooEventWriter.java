@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  *
  * <p>An event's time is when it is written, less a little disorder. All else follows from the seed.
  */
-final class YahooEventWriter implements RecordWriter {
+final class YahooEventWriter implements TrafficRecordEncoder {
 
   private static final int ADS_IN_TABLE = 1000;
   private static final int DISORDER_MS = 200;

@@ -13,7 +13,7 @@ import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.generate.AckedRange;
 import dev.weir.tools.verify.audit.Audit;
 import dev.weir.tools.verify.audit.AuditReport;
-import dev.weir.tools.verify.audit.CutMarkAudit;
+import dev.weir.tools.verify.audit.LateCutFlagAudit;
 import dev.weir.tools.verify.audit.RecountCommandAudit;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.WindowRange;
@@ -94,7 +94,7 @@ public final class Verifier {
   private final Optional<JobManifest> manifest;
   private final Job job;
   private final InputTopicReader input;
-  private final CutMarkAudit cutMarks = new CutMarkAudit();
+  private final LateCutFlagAudit cutMarks = new LateCutFlagAudit();
 
   /** The job is the latest version of the one in {@code given}'s namespace, if there is one. */
   public Verifier(KafkaSettings kafka, Job given, Options options) {
@@ -174,7 +174,7 @@ public final class Verifier {
       audit.queriesBeganWith(version.orElseThrow().firstEverEndsMs());
     }
     String topic = options.results().orElse(new TopicNames(job.namespace()).results());
-    GatewayTotals totals = new GatewayTotals(job, shards.orElse(0));
+    InProcessGatewayTotals totals = new InProcessGatewayTotals(job, shards.orElse(0));
     if (isChartered()) {
       audit.judgeTotals(totals::sources);
     }
@@ -205,7 +205,7 @@ public final class Verifier {
         .reduce(timeMs + job.windowLengthMs(), Math::max);
   }
 
-  private ResultTopicReader open(String topic, GatewayTotals totals, boolean recounts) {
+  private ResultTopicReader open(String topic, InProcessGatewayTotals totals, boolean recounts) {
     return new ResultTopicReader(
         kafka,
         job,
@@ -218,7 +218,7 @@ public final class Verifier {
   }
 
   private AuditReport withRecounts(
-      Audit audit, GatewayTotals totals, InputCensus census, WindowRange owed)
+      Audit audit, InProcessGatewayTotals totals, InputCensus census, WindowRange owed)
       throws InterruptedException {
     Optional<RecountsOwed> demand = options.recounts();
     Instant giveUp = Instant.now().plus(demand.map(RecountsOwed::patience).orElse(Duration.ZERO));

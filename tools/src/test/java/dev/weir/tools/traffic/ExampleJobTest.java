@@ -26,7 +26,7 @@ class ExampleJobTest {
     Query query = job.queries().get(0);
     Decoder decoder = Decoders.of(job);
     decoder.beginBatch(job.windowOf(System.currentTimeMillis()), null);
-    RecordWriter writer = example.writer(null);
+    TrafficRecordEncoder writer = example.writer(null);
     Event decoded = new Event(job.fields().size());
     AdEvent event = new AdEvent();
     Set<String> seen = new HashSet<>();

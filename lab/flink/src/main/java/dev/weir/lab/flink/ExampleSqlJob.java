@@ -31,7 +31,7 @@ enum ExampleSqlJob {
             FROM TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND)
             WHERE event_type = 'view')
       GROUP BY window_start, window_end, window_time, campaign_id""",
-      new SqlResults.Shape("campaign_views", "campaign_id", List.of("views"), 2000)),
+      new SqlResultPublisher.Shape("campaign_views", "campaign_id", List.of("views"), 2000)),
 
   ACCESS_LOG(
       "access_log",
@@ -47,7 +47,7 @@ enum ExampleSqlJob {
             FROM TUMBLE(TABLE events, DESCRIPTOR(ts), INTERVAL '10' SECOND)
             WHERE status < 400 AND NOT REGEXP(LOWER(agent), 'bot|crawler|spider'))
       GROUP BY window_start, window_end, window_time, `section`""",
-      new SqlResults.Shape(
+      new SqlResultPublisher.Shape(
           "sections", "section", List.of("requests", "bytes_sent", "mobile", "referred"), 0));
 
   /** An ad's campaign. */
@@ -74,9 +74,9 @@ enum ExampleSqlJob {
   private final String query;
 
   @SuppressWarnings("ImmutableEnumChecker") // Its list is immutable.
-  private final SqlResults.Shape shape;
+  private final SqlResultPublisher.Shape shape;
 
-  ExampleSqlJob(String topic, String columns, String query, SqlResults.Shape shape) {
+  ExampleSqlJob(String topic, String columns, String query, SqlResultPublisher.Shape shape) {
     this.topic = topic;
     this.columns = columns;
     this.query = query;
@@ -87,7 +87,7 @@ enum ExampleSqlJob {
     return topic;
   }
 
-  SqlResults.Shape shape() {
+  SqlResultPublisher.Shape shape() {
     return shape;
   }
 

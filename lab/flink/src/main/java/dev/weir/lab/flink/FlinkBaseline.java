@@ -135,7 +135,7 @@ public final class FlinkBaseline implements Callable<Integer> {
     variant
         .sum(events)
         .windowAll(JobVariant.windows())
-        .process(new PacingResults(bootstrap, results), Types.VOID)
+        .process(new PacingResultPublisher(bootstrap, results), Types.VOID)
         .name("publish");
   }
 
@@ -151,7 +151,7 @@ public final class FlinkBaseline implements Callable<Integer> {
             .formatted(bootstrap, results, firstWindowMs, pollRecords);
     job.rows(environment, options, Path.of(System.getProperty("weir.examples")))
         .windowAll(JobVariant.windows())
-        .process(new SqlResults(bootstrap, results, job.shape()), Types.VOID)
+        .process(new SqlResultPublisher(bootstrap, results, job.shape()), Types.VOID)
         .name("publish");
   }
 

@@ -102,7 +102,7 @@ public enum Fault {
     NOTHING(""),
     LINKS("root, nftables and iproute2"),
     CLOCKS("libfaketime"),
-    /** Not a tool, but a rig that is set up for an {@code OperatorActions}. */
+    /** Not a tool, but a rig that is set up for an {@code KafkaOperatorFaults}. */
     OPERATOR("");
 
     public final String what;

@@ -20,11 +20,11 @@ public final class FaultableHost {
   private static final Duration STOP_GRACE = Duration.ofSeconds(30);
 
   /** What sets a host apart from the rest of the machine. */
-  public record Fittings(Optional<NetworkLink> link, Optional<FakeClock> clock) {
+  public record Fittings(Optional<NetworkLink> link, Optional<SkewableHostClock> clock) {
 
     List<String> prefix() {
       return Stream.concat(
-              link.map(NetworkLink::prefix).stream(), clock.map(FakeClock::prefix).stream())
+              link.map(NetworkLink::prefix).stream(), clock.map(SkewableHostClock::prefix).stream())
           .flatMap(List::stream)
           .toList();
     }
@@ -67,7 +67,7 @@ public final class FaultableHost {
     return fittings.link().orElseThrow();
   }
 
-  public FakeClock clock() {
+  public SkewableHostClock clock() {
     return fittings.clock().orElseThrow();
   }
 

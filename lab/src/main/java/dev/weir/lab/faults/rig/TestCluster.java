@@ -29,7 +29,7 @@ public final class TestCluster implements AutoCloseable {
    * @param stock whether Kafka keeps its own default settings
    * @param linked whether each host is behind a {@link NetworkLink}; this process must be in a new
    *     network namespace
-   * @param fakeClocks whether each host has a {@link FakeClock}
+   * @param fakeClocks whether each host has a {@link SkewableHostClock}
    * @param brokerSettings more settings for every broker
    */
   public record Spec(
@@ -116,7 +116,7 @@ public final class TestCluster implements AutoCloseable {
     }
     Path clockFile = spec.folder().resolve(name + ".clock");
     return new FaultableHost.Fittings(
-        link, spec.fakeClocks() ? Optional.of(new FakeClock(clockFile)) : Optional.empty());
+        link, spec.fakeClocks() ? Optional.of(new SkewableHostClock(clockFile)) : Optional.empty());
   }
 
   private FaultableHost broker(BrokerProcess broker, FaultableHost.Fittings fittings) {

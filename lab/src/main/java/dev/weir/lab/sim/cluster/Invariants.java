@@ -1,9 +1,9 @@
 package dev.weir.lab.sim.cluster;
 
 import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
-import dev.weir.core.merge.WindowExtent;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.OffsetSpan;
@@ -45,7 +45,7 @@ final class Invariants {
     for (OffsetSpan span : header.spans()) {
       List<Long> where = List.of(header.windowMs(), (long) span.partition());
       if (span.from() < reportedTo.getOrDefault(where, 0L)) {
-        cluster.mark(NotableEvent.PARTIALS_OVERLAPPED);
+        cluster.mark(ExercisedEdgeCase.PARTIALS_OVERLAPPED);
       }
       reportedTo.merge(where, span.to(), Math::max);
     }
@@ -53,7 +53,7 @@ final class Invariants {
 
   void saved(int shard, Partial partial) {
     if (!partials.add(List.of(partial.header().id(), (long) shard))) {
-      cluster.mark(NotableEvent.PARTIAL_REPEATED);
+      cluster.mark(ExercisedEdgeCase.PARTIAL_REPEATED);
     }
   }
 
@@ -92,7 +92,7 @@ final class Invariants {
         leavesNoTightBound(result), "over missing input, only a worst case is within the target");
     if (cluster.blueprint().keepsLog()) {
       require(replay(decision).equals(result), "the recorded decisions reproduce the result");
-      cluster.mark(NotableEvent.RESULT_REPLAYED);
+      cluster.mark(ExercisedEdgeCase.RESULT_REPLAYED);
     }
   }
 
@@ -152,7 +152,7 @@ final class Invariants {
         require(!span.closes() || (span.to() == end && hasEnded), "a window closes on proof");
       }
     }
-    WindowExtent extent = used.extent();
+    PartitionWindowOffsets extent = used.extent();
     if (!used.lossy()) {
       require(!extent.closed() || (extent.to() == end && hasEnded), "a window is counted on proof");
     }

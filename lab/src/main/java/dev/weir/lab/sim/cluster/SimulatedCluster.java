@@ -45,7 +45,7 @@ public final class SimulatedCluster {
   private final RescueTopic rescueTopic;
   private final SimulatedConsumerGroup group = new SimulatedConsumerGroup(this);
   private final Invariants invariants = new Invariants(this);
-  private final RunRecorder recorder;
+  private final SimulationAuditor recorder;
   private final NavigableMap<Long, List<Runnable>> agenda = new TreeMap<>();
   private long nowMs = SimulatedJobs.START_MS;
   private int nodesStarted;
@@ -59,7 +59,7 @@ public final class SimulatedCluster {
     this.config = config;
     compiled = new CompiledJob(config.job());
     random = new SplittableRandom(config.seed());
-    recorder = new RunRecorder(config.job(), config.shards());
+    recorder = new SimulationAuditor(config.job(), config.shards());
     network = new Network(config.hardware(), nowMs, STEP_MS, config.seed());
     brokers =
         IntStream.range(0, config.hardware().brokers())
@@ -115,7 +115,7 @@ public final class SimulatedCluster {
       if (batchesToRepeat > 0 && batches[p].length > 0) {
         batchesToRepeat--;
         partitions.get(p).produce(batches[p], aborted);
-        mark(NotableEvent.BATCH_REPEATED);
+        mark(ExercisedEdgeCase.BATCH_REPEATED);
       }
     }
   }
@@ -139,7 +139,7 @@ public final class SimulatedCluster {
   }
 
   /** What a client and the log have seen. */
-  public RunRecorder witness() {
+  public SimulationAuditor witness() {
     return recorder;
   }
 
@@ -147,7 +147,7 @@ public final class SimulatedCluster {
     agenda.computeIfAbsent(nowMs + delayMs, ms -> new ArrayList<>()).add(action);
   }
 
-  SimulatedNode start(MachineSpec machine) {
+  SimulatedNode start(SimulatedNodeSpec machine) {
     String name = "node-" + (10_000 + nodesStarted++);
     SimulatedNode node = new SimulatedNode(this, name, machine, network.addNode(), random.split());
     nodes.add(node);
@@ -173,7 +173,7 @@ public final class SimulatedCluster {
       partialsToCorrupt--;
       stored = bytes.clone();
       stored[random.nextInt(bytes.length)] ^= (byte) (1 << random.nextInt(Byte.SIZE));
-      mark(NotableEvent.PARTIAL_CORRUPT);
+      mark(ExercisedEdgeCase.PARTIAL_CORRUPT);
     }
     shards.get(shard).append(stored);
     if (partialsToRepeat > 0) {
@@ -227,7 +227,7 @@ public final class SimulatedCluster {
         compiled, decoder, config.seed(), shards.size(), (p, o, why) -> {});
   }
 
-  void mark(NotableEvent mark) {
+  void mark(ExercisedEdgeCase mark) {
     recorder.mark(mark);
   }
 

@@ -73,7 +73,7 @@ final class SimulatedConsumerGroup {
       shares = placement().shares();
       generation++;
       unsettledMs = CALM;
-      cluster.mark(NotableEvent.REBALANCE);
+      cluster.mark(ExercisedEdgeCase.REBALANCE);
     }
   }
 

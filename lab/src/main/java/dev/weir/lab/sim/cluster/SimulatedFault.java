@@ -165,7 +165,8 @@ public enum SimulatedFault {
   }
 
   /** Adds a node for a while. */
-  private static SimulatedNode visit(SimulatedCluster cluster, MachineSpec machine, long forMs) {
+  private static SimulatedNode visit(
+      SimulatedCluster cluster, SimulatedNodeSpec machine, long forMs) {
     SimulatedNode visitor = cluster.start(machine);
     cluster.after(
         forMs,

@@ -115,7 +115,7 @@ final class SimulatedInputLog implements InputLog {
   public void doubt(int broker) {
     if (node.hears()) {
       if (cluster.broker(broker).isDeposed(cluster.nowMs())) {
-        cluster.mark(NotableEvent.DEPOSED_LEADER_LEFT);
+        cluster.mark(ExercisedEdgeCase.DEPOSED_LEADER_LEFT);
       }
       leaders.clear();
     }
@@ -264,7 +264,7 @@ final class SimulatedInputLog implements InputLog {
       return Optional.of(FOLLOWER);
     }
     if (log.firstOffsetOf(SimulatedJobs.windowOf(cluster.nowMs())) > log.visibleEnd()) {
-      cluster.mark(NotableEvent.STAMPED_BEFORE_THE_CLOSE_AND_VISIBLE_AFTER);
+      cluster.mark(ExercisedEdgeCase.STAMPED_BEFORE_THE_CLOSE_AND_VISIBLE_AFTER);
     }
     return endsAt(broker, question.partition(), question.leaderEpoch())
         .map(SimulatedPartition.Ends::end);

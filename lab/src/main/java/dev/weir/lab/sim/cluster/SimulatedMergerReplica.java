@@ -63,7 +63,7 @@ final class SimulatedMergerReplica implements MergerReplica.Observer {
   @Override
   public void changed(ReplicaState from, ReplicaState to) {
     if (to == ReplicaState.ABORTING && replica.isMarkingLate()) {
-      cluster.mark(NotableEvent.ABORTED_TO_MARK_LATE);
+      cluster.mark(ExercisedEdgeCase.ABORTED_TO_MARK_LATE);
     }
   }
 

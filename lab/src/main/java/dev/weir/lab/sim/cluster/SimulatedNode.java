@@ -23,7 +23,7 @@ final class SimulatedNode {
 
   private final SimulatedCluster cluster;
   private final String name;
-  private final MachineSpec machine;
+  private final SimulatedNodeSpec machine;
   private final long startedMs;
   private final Link link;
   private final SimulatedProducer producer = new SimulatedProducer(this);
@@ -53,7 +53,7 @@ final class SimulatedNode {
   SimulatedNode(
       SimulatedCluster cluster,
       String name,
-      MachineSpec machine,
+      SimulatedNodeSpec machine,
       Link link,
       SplittableRandom random) {
     this.cluster = cluster;
@@ -212,7 +212,7 @@ final class SimulatedNode {
     return name;
   }
 
-  MachineSpec machine() {
+  SimulatedNodeSpec machine() {
     return machine;
   }
 

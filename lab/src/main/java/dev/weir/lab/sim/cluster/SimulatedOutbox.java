@@ -95,10 +95,10 @@ final class SimulatedOutbox {
         () -> {
           cluster.savePartial(shard, parcel.output.partials().get(shard), bytes);
           if (!node.isCurrent()) {
-            cluster.mark(NotableEvent.PARTIAL_FROM_A_ZOMBIE);
+            cluster.mark(ExercisedEdgeCase.PARTIAL_FROM_A_ZOMBIE);
           }
           if (parcel.isRescue) {
-            cluster.mark(NotableEvent.PARTIAL_FROM_A_RESCUER);
+            cluster.mark(ExercisedEdgeCase.PARTIAL_FROM_A_RESCUER);
           }
         };
     node.producer()

@@ -58,7 +58,7 @@ final class SimulatedReaderThread {
         new InputFeed(
             reader,
             log,
-            (partition, from, to, why) -> cluster.mark(NotableEvent.INPUT_DELETED_UNREAD));
+            (partition, from, to, why) -> cluster.mark(ExercisedEdgeCase.INPUT_DELETED_UNREAD));
   }
 
   Reader reader() {
@@ -137,7 +137,7 @@ final class SimulatedReaderThread {
     long windowsBefore = sumOfWindows();
     boolean heard = log.exchange();
     if (heard && sumOfWindows() > windowsBefore) {
-      cluster.mark(NotableEvent.CLOSED_BY_IDLE_PROOF); // No block is taken before the scan.
+      cluster.mark(ExercisedEdgeCase.CLOSED_BY_IDLE_PROOF); // No block is taken before the scan.
     }
     if (scans) {
       feed.scan(this::attend);

@@ -192,7 +192,7 @@ final class SimulatedShardLog implements ShardLog {
         CLAIM_MS + 4 * node.delayMs(),
         () -> {
           if (!shard.claimant().equals(claimant) && cluster.group().has(shard.claimant())) {
-            cluster.mark(NotableEvent.STANDBY_TOOK_OVER);
+            cluster.mark(ExercisedEdgeCase.STANDBY_TOOK_OVER);
           }
           epoch = shard.claim(claimant);
           return shard.ledgerEnd() - 1;
@@ -249,7 +249,7 @@ final class SimulatedShardLog implements ShardLog {
           open = null;
           node.reached(SimulatedNode.Moment.COMMITTED);
           if (!node.hears()) {
-            cluster.mark(NotableEvent.COMMIT_UNACKNOWLEDGED);
+            cluster.mark(ExercisedEdgeCase.COMMIT_UNACKNOWLEDGED);
             throw new RequestFailed();
           }
           return 0;
@@ -269,7 +269,7 @@ final class SimulatedShardLog implements ShardLog {
 
   private void requireClaim() {
     if (epoch != shard.epoch()) {
-      cluster.mark(NotableEvent.PUBLISHER_FENCED);
+      cluster.mark(ExercisedEdgeCase.PUBLISHER_FENCED);
       throw new RequestFailed();
     }
   }

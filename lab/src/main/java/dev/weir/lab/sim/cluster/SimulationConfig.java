@@ -14,7 +14,7 @@ import java.util.List;
 public record SimulationConfig(
     Job job,
     PackedBatchGenerator producers,
-    List<MachineSpec> machines,
+    List<SimulatedNodeSpec> machines,
     int shards,
     CpuCosts prices,
     LinkSpec hardware,
@@ -28,7 +28,7 @@ public record SimulationConfig(
   public static SimulationConfig of(
       Job job,
       PackedBatchGenerator producers,
-      List<MachineSpec> machines,
+      List<SimulatedNodeSpec> machines,
       int shards,
       CpuCosts prices,
       long seed) {

@@ -1,6 +1,6 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.lab.sim.cluster.NotableEvent;
+import dev.weir.lab.sim.cluster.ExercisedEdgeCase;
 import dev.weir.lab.sim.cluster.SimulatedFault;
 import dev.weir.tools.verify.audit.AuditReport;
 import java.util.List;
@@ -32,7 +32,7 @@ public final class FaultStudy extends Study {
       table.add(fault, times);
       demand(times > 0 || !provesFired, "no run had the fault " + fault);
     }
-    for (NotableEvent mark : NotableEvent.values()) {
+    for (ExercisedEdgeCase mark : ExercisedEdgeCase.values()) {
       long times = runs.stream().mapToLong(run -> run.marks().getOrDefault(mark, 0L)).sum();
       table.add("effect: " + mark.name().toLowerCase(Locale.ROOT).replace('_', ' '), times);
       demand(times > 0 || !provesFired, "no run had the effect " + mark);

@@ -4,9 +4,9 @@ import dev.weir.core.job.Job;
 import dev.weir.core.merge.StratumSums;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.lab.sim.cluster.CpuCosts;
-import dev.weir.lab.sim.cluster.MachineSpec;
-import dev.weir.lab.sim.cluster.RunRecorder.Shuffle;
 import dev.weir.lab.sim.cluster.SimulatedCluster;
+import dev.weir.lab.sim.cluster.SimulatedNodeSpec;
+import dev.weir.lab.sim.cluster.SimulationAuditor.Shuffle;
 import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.PackedEvent;
@@ -125,7 +125,8 @@ public final class FeedbackLoopsStudy extends Study {
     double cores = load.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9 / overload;
     PackedBatchGenerator producers =
         new PackedBatchGenerator(new Traffic(load, BurstSchedule.NONE, Set.of(), seed()));
-    List<MachineSpec> machines = List.of(MachineSpec.reader(cores), MachineSpec.merger(1));
+    List<SimulatedNodeSpec> machines =
+        List.of(SimulatedNodeSpec.reader(cores), SimulatedNodeSpec.merger(1));
     SimulatedCluster cluster =
         new SimulatedCluster(
             SimulationConfig.of(

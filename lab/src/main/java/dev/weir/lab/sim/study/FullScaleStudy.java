@@ -1,10 +1,10 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.lab.sim.cluster.CpuCosts;
-import dev.weir.lab.sim.cluster.MachineSpec;
-import dev.weir.lab.sim.cluster.NotableEvent;
-import dev.weir.lab.sim.cluster.RunRecorder;
+import dev.weir.lab.sim.cluster.ExercisedEdgeCase;
 import dev.weir.lab.sim.cluster.SimulatedCluster;
+import dev.weir.lab.sim.cluster.SimulatedNodeSpec;
+import dev.weir.lab.sim.cluster.SimulationAuditor;
 import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
@@ -57,7 +57,7 @@ public final class FullScaleStudy extends Study {
             SimulatedJobs.WINDOW_MS, burstWindows * SimulatedJobs.WINDOW_MS + 2_000, 5);
     PackedBatchGenerator producers =
         new PackedBatchGenerator(new Traffic(load, burst, scenarios, seed()));
-    List<MachineSpec> machines = Collections.nCopies(nodes, MachineSpec.of(cores));
+    List<SimulatedNodeSpec> machines = Collections.nCopies(nodes, SimulatedNodeSpec.of(cores));
     SimulatedCluster cluster =
         new SimulatedCluster(
             SimulationConfig.of(
@@ -74,7 +74,7 @@ public final class FullScaleStudy extends Study {
     List<SimulatedCluster.Reading> before = cluster.readers();
     cluster.runUntil(windows * SimulatedJobs.WINDOW_MS + 2_000);
 
-    RunRecorder recorder = cluster.witness();
+    SimulationAuditor recorder = cluster.witness();
     AuditReport report = recorder.report(windows);
     printWindows(report, recorder, shards);
     DoubleSummaryStatistics busy = busy(before, cluster.readers());
@@ -88,14 +88,15 @@ public final class FullScaleStudy extends Study {
                     shards)
             + " up to %,d bytes, %d rebalances."
                 .formatted(
-                    recorder.largestPlanBytes(), recorder.marks().get(NotableEvent.REBALANCE)));
+                    recorder.largestPlanBytes(),
+                    recorder.marks().get(ExercisedEdgeCase.REBALANCE)));
     AuditReport.Summary all = report.queries().get(0);
     demand(report.passed(), "a promise broke: " + report.violations());
     demand(
         Math.min(all.goodByGroup(), all.goodBySpend()) >= GOOD_ENOUGH, "too few answers are good");
   }
 
-  private void printWindows(AuditReport report, RunRecorder recorder, int shards) {
+  private void printWindows(AuditReport report, SimulationAuditor recorder, int shards) {
     MarkdownTable table =
         new MarkdownTable(
             "events",
@@ -108,7 +109,7 @@ public final class FullScaleStudy extends Study {
             "cells a shard",
             "MB of partials in all");
     for (AuditReport.Window window : report.windows()) {
-      RunRecorder.Shuffle shuffle = recorder.shuffle(report.windows().indexOf(window));
+      SimulationAuditor.Shuffle shuffle = recorder.shuffle(report.windows().indexOf(window));
       table.add(
           "%,d".formatted(window.events()),
           percent((double) window.eventsDecoded() / window.events(), 1),

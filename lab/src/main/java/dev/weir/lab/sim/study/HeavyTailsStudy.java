@@ -65,8 +65,8 @@ public final class HeavyTailsStudy extends Study {
     final CoverageCount unflagged = new CoverageCount();
     final CoverageCount amount = new CoverageCount();
     final CoverageCount averages = new CoverageCount();
-    final BoundWidths ofSums = new BoundWidths();
-    final BoundWidths ofAverages = new BoundWidths();
+    final BoundExcessWidth ofSums = new BoundExcessWidth();
+    final BoundExcessWidth ofAverages = new BoundExcessWidth();
   }
 
   @Override
@@ -90,13 +90,13 @@ public final class HeavyTailsStudy extends Study {
     List<Kind> kinds = new ArrayList<>();
     for (boolean spread : List.of(false, true)) {
       for (Mix mix : Mix.values()) {
-        kinds.add(new Kind(ValueDistribution.HEAVY, Groups.FEW, mix, spread));
-        kinds.add(new Kind(ValueDistribution.EXTREME, Groups.MANY, mix, spread));
+        kinds.add(new Kind(PiecewisePowerLaw.HEAVY, Groups.FEW, mix, spread));
+        kinds.add(new Kind(PiecewisePowerLaw.EXTREME, Groups.MANY, mix, spread));
       }
-      kinds.add(new Kind(ValueDistribution.EXTREME, Groups.FEW, Mix.ALIKE, spread));
+      kinds.add(new Kind(PiecewisePowerLaw.EXTREME, Groups.FEW, Mix.ALIKE, spread));
       for (Mix mix : List.of(Mix.ALIKE, Mix.RUNS)) {
-        kinds.add(new Kind(ValueDistribution.PRICES, Groups.FEW, mix, spread));
-        kinds.add(new Kind(ValueDistribution.PRICES, Groups.MANY, mix, spread));
+        kinds.add(new Kind(PiecewisePowerLaw.PRICES, Groups.FEW, mix, spread));
+        kinds.add(new Kind(PiecewisePowerLaw.PRICES, Groups.MANY, mix, spread));
       }
     }
     return kinds;
@@ -166,7 +166,7 @@ public final class HeavyTailsStudy extends Study {
   }
 
   private void report(Kind kind, int percentRead, Cell cell, MarkdownTable table) {
-    double ofAverages = BoundWidths.quantile(cell.ofAverages.overNeed().toArray(), 50);
+    double ofAverages = BoundExcessWidth.quantile(cell.ofAverages.overNeed().toArray(), 50);
     table.add(
         kind,
         percentRead + "%",
@@ -174,7 +174,7 @@ public final class HeavyTailsStudy extends Study {
         cell.rows,
         "%s of %d".formatted(cell.unflagged, cell.unflagged.answers()),
         cell.amount,
-        "%.1f".formatted(BoundWidths.quantile(cell.ofSums.overNeed().toArray(), 50)),
+        "%.1f".formatted(BoundExcessWidth.quantile(cell.ofSums.overNeed().toArray(), 50)),
         cell.averages,
         "%.1f".formatted(ofAverages));
     String where = " in %s with %d%% read".formatted(kind, percentRead);
@@ -185,7 +185,7 @@ public final class HeavyTailsStudy extends Study {
     }
     demandHeld(cell.averages, LEAST_BY_ROW, "averages" + where);
     demand(
-        kind.shape() != ValueDistribution.PRICES
+        kind.shape() != PiecewisePowerLaw.PRICES
             || kind.mix() == Mix.RUNS
             || ofAverages <= MOST_WIDTH_OF_AVERAGE,
         "averages are %.1f times as wide as needed%s".formatted(ofAverages, where));

@@ -1,7 +1,7 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.lab.sim.cluster.CpuCosts;
-import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.SimulatedNodeSpec;
 import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.PackedEvent;
@@ -45,9 +45,9 @@ record ReaderFleet(double busy, boolean spread, CpuCosts prices) {
   SimulationConfig under(BurstSchedule bursts, int readers, long seed) {
     BaseLoad load = BaseLoad.reference(readers / 8000.0).withPartitions(readers);
     double cores = load.eventsPerSecond() * prices.exactNs() / 1e9 / busy / readers;
-    List<MachineSpec> machines =
-        new ArrayList<>(Collections.nCopies(readers, MachineSpec.reader(cores)));
-    machines.addAll(Collections.nCopies(2, MachineSpec.merger(1)));
+    List<SimulatedNodeSpec> machines =
+        new ArrayList<>(Collections.nCopies(readers, SimulatedNodeSpec.reader(cores)));
+    machines.addAll(Collections.nCopies(2, SimulatedNodeSpec.merger(1)));
     Traffic traffic = new Traffic(load, bursts, Set.of(Scenario.SPREAD_KEYS), seed);
     PackedBatchGenerator producers =
         new PackedBatchGenerator(traffic, spread ? PackedBatchGenerator.Tweak.NONE : OWN_GROUPS);

@@ -1,9 +1,9 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.lab.sim.cluster.CpuCosts;
-import dev.weir.lab.sim.cluster.MachineSpec;
 import dev.weir.lab.sim.cluster.SimulatedCluster;
 import dev.weir.lab.sim.cluster.SimulatedFault;
+import dev.weir.lab.sim.cluster.SimulatedNodeSpec;
 import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
@@ -131,10 +131,11 @@ public final class RescueStudy extends Study {
     return new Outcome(report.windows().get(STRUCK - 1), report.windows().get(STRUCK));
   }
 
-  private List<MachineSpec> machines(double cores) {
-    MachineSpec node = mergers == 0 ? MachineSpec.of(cores) : MachineSpec.reader(cores);
-    List<MachineSpec> all = new ArrayList<>(Collections.nCopies(nodes, node));
-    all.addAll(Collections.nCopies(mergers, MachineSpec.merger(1)));
+  private List<SimulatedNodeSpec> machines(double cores) {
+    SimulatedNodeSpec node =
+        mergers == 0 ? SimulatedNodeSpec.of(cores) : SimulatedNodeSpec.reader(cores);
+    List<SimulatedNodeSpec> all = new ArrayList<>(Collections.nCopies(nodes, node));
+    all.addAll(Collections.nCopies(mergers, SimulatedNodeSpec.merger(1)));
     return all;
   }
 

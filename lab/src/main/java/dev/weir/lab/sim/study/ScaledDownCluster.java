@@ -1,7 +1,7 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.lab.sim.cluster.CpuCosts;
-import dev.weir.lab.sim.cluster.MachineSpec;
+import dev.weir.lab.sim.cluster.SimulatedNodeSpec;
 import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
@@ -70,9 +70,9 @@ record ScaledDownCluster(double scale, Keys keys) {
     BurstSchedule burst =
         BurstSchedule.step(SimulatedJobs.WINDOW_MS, Integer.MAX_VALUE, BURST_FACTOR);
     Traffic traffic = new Traffic(load, burst, Set.of(keys.scenario), seed);
-    List<MachineSpec> machines =
-        new ArrayList<>(Collections.nCopies(READERS, MachineSpec.reader(scale * cores)));
-    machines.addAll(Collections.nCopies(2, MachineSpec.merger(scale * SHARDS)));
+    List<SimulatedNodeSpec> machines =
+        new ArrayList<>(Collections.nCopies(READERS, SimulatedNodeSpec.reader(scale * cores)));
+    machines.addAll(Collections.nCopies(2, SimulatedNodeSpec.merger(scale * SHARDS)));
     return SimulationConfig.of(
             SimulatedJobs.pacing(95),
             new PackedBatchGenerator(traffic, tweak),

@@ -2,10 +2,10 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.lab.sim.cluster.CpuCosts;
-import dev.weir.lab.sim.cluster.MachineSpec;
-import dev.weir.lab.sim.cluster.NotableEvent;
+import dev.weir.lab.sim.cluster.ExercisedEdgeCase;
 import dev.weir.lab.sim.cluster.SimulatedCluster;
 import dev.weir.lab.sim.cluster.SimulatedFault;
+import dev.weir.lab.sim.cluster.SimulatedNodeSpec;
 import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
@@ -32,7 +32,7 @@ record SeededFaultRun(
     long seed,
     List<String> story,
     List<SimulatedFault> faults,
-    Map<NotableEvent, Long> marks,
+    Map<ExercisedEdgeCase, Long> marks,
     List<AuditReport.Window> windows,
     List<String> failures) {
 
@@ -107,7 +107,7 @@ record SeededFaultRun(
     return SimulationConfig.of(
             breakdown ? SimulatedJobs.breakdown(95) : SimulatedJobs.pacing(95),
             new PackedBatchGenerator(new Traffic(LOAD, bursts, scenarios, seed)),
-            Collections.nCopies(nodes, new MachineSpec(cores, ROOM, true, true)),
+            Collections.nCopies(nodes, new SimulatedNodeSpec(cores, ROOM, true, true)),
             shards,
             CpuCosts.MEASURED.withGroupsScaled(
                 LOAD.eventsPerSecond() / REFERENCE.eventsPerSecond()),

@@ -58,7 +58,7 @@ final class SkewedTraffic {
   }
 
   /** One kind of traffic. Its keys are either spread over the partitions, or hashed. */
-  record Kind(ValueDistribution shape, Groups groups, Mix mix, boolean spread) {
+  record Kind(PiecewisePowerLaw shape, Groups groups, Mix mix, boolean spread) {
 
     @Override
     public String toString() {

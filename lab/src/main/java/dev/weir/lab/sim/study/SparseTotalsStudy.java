@@ -5,8 +5,8 @@ import dev.weir.core.job.Query;
 import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.store.Bound;
 import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
-import dev.weir.gateway.store.GroupValues;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.TotalsAccumulator;
 import dev.weir.lab.sim.model.SimulatedJobs;
@@ -62,7 +62,7 @@ public final class SparseTotalsStudy extends Study {
   /** The totals for one traffic and share read. */
   private static final class Cell {
     final Map<Slice, CoverageCount> slices = new HashMap<>();
-    final BoundWidths widths = new BoundWidths();
+    final BoundExcessWidth widths = new BoundExcessWidth();
     long events;
     long eventsRead;
   }
@@ -89,13 +89,13 @@ public final class SparseTotalsStudy extends Study {
     List<Kind> kinds = new ArrayList<>();
     for (boolean spread : List.of(false, true)) {
       kinds.add(
-          new Kind(ValueDistribution.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.ALIKE, spread));
+          new Kind(PiecewisePowerLaw.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.ALIKE, spread));
       kinds.add(
-          new Kind(ValueDistribution.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.UNLIKE, spread));
-      kinds.add(new Kind(ValueDistribution.PRICES, SkewedTraffic.Groups.MANY, Mix.ALIKE, spread));
-      kinds.add(new Kind(ValueDistribution.PRICES, SkewedTraffic.Groups.FEW, Mix.RUNS, spread));
-      kinds.add(new Kind(ValueDistribution.HEAVY, SkewedTraffic.Groups.FEW, Mix.ALIKE, spread));
-      kinds.add(new Kind(ValueDistribution.EXTREME, SkewedTraffic.Groups.MANY, Mix.UNLIKE, spread));
+          new Kind(PiecewisePowerLaw.PRICES, SkewedTraffic.Groups.ONE_HUGE, Mix.UNLIKE, spread));
+      kinds.add(new Kind(PiecewisePowerLaw.PRICES, SkewedTraffic.Groups.MANY, Mix.ALIKE, spread));
+      kinds.add(new Kind(PiecewisePowerLaw.PRICES, SkewedTraffic.Groups.FEW, Mix.RUNS, spread));
+      kinds.add(new Kind(PiecewisePowerLaw.HEAVY, SkewedTraffic.Groups.FEW, Mix.ALIKE, spread));
+      kinds.add(new Kind(PiecewisePowerLaw.EXTREME, SkewedTraffic.Groups.MANY, Mix.UNLIKE, spread));
     }
     return kinds;
   }
@@ -156,15 +156,16 @@ public final class SparseTotalsStudy extends Study {
     return percentRead < 5 ? new SamplingPipeline.Shape(2, 10, 2) : SamplingPipeline.Shape.USUAL;
   }
 
-  private static Map<GroupValues, double[]> truth(List<WindowTruth> windows, int[] by) {
-    Map<GroupValues, double[]> sums = new HashMap<>();
+  private static Map<GroupKeyValues, double[]> truth(List<WindowTruth> windows, int[] by) {
+    Map<GroupKeyValues, double[]> sums = new HashMap<>();
     for (WindowTruth window : windows) {
       window
           .groups(QUERY)
           .forEach(
               (group, totals) -> {
-                GroupValues key =
-                    new GroupValues(IntStream.of(by).mapToObj(group::get).toArray(String[]::new));
+                GroupKeyValues key =
+                    new GroupKeyValues(
+                        IntStream.of(by).mapToObj(group::get).toArray(String[]::new));
                 double[] its = sums.computeIfAbsent(key, first -> new double[2]);
                 its[0] += totals.value(QUERY, 0);
                 its[1] += totals.value(QUERY, 1);
@@ -178,14 +179,14 @@ public final class SparseTotalsStudy extends Study {
       int from,
       int length,
       int subset,
-      Map<GroupValues, double[]> truths,
+      Map<GroupKeyValues, double[]> truths,
       Cell cell) {
     long fromMs = SimulatedJobs.START_MS + from * SimulatedJobs.WINDOW_MS;
     TotalsAccumulator running =
         store
             .span(QUERY, fromMs, fromMs + length * SimulatedJobs.WINDOW_MS)
             .running(GroupFilter.ALL, SUBSETS.get(subset));
-    Map<GroupValues, GroupTotal> served = new HashMap<>();
+    Map<GroupKeyValues, GroupTotal> served = new HashMap<>();
     running.totals().forEach(total -> served.put(total.group(), total));
     truths.forEach(
         (key, truth) -> {
@@ -223,7 +224,7 @@ public final class SparseTotalsStudy extends Study {
             demand(
                 held.answers() < FULL || held.share() >= QUERY.confidence(),
                 "%s held of %s%s".formatted(held, slice, where)));
-    double width = BoundWidths.quantile(cell.widths.overNeed().toArray(), 50);
+    double width = BoundExcessWidth.quantile(cell.widths.overNeed().toArray(), 50);
     row.add("%.1f".formatted(width));
     // Elsewhere the target is missed, as docs/bounds.md says. Those widths are only printed.
     boolean isPromised = kind.mix() != Mix.UNLIKE && (kind.spread() || percentRead >= 10);

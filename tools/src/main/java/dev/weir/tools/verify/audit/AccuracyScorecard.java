@@ -9,7 +9,7 @@ import dev.weir.core.job.ResultColumn;
 import dev.weir.tools.verify.audit.PublishedWindow.Shard;
 import dev.weir.tools.verify.audit.ResultRecord.Closing;
 import dev.weir.tools.verify.audit.ResultRecord.Row;
-import dev.weir.tools.verify.truth.ExactAnswer;
+import dev.weir.tools.verify.truth.ExactWindowResult;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -27,7 +27,7 @@ final class AccuracyScorecard {
 
   private AccuracyScorecard() {}
 
-  static AuditReport.Window of(PublishedWindow answer, ExactAnswer truth, long events) {
+  static AuditReport.Window of(PublishedWindow answer, ExactWindowResult truth, long events) {
     Query query = answer.query();
     List<ResultColumn> columns = query.columns();
     Set<List<String>> groups = truth.required();

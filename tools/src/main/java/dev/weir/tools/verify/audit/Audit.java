@@ -2,7 +2,7 @@ package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.tools.verify.truth.ExactAnswer;
+import dev.weir.tools.verify.truth.ExactWindowResult;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.QueryTruth;
 import dev.weir.tools.verify.truth.WindowRange;
@@ -140,7 +140,7 @@ public final class Audit {
         if (truth.isIntact(answer.endMs())) {
           windows.add(checkAgainst(truth, answer, breaches, coverage));
         } else if (scope == Scope.EVERYTHING) {
-          new ShardChecks(answer, breaches)
+          new WindowRecordChecks(answer, breaches)
               .checkAcknowledged(truth.counts(answer.endMs()).acknowledged());
         }
         if (scope == Scope.EVERYTHING
@@ -203,7 +203,7 @@ public final class Audit {
   }
 
   private void checkAlone(PublishedWindow answer, BreachTally breaches) {
-    ShardChecks checks = new ShardChecks(answer, breaches);
+    WindowRecordChecks checks = new WindowRecordChecks(answer, breaches);
     checks.checkShape(shards);
     checks.checkFlags();
     if (scope == Scope.EVERYTHING) {
@@ -215,14 +215,14 @@ public final class Audit {
       QueryTruth truth, PublishedWindow answer, BreachTally breaches, BoundCoverage coverage) {
     Query query = answer.query();
     WindowTruth counts = truth.counts(answer.endMs());
-    ExactAnswer exact = truth.answer(answer.endMs());
+    ExactWindowResult exact = truth.answer(answer.endMs());
     // Otherwise nobody can know the truth, and the answer says so.
     if (!counts.mayHoldUnplaced() || !answer.admitsMissingInput()) {
       MissingInputCheck.check(job, answer, breaches);
       boolean unsampled =
           query.isSelective() && answers.showsExact(query, truth.arrivals(answer.endMs()));
       new ValueChecks(answer, breaches, coverage).check(exact, unsampled);
-      ShardChecks checks = new ShardChecks(answer, breaches);
+      WindowRecordChecks checks = new WindowRecordChecks(answer, breaches);
       if (scope == Scope.EVERYTHING) {
         checks.checkCounts(counts);
       }

@@ -159,7 +159,7 @@ final class RecountAudit {
   /** The checks of a result apply, and whatever they find makes the recount wrong. */
   private void check(PublishedWindow recount, InputCensus census, BreachTally breaches) {
     BreachTally found = new BreachTally();
-    ShardChecks checks = new ShardChecks(recount, found);
+    WindowRecordChecks checks = new WindowRecordChecks(recount, found);
     checks.checkShape(shards);
     checks.checkFlags();
     checks.checkAtomic();

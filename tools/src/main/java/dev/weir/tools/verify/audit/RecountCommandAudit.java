@@ -95,7 +95,8 @@ public final class RecountCommandAudit {
     if (query.composition().isPresent()) {
       List<WindowRange> windows =
           run.stream().map(each -> new WindowRange(each.windowStart(), each.windowEnd())).toList();
-      int rows = new ComposedBillCheck(job, query, census, breaches).check(windows, printed.csv());
+      int rows =
+          new ComposedRecountCheck(job, query, census, breaches).check(windows, printed.csv());
       return new AuditReport.Bill(query.name(), run.size(), rows, null);
     }
     Map<List<String>, ExactGroupTotals> truth = census.total(query, span);

@@ -4,7 +4,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.tools.verify.audit.ResultRecord.Row;
-import dev.weir.tools.verify.truth.ExactAnswer;
+import dev.weir.tools.verify.truth.ExactWindowResult;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -55,7 +55,7 @@ final class ValueChecks {
    *
    * @param unsampled whether the choice of rows is known to rest on exact values alone
    */
-  void check(ExactAnswer truth, boolean unsampled) {
+  void check(ExactWindowResult truth, boolean unsampled) {
     for (Row row : answer.rows()) {
       if (listed.add(row.group())) {
         checkFlags(row);
@@ -92,7 +92,7 @@ final class ValueChecks {
     }
   }
 
-  private void checkBounds(Row row, ExactAnswer truth) {
+  private void checkBounds(Row row, ExactWindowResult truth) {
     for (int i = 0; i < columns.size(); i++) {
       if (columns.get(i).isAdditive()
           && !truth.hasEvents(row.group())
@@ -131,7 +131,7 @@ final class ValueChecks {
     }
   }
 
-  private void checkUnlisted(ExactAnswer truth, List<List<String>> unlisted) {
+  private void checkUnlisted(ExactWindowResult truth, List<List<String>> unlisted) {
     boolean estimated = false;
     boolean missed = false;
     for (int i = 0; i < columns.size(); i++) {
@@ -152,7 +152,7 @@ final class ValueChecks {
     }
   }
 
-  private void checkExactSelection(ExactAnswer truth, List<List<String>> absent) {
+  private void checkExactSelection(ExactWindowResult truth, List<List<String>> absent) {
     absent.forEach(group -> wrongSelection(group + " has no row"));
     listed.stream()
         .filter(group -> !truth.allows(group))
@@ -167,7 +167,7 @@ final class ValueChecks {
   }
 
   /** A group that was never seen may lack a row, if it is as small as the window says. */
-  private void scoreSelection(ExactAnswer truth, List<List<String>> absent) {
+  private void scoreSelection(ExactWindowResult truth, List<List<String>> absent) {
     answer.rows().stream()
         .filter(row -> !row.uncertain())
         .forEach(
@@ -180,7 +180,7 @@ final class ValueChecks {
     }
   }
 
-  private boolean isWithinUnlisted(ExactAnswer truth, List<String> group) {
+  private boolean isWithinUnlisted(ExactWindowResult truth, List<String> group) {
     return IntStream.range(0, columns.size())
         .filter(i -> columns.get(i).isAdditive())
         .allMatch(i -> loosestUnlisted(columns.get(i)).covers(truth.value(group, i), 0));

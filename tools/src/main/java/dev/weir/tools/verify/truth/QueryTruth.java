@@ -77,13 +77,13 @@ public final class QueryTruth {
     return counts;
   }
 
-  public ExactAnswer answer(long endMs) {
+  public ExactWindowResult answer(long endMs) {
     return answer(new WindowRange(schedule.windows().startOf(endMs), endMs));
   }
 
   /** The answer for the times that {@link #total} takes. */
-  public ExactAnswer answer(WindowRange times) {
-    return ExactAnswer.of(job, query, total(times));
+  public ExactWindowResult answer(WindowRange times) {
+    return ExactWindowResult.of(job, query, total(times));
   }
 
   /** Each group's totals over one window or, if they do not overlap, over consecutive ones. */

@@ -271,7 +271,7 @@ class AuditTest {
         Stream.of(
                 TotalsAuditTest.lies().map(TotalsAuditTest.Lie::breach),
                 ComposedAuditTest.lies().map(ComposedAuditTest.Lie::breach),
-                Stream.of(CutMarkAuditTest.BREACH))
+                Stream.of(LateCutFlagAuditTest.BREACH))
             .flatMap(breaches -> breaches);
 
     assertThat(Stream.concat(lies().map(Lie::breach), others)).contains(ContractBreach.values());

@@ -5,7 +5,7 @@ import dev.weir.core.job.Job;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import dev.weir.tools.verify.ExactResults;
-import dev.weir.tools.verify.GatewayTotals;
+import dev.weir.tools.verify.InProcessGatewayTotals;
 import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.ParsedEvent;
@@ -125,8 +125,8 @@ final class Run {
     return csv.toString();
   }
 
-  private GatewayTotals gateway() {
-    GatewayTotals gateway = new GatewayTotals(JOB, 2);
+  private InProcessGatewayTotals gateway() {
+    InProcessGatewayTotals gateway = new InProcessGatewayTotals(JOB, 2);
     long offset = 0;
     for (Commit commit : Stream.concat(commits.stream(), recounts.stream()).toList()) {
       for (ObjectNode record : commit.records) {

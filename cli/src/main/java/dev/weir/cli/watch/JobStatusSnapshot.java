@@ -1,0 +1,239 @@
+package dev.weir.cli.watch;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.NodeStatus;
+import dev.weir.gateway.health.BrokerLivenessProbe;
+import dev.weir.gateway.health.ClusterState;
+import dev.weir.gateway.health.DeadLetter;
+import dev.weir.gateway.health.HealthEvidence;
+import dev.weir.gateway.health.KafkaState;
+import dev.weir.gateway.health.Trouble;
+import dev.weir.gateway.health.TroubleDetector;
+import dev.weir.gateway.health.WatchedInput;
+import dev.weir.gateway.health.WindowHealth;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/**
+ * A job as Kafka shows it now.
+ *
+ * @param nodes the readers and mergers that have reported lately
+ * @param windows each query's latest window, if it is a recent one
+ * @param troubles what an operator should know, the headline first
+ */
+public record JobStatusSnapshot(
+    String namespace,
+    String topic,
+    int shards,
+    List<NodeStatus> nodes,
+    List<WindowSummary> windows,
+    List<KafkaState.Broker> brokers,
+    List<Trouble> troubles) {
+
+  /** Three of a node's reports. */
+  private static final long SILENCE_MS = 6000;
+
+  private static final String COLUMNS = "%-20s  %-21s  %10s  %9s  %11s  %10s  %6s  %7s  %8s";
+
+  /** How far back results and dead letters are read. */
+  private static final long RECENT_MS = 60_000;
+
+  /** Reads the job's topics, which takes a Kafka that works. */
+  public static JobStatusSnapshot read(KafkaSettings kafka, Job job, JobManifest manifest) {
+    TopicNames topics = new TopicNames(job.namespace());
+    KafkaState state =
+        BrokerLivenessProbe.look(
+            kafka, topics, Optional.of(new WatchedInput(job.topic(), manifest.byArrival())));
+    long nowMs = System.currentTimeMillis();
+    ClusterState cluster = new ClusterState();
+    readAll(
+        kafka,
+        topics.status(),
+        nowMs - ClusterState.TIMELINE_MS,
+        (json, ms) -> Optional.of(cluster.offer(json, ms)));
+    readAll(
+        kafka,
+        topics.deadLetters(),
+        nowMs - RECENT_MS,
+        (json, ms) -> {
+          DeadLetter.parse(json).ifPresent(letter -> cluster.add(letter, ms));
+          return Optional.empty();
+        });
+    long sinceMs = nowMs - Math.max(RECENT_MS, 2 * job.windowLengthMs() + job.deadlineMs());
+    List<WindowSummary> windows = windows(kafka, topics, sinceMs);
+    List<ClusterState.Member> members = cluster.members(nowMs);
+    Query lead = job.mostFrequentQuery();
+    HealthEvidence evidence =
+        new HealthEvidence(
+            nowMs,
+            manifest.firstWindowMs(),
+            true,
+            state,
+            members,
+            windows.stream()
+                .filter(window -> window.query().equals(lead.name()))
+                .map(window -> health(window, ResultSchedule.of(job, lead)))
+                .toList(),
+            composedEndsMs(job, manifest, windows, sinceMs),
+            cluster.deadLetters().recent(nowMs),
+            false);
+    Map<String, WindowSummary> latest = new TreeMap<>();
+    windows.forEach(window -> latest.merge(window.query(), window, JobStatusSnapshot::newer));
+    return new JobStatusSnapshot(
+        job.namespace(),
+        job.topic(),
+        manifest.shards(),
+        members.stream().filter(node -> !node.silent()).map(ClusterState.Member::status).toList(),
+        List.copyOf(latest.values()),
+        state.brokers(),
+        TroubleDetector.of(job, evidence));
+  }
+
+  /** All that can be said while Kafka is too broken for the job's topics to be read. */
+  public static JobStatusSnapshot ofOutage(String namespace, KafkaState state) {
+    List<Trouble> troubles = TroubleDetector.ofBrokers(state).stream().toList();
+    return new JobStatusSnapshot(
+        namespace, null, 0, List.of(), List.of(), state.brokers(), troubles);
+  }
+
+  /** The headlines of what is wrong with Weir or Kafka. Sampling and producers' faults are not. */
+  @JsonProperty
+  public List<String> problems() {
+    Set<Trouble.Cause> own =
+        EnumSet.of(Trouble.Cause.KAFKA, Trouble.Cause.NODE, Trouble.Cause.RESULTS);
+    return troubles.stream()
+        .filter(each -> own.contains(each.cause()))
+        .map(Trouble::headline)
+        .toList();
+  }
+
+  public List<String> lines() {
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        topic == null
+            ? "The job '%s' cannot be read.".formatted(namespace)
+            : "Job '%s' reads '%s' into %s shard(s).".formatted(namespace, topic, shards));
+    if (!nodes.isEmpty()) {
+      lines.add("");
+      lines.add(
+          String.format(
+              COLUMNS,
+              "node",
+              "roles",
+              "partitions",
+              "publishes",
+              "cpus",
+              "events/s",
+              "opened",
+              "decoded",
+              "backlog"));
+      nodes.forEach(node -> lines.add(line(node)));
+    }
+    if (!windows.isEmpty()) {
+      lines.add("");
+      lines.add(WindowSummary.HEADING);
+      windows.forEach(window -> lines.add(window.line()));
+    }
+    if (troubles.isEmpty()) {
+      lines.addAll(List.of("", "All is well."));
+    }
+    for (Trouble trouble : troubles) {
+      lines.add("");
+      lines.add("%-7s  %s".formatted(trouble.severity(), trouble.headline()));
+      lines.add("         " + trouble.detail());
+      lines.add("         What to do: " + trouble.advice());
+    }
+    return lines;
+  }
+
+  private static String line(NodeStatus node) {
+    return String.format(
+        COLUMNS,
+        node.node(),
+        String.join(",", node.roles()),
+        node.partitions().size(),
+        node.publishing().size() + " of " + node.shards().size(),
+        String.format(Locale.ROOT, "%.2f/%.2f", node.cpusUsed(), node.cpus()),
+        TerminalFormats.number(Math.rint(node.eventsPerSecond())),
+        TerminalFormats.percent(node.openedShare()),
+        TerminalFormats.percent(node.decodedShare()),
+        TerminalFormats.seconds(node.backlogMs()));
+  }
+
+  /** The latest report of each node that has not fallen silent. */
+  public static List<NodeStatus> nodes(KafkaSettings kafka, TopicNames topics, long nowMs) {
+    long sinceMs = nowMs - SILENCE_MS;
+    Map<String, NodeStatus> latest = new TreeMap<>();
+    readAll(kafka, topics.status(), sinceMs, (json, ms) -> NodeStatus.parse(json))
+        .forEach(status -> latest.put(status.node(), status));
+    return List.copyOf(latest.values());
+  }
+
+  private static List<WindowSummary> windows(KafkaSettings kafka, TopicNames topics, long sinceMs) {
+    WindowSummarizer summaries = new WindowSummarizer();
+    return readAll(
+        kafka,
+        topics.results(),
+        sinceMs,
+        (json, ms) -> ResultRecord.parse(json, ms).flatMap(summaries::add));
+  }
+
+  private static <T> List<T> readAll(
+      KafkaSettings kafka,
+      String topic,
+      long sinceMs,
+      BiFunction<byte[], Long, Optional<T>> parser) {
+    List<T> all = new ArrayList<>();
+    try (CommittedRecordReader<T> feed =
+        new CommittedRecordReader<>(kafka, topic, sinceMs, parser)) {
+      while (!feed.isCaughtUp()) {
+        all.addAll(feed.poll());
+      }
+    }
+    return all;
+  }
+
+  /** A window that closed before the results that were read is taken to have been published. */
+  private static Map<String, Long> composedEndsMs(
+      Job job, JobManifest manifest, List<WindowSummary> windows, long sinceMs) {
+    Map<String, Long> ends = new TreeMap<>();
+    for (Query query : job.queries()) {
+      ResultSchedule schedule = ResultSchedule.of(job, query);
+      long firstReadMs = schedule.roundUp(sinceMs - schedule.latenessMs());
+      if (firstReadMs > schedule.firstEndMs(manifest.firstWindowMs())) {
+        ends.put(query.name(), firstReadMs - schedule.slideMs());
+      }
+    }
+    windows.forEach(window -> ends.merge(window.query(), window.windowEnd(), Math::max));
+    return ends;
+  }
+
+  private static WindowHealth health(WindowSummary window, ResultSchedule schedule) {
+    boolean onlyInvalid = window.reasons().equals(List.of("invalid_input"));
+    return new WindowHealth(
+        window.windowEnd(),
+        window.delayMs() - schedule.latenessMs(),
+        window.late(),
+        window.events(),
+        window.rows(),
+        window.rows() - (onlyInvalid ? 0 : window.rowsDegraded()),
+        window.reasons());
+  }
+
+  private static WindowSummary newer(WindowSummary one, WindowSummary other) {
+    return one.windowEnd() > other.windowEnd() ? one : other;
+  }
+}

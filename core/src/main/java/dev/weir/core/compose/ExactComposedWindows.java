@@ -1,0 +1,130 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.Composition;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.EventTime;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.RowCondition;
+import dev.weir.core.job.WindowSpec;
+import dev.weir.core.recount.ExactTotals;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A composed query's windows that start in a range of time, computed from {@link ExactTotals} and
+ * so with no limit on groups or digits. Windows that neither overlap nor choose among their rows
+ * are added up into one total. Any others are given one by one.
+ */
+public final class ExactComposedWindows {
+
+  /** The rows for the time from one window's start to its end, or to the end of the last. */
+  public record Period(long fromMs, long toMs, Map<List<String>, List<BigDecimal>> rows) {}
+
+  private final Composition composition;
+  private final WindowSpec windows;
+  private final long firstEndMs;
+  private final long lastEndMs;
+
+  /** For the windows that start in [fromMs, toMs). */
+  public ExactComposedWindows(Composition composition, long fromMs, long toMs) {
+    this.composition = composition;
+    windows = composition.windows();
+    firstEndMs = windows.firstEndStartingFrom(fromMs);
+    lastEndMs = windows.firstEndStartingFrom(toMs) - windows.slideMs();
+  }
+
+  public boolean isEmpty() {
+    return lastEndMs < firstEndMs;
+  }
+
+  /** The earliest time, by the log's clock, at which one of their events can have arrived. */
+  public long openMs() {
+    return composition.openMs(firstEndMs);
+  }
+
+  public long closeMs() {
+    return composition.closeMs(lastEndMs);
+  }
+
+  private boolean addsUp() {
+    return windows.slideMs() == windows.sizeMs()
+        && composition.top().isEmpty()
+        && composition.having().equals(RowCondition.ALWAYS);
+  }
+
+  /** Puts each event in a class by the run of these windows in which it counts. */
+  public ExactTotals.Classifier classifier(Composition ofVersion) {
+    boolean addsUp = addsUp();
+    return (paneMs, event) -> {
+      Optional<Long> sliceMs = sliceOf(ofVersion, paneMs, event);
+      if (sliceMs.isEmpty()) {
+        return ExactTotals.Classifier.LEFT_OUT;
+      }
+      long openFromMs = Math.max(sliceMs.get(), paneMs - composition.closeMs(0));
+      long first = indexOf(Math.max(firstEndMs, windows.endAfter(openFromMs)));
+      long last = indexOf(Math.min(lastEndMs, windows.lastEndHolding(sliceMs.get())));
+      if (first > last) {
+        return ExactTotals.Classifier.LEFT_OUT;
+      }
+      return addsUp ? 0 : first << Integer.SIZE | last;
+    };
+  }
+
+  private Optional<Long> sliceOf(Composition ofVersion, long paneMs, Event event) {
+    if (ofVersion.eventTime().isEmpty()) {
+      return Optional.of(paneMs);
+    }
+    int field = ofVersion.eventTime().get().slotField();
+    long slot = event.has(field) ? event.number(field) : EventTime.WILD;
+    return slot == EventTime.WILD || slot == EventTime.LATE
+        ? Optional.empty()
+        : Optional.of(EventTime.sliceOf(windows, slot, paneMs));
+  }
+
+  private long indexOf(long endMs) {
+    return Math.floorDiv(endMs - firstEndMs, windows.slideMs());
+  }
+
+  /** From the stated query's totals, by the classes of {@link #classifier}. */
+  public List<Period> periods(Job job, ExactTotals totals) {
+    if (addsUp()) {
+      return List.of(
+          new Period(windows.startOf(firstEndMs), lastEndMs, columns(job, totals.rows())));
+    }
+    List<Period> periods = new ArrayList<>();
+    for (long endMs = firstEndMs; endMs <= lastEndMs; endMs += windows.slideMs()) {
+      long index = indexOf(endMs);
+      var measures = totals.rows(run -> run >>> Integer.SIZE <= index && index <= (int) run);
+      periods.add(new Period(windows.startOf(endMs), endMs, columns(job, measures)));
+    }
+    return periods;
+  }
+
+  private Map<List<String>, List<BigDecimal>> columns(
+      Job job, Map<List<String>, List<BigDecimal>> measures) {
+    List<RowSelector.Candidate> candidates = new ArrayList<>();
+    measures.forEach(
+        (group, values) -> {
+          List<IntervalValue> exact =
+              values.stream()
+                  .map(v -> v == null ? IntervalValue.NULL : IntervalValue.of(v))
+                  .toList();
+          var row = new RowEvaluator(job, composition.stated().groupBy(), group, exact);
+          candidates.add(new RowSelector.Candidate(row, true));
+        });
+    Map<List<String>, List<BigDecimal>> rows = new HashMap<>();
+    for (var selected : new RowSelector(composition).select(candidates, Optional.empty())) {
+      rows.put(
+          selected.row().group(),
+          composition.columns().stream()
+              .map(selected::value)
+              .map(value -> value.isNull() ? null : IntervalValue.decimal(value.exact()))
+              .toList());
+    }
+    return rows;
+  }
+}

@@ -1,0 +1,101 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
+import dev.weir.core.recount.RecountBacklog.Need;
+import dev.weir.core.recount.UnrecountableReason;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Gathers every shard's result for one pane after another. It reads numbered <i>feeds</i>: each
+ * shard's panes and then, for a composer of recounts, each shard's recounted panes.
+ */
+final class PaneAssembler {
+
+  /** By then the panes topic has deleted the pane that asked for the recount. */
+  private static final long RECOUNT_PATIENCE_MS = 7 * 24 * 3_600_000L;
+
+  private final int shards;
+  private final List<PaneReorderBuffer> feeds = new ArrayList<>();
+  private CompiledJob compiled;
+  private long paneMs;
+
+  /** The feeds are read from these offsets on. */
+  PaneAssembler(int shards, List<Long> offsets, long mostBytes) {
+    this.shards = shards;
+
+    offsets.forEach(from -> feeds.add(new PaneReorderBuffer(mostBytes / offsets.size(), from)));
+  }
+
+  void accept(int feed, long offset, byte[] record) {
+    feeds.get(feed).accept(offset, record);
+  }
+
+  /** The next pane, once every shard's is there or is known to be lost. */
+  Optional<List<PaneResult>> next(long nowMs) {
+    List<PaneReorderBuffer> originals = feeds.subList(0, shards);
+    if (!originals.stream().allMatch(feed -> feed.wanted().isPresent() || feed.hasLostWanted())) {
+      return Optional.empty();
+    }
+    if (feeds.size() == shards || compiled.job().recounts() == Job.Recounts.OFF) {
+      return Optional.of(IntStream.range(0, shards).mapToObj(this::paneIn).toList());
+    }
+    if (originals.stream().anyMatch(PaneReorderBuffer::hasLostWanted)) {
+      return unrecountable(UnrecountableReason.NO_DECISION);
+    }
+    int[] exact =
+        IntStream.range(0, shards)
+            .map(s -> feeds.get(s).wanted().orElseThrow().need() == Need.NONE ? s : shards + s)
+            .toArray();
+    if (IntStream.of(exact).allMatch(feed -> feeds.get(feed).wanted().isPresent())) {
+      return Optional.of(IntStream.of(exact).mapToObj(this::paneIn).toList());
+    }
+    return nowMs - paneMs > RECOUNT_PATIENCE_MS
+        ? unrecountable(UnrecountableReason.INPUT_DELETED)
+        : Optional.empty();
+  }
+
+  private PaneResult paneIn(int feed) {
+    return feeds
+        .get(feed)
+        .wanted()
+        .flatMap(message -> message.pane(compiled))
+        .orElseGet(() -> PaneResult.lost(paneMs, feed % shards));
+  }
+
+  private Optional<List<PaneResult>> unrecountable(UnrecountableReason why) {
+    return Optional.of(List.of(PaneResult.unrecountable(paneMs, 0, why)));
+  }
+
+  /** Moves on to a composer's next pane. */
+  void follow(Composer composer, ComposerLog log) {
+    paneMs = composer.nextPaneMs();
+    compiled = composer.version().compiled();
+    for (int feed = 0; feed < feeds.size(); feed++) {
+      int each = feed;
+      feeds
+          .get(feed)
+          .want(composer.version().firstMs(), paneMs)
+          .ifPresent(offset -> log.readFrom(each, offset));
+    }
+  }
+
+  /** Stops reading the feeds that are ahead, and goes on with the others. */
+  void throttle(ComposerLog log) {
+    for (int feed = 0; feed < feeds.size(); feed++) {
+      log.hold(feed, feeds.get(feed).isSatisfied());
+    }
+  }
+
+  List<Long> resumeOffsets() {
+    return feeds.stream().map(PaneReorderBuffer::resumeOffset).toList();
+  }
+
+  /** The size of the next pane, as it was read. */
+  long bytesOfNext() {
+    return feeds.stream().mapToLong(f -> f.wanted().map(PaneMessage::bytes).orElse(0)).sum();
+  }
+}

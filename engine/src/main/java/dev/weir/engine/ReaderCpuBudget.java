@@ -1,0 +1,150 @@
+package dev.weir.engine;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.weir.core.control.ExponentialDecay;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The CPU that a node may use, and what is left of it for reading once the rest of the process has
+ * had its part: the collector, the compiler, mergers, the gateway and Kafka's clients. One thread
+ * measures, and any may ask.
+ */
+public final class ReaderCpuBudget {
+
+  /** Long enough that one merge or one compilation does not look like an overload. */
+  private static final double OVERHEAD_HALF_LIFE_S = 4;
+
+  /**
+   * The largest share of the CPU that is set aside for work other than reading. It is capped
+   * because shedding events would not reduce a cold JVM's compiling.
+   */
+  private static final double MOST_OVERHEAD = 0.4;
+
+  private static final Path CGROUPS = Path.of("/sys/fs/cgroup");
+
+  private final OperatingSystemMXBean system =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+  private final double asked;
+  private final AtomicLong readerThreadCpuNs = new AtomicLong();
+  private final AtomicLong backgroundCpuNs = new AtomicLong();
+  private volatile double granted = granted();
+  private volatile double overhead;
+  private volatile double used;
+  private volatile double usedInForeground;
+  private long measuredBackgroundNs;
+  private long measuredNs = System.nanoTime();
+  private long processCpuNs = system.getProcessCpuTime();
+
+  /**
+   * Starts measuring.
+   *
+   * @param asked the most that the process may use, or infinity for all that it is granted
+   */
+  public ReaderCpuBudget(double asked) {
+    this.asked = asked;
+  }
+
+  /** Notes CPU time that a reader thread has used. */
+  public void spentReading(long cpuNs) {
+    readerThreadCpuNs.addAndGet(cpuNs);
+  }
+
+  /**
+   * Notes CPU time used by background work, which yields to everything else and so is not counted
+   * as overhead.
+   */
+  public void spentInBackground(long cpuNs) {
+    backgroundCpuNs.addAndGet(cpuNs);
+  }
+
+  public double backgroundSeconds() {
+    return (double) backgroundCpuNs.get() / 1e9;
+  }
+
+  /** What was left for background work when last measured. */
+  public double idleCores() {
+    return cpus() - usedInForeground;
+  }
+
+  /** Call about once a second. */
+  public void measure() {
+    long nowNs = System.nanoTime();
+    long totalNs = system.getProcessCpuTime();
+    double elapsedNs = (double) (nowNs - measuredNs);
+    used = (totalNs - processCpuNs) / elapsedNs;
+    long backgroundNs = backgroundCpuNs.get();
+    usedInForeground = used - (double) (backgroundNs - measuredBackgroundNs) / elapsedNs;
+    measuredBackgroundNs = backgroundNs;
+    double others = Math.min(cpus(), usedInForeground - readerThreadCpuNs.getAndSet(0) / elapsedNs);
+    double kept = ExponentialDecay.kept(elapsedNs / 1e9, OVERHEAD_HALF_LIFE_S);
+    overhead = Math.max(0, Math.min(others + (overhead - others) * kept, MOST_OVERHEAD * cpus()));
+    measuredNs = nowNs;
+    processCpuNs = totalNs;
+  }
+
+  /** Looks again at what the system grants, which can change under a running process. */
+  public void recheck() {
+    granted = granted();
+  }
+
+  /** The cores that are left for reading. */
+  public double forReaderThreads() {
+    return cpus() - overhead;
+  }
+
+  /** Whether the kernel holds the process to {@link #cpus}, so that it need not do so itself. */
+  public boolean isEnforced() {
+    return asked >= granted;
+  }
+
+  public double cpus() {
+    return Math.min(asked, granted);
+  }
+
+  public double used() {
+    return used;
+  }
+
+  /** The JVM rounds a cgroup quota up to whole cores, so the quota is read here. */
+  private static double granted() {
+    double cores = Runtime.getRuntime().availableProcessors();
+    for (String line : lines(Path.of("/proc/self/cgroup"))) {
+      String[] parts = line.split(":", 3);
+      boolean unified = parts[1].isEmpty();
+      if (unified || List.of(parts[1].split(",", -1)).contains("cpu")) {
+        Path root = unified ? CGROUPS : CGROUPS.resolve("cpu");
+        for (Path dir = Path.of(root + parts[2]); dir.startsWith(root); dir = dir.getParent()) {
+          cores = Math.min(cores, quota(dir, unified));
+        }
+      }
+    }
+    return cores;
+  }
+
+  private static double quota(Path dir, boolean unified) {
+    String text =
+        unified
+            ? String.join(" ", lines(dir.resolve("cpu.max")))
+            : String.join("", lines(dir.resolve("cpu.cfs_quota_us")))
+                + " "
+                + String.join("", lines(dir.resolve("cpu.cfs_period_us")));
+    if (!text.matches("\\d+ \\d+")) {
+      return Double.POSITIVE_INFINITY;
+    }
+    String[] parts = text.split(" ", 2);
+    return Double.parseDouble(parts[0]) / Double.parseDouble(parts[1]);
+  }
+
+  private static List<String> lines(Path file) {
+    try {
+      return Files.isReadable(file) ? Files.readAllLines(file) : List.of();
+    } catch (IOException e) {
+      return List.of();
+    }
+  }
+}

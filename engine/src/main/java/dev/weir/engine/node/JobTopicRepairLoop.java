@@ -1,0 +1,86 @@
+package dev.weir.engine.node;
+
+import static dev.weir.kafka.KafkaFutures.await;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.TopicSpec;
+import io.micrometer.core.instrument.Gauge;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps the job's own topics in order while it runs, as {@link JobBootstrap} did at the start, and
+ * writes the job's versions again if the job topic has lost them.
+ */
+final class JobTopicRepairLoop implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(JobTopicRepairLoop.class);
+
+  private static final long EVERY_MS = 10_000;
+
+  private final NodeContext context;
+  private final JobTopicMaintainer ownTopics;
+  private volatile String fault = "";
+  private String lastSeen;
+
+  JobTopicRepairLoop(NodeContext context, JobTopicMaintainer ownTopics) {
+    this.context = context;
+    this.ownTopics = ownTopics;
+    Gauge.builder("weir.topics.unfit", () -> fault.isEmpty() && context.input().isFit() ? 0 : 1)
+        .description("1 while the input or one of the job's topics has a setting that must change")
+        .register(context.meters());
+  }
+
+  @Override
+  public void step() {
+    WorkerThread.rest(EVERY_MS);
+    try {
+      ownTopics.ensure(
+          context.topics(), TopicSpec.unsharded(context.topics(), context.manifest().byArrival()));
+      JobHistory history = context.history().get();
+      history.unfinished().forEach(version -> ownTopics.ensure(version, history.job(version)));
+      fault = "";
+      keepHistory();
+    } catch (SetupException refusal) {
+      if (!refusal.getMessage().equals(fault)) {
+        fault = refusal.getMessage();
+        LOG.error(fault);
+      }
+    } catch (KafkaException e) {
+      LOG.debug("The job's topics cannot be checked now", e);
+    }
+  }
+
+  /** Reads the topic only if it is a new one, or records have been deleted from it. */
+  private void keepHistory() {
+    String name = context.topics().job();
+    TopicPartition only = new TopicPartition(name, 0);
+    var start = context.admin().listOffsets(Map.of(only, OffsetSpec.earliest()));
+    Uuid id =
+        await(context.admin().describeTopics(List.of(name)).allTopicNames()).get(name).topicId();
+    String seen = id + "@" + await(start.partitionResult(only)).offset();
+    if (!seen.equals(lastSeen) && JobManifest.read(context.kafka(), context.topics()).isEmpty()) {
+      LOG.warn("Topic {} has lost the job's definition, so this node writes it again", name);
+      List<JobManifest> versions = new ArrayList<>(context.history().get().versions());
+      Collections.reverse(versions); // So a build that knows only the first format stays out.
+      versions.forEach(
+          each -> await(context.producer().send(each.toRecord(context.compiled().job()))));
+    }
+    lastSeen = seen;
+  }
+
+  @Override
+  public void finish() {}
+}

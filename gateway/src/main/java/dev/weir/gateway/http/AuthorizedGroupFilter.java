@@ -1,0 +1,95 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.TopN;
+import dev.weir.gateway.auth.AccessRights;
+import dev.weir.gateway.store.GroupFilter;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The groups of a query that a caller asked for and may see. Every endpoint that returns results
+ * gets its filter from here, so this is the one place where a token's scope is applied.
+ *
+ * @param fields the query's group fields
+ */
+record AuthorizedGroupFilter(
+    Query query, List<Field> fields, GroupFilter filter, AccessRights access) {
+
+  /**
+   * Takes the filter from a request's parameters. It must be the last to take any, since it refuses
+   * those that are left.
+   */
+  static AuthorizedGroupFilter take(
+      Job job, Query query, QueryParameters params, AccessRights access) {
+    if (!mayRead(job, query, access)) {
+      throw ApiError.forbidden(
+          access.reader()
+              ? "Your token is limited by %s, and '%s' mixes or ranks their values. Use another query."
+                  .formatted(access.only().keySet(), query.name())
+              : "Your token grants no groups. Ask for one with a weir_groups claim.");
+    }
+    List<Field> fields = fields(job, query);
+    GroupFilter filter = GroupFilter.ALL;
+    for (int position = 0; position < fields.size(); position++) {
+      String name = fields.get(position).name();
+      Set<String> granted = access.only().get(name);
+      List<String> asked = params.field(name);
+      if (granted != null && !granted.containsAll(asked)) {
+        throw ApiError.forbidden(
+            "Your token does not cover that %s. Leave it out to get those that it does."
+                .formatted(name));
+      }
+      if (!asked.isEmpty()) {
+        Field field = fields.get(position);
+        filter = filter.and(position, asked.stream().flatMap(v -> meanings(field, v)).toList());
+      } else if (granted != null) {
+        filter = filter.and(position, granted);
+      }
+    }
+    params.rejectRest();
+    return new AuthorizedGroupFilter(query, fields, filter, access);
+  }
+
+  /**
+   * The values in results that a requested value matches. The empty one also matches null, as it
+   * does in CSV.
+   */
+  private static Stream<String> meanings(Field field, String value) {
+    if (value.isEmpty()) {
+      return Stream.of(null, "");
+    }
+    try {
+      return Stream.of(field.canonical(value));
+    } catch (NumberFormatException e) {
+      return Stream.of(value); // It matches no group.
+    }
+  }
+
+  static boolean mayRead(Job job, Query query, AccessRights access) {
+    return access.reader() && independentFields(job, query).containsAll(access.only().keySet());
+  }
+
+  /** The fields whose values do not affect each other's rows. A ranking compares all the others. */
+  private static List<String> independentFields(Job job, Query query) {
+    List<Integer> groupBy = query.stated().groupBy();
+    List<Integer> apart = query.ranking().map(TopN::partitionBy).orElse(groupBy);
+    return apart.stream().map(groupBy::indexOf).map(names(job, query)::get).toList();
+  }
+
+  static List<Field> fields(Job job, Query query) {
+    return job.groupFields(query.stated());
+  }
+
+  static List<String> names(Job job, Query query) {
+    return fields(job, query).stream().map(Field::name).toList();
+  }
+
+  /** The same groups, in another version of the query. */
+  AuthorizedGroupFilter of(Query other) {
+    return new AuthorizedGroupFilter(other, fields, filter, access);
+  }
+}

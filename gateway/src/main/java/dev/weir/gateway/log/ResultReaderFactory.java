@@ -1,0 +1,60 @@
+package dev.weir.gateway.log;
+
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobHistoryFollower;
+import dev.weir.engine.JobManifest;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ShardResult;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.FetchedBatch;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Makes the readers that fill one store, and keeps the store's versions of the job up with the
+ * job's history. For any thread.
+ */
+final class ResultReaderFactory {
+
+  private final ResultStore store;
+  private final JobHistoryFollower history;
+  private final GroupInterner groups = new GroupInterner();
+
+  ResultReaderFactory(ResultStore store, JobHistoryFollower history) {
+    this.store = store;
+    this.history = history;
+  }
+
+  CommittedResultReader open(
+      boolean recounts, long[] starts, Consumer<List<ShardResult>> onCommit) {
+    return new CommittedResultReader(this, recounts, starts, onCommit);
+  }
+
+  /** For the transaction that begins with a batch; empty if it names no version of the job. */
+  Optional<ResultParser> parserFor(FetchedBatch batch, boolean recounts, int shard) {
+    int version = batch.jobVersion();
+    if (version > store.jobVersions()) {
+      history.covering(version);
+      catchUp();
+    }
+    return store.job(version).map(job -> new ResultParser(job, version, recounts, shard, groups));
+  }
+
+  /** Tells the store of the versions that the node has heard of. */
+  void catchUp() {
+    JobHistory known = history.get();
+    for (int next = store.jobVersions(); next < known.versions().size(); next++) {
+      JobManifest version = known.versions().get(next);
+      store.addJobVersion(version.jobVersion(), known.job(version), version.firstWindowMs());
+    }
+  }
+
+  GroupInterner groups() {
+    return groups;
+  }
+
+  TopicNames topics() {
+    return new TopicNames(store.job().namespace());
+  }
+}

@@ -1,0 +1,98 @@
+package dev.weir.gateway.log;
+
+import dev.weir.engine.JobHistoryFollower;
+import dev.weir.gateway.health.ClusterState;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.util.function.DoubleSupplier;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.Admin;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link ResultAndStatusFollower} to keep a store up to date. Much of what a store holds is
+ * offsets, so if a topic is created again or truncated, this empties the store and starts a new
+ * follower.
+ */
+public final class StoreRebuildSupervisor implements AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(StoreRebuildSupervisor.class);
+
+  private static final long CHECK_EVERY_MS = 3000;
+
+  private final KafkaSettings kafka;
+  private final ResultStore store;
+  private final Function<ResultTopicIds, ResultAndStatusFollower> starting;
+  private final RetryingThread watching = new RetryingThread("weir-origin", this::watch);
+
+  private volatile ResultAndStatusFollower results;
+  private volatile boolean closed;
+  private ResultTopicIds origin;
+
+  /** Calls {@code onWindow} whenever a window has been completed. */
+  public StoreRebuildSupervisor(
+      KafkaSettings kafka,
+      ResultStore store,
+      JobHistoryFollower history,
+      ClusterState cluster,
+      DoubleSupplier rebuildCpus,
+      Runnable onWindow) {
+    this.kafka = kafka;
+    this.store = store;
+    starting =
+        found ->
+            new ResultAndStatusFollower(
+                kafka, found, store, history, cluster, rebuildCpus, onWindow);
+  }
+
+  public void start() {
+    watching.start();
+  }
+
+  /** Whether the store was lately seen to hold the end of the results topic. */
+  public boolean current() {
+    ResultAndStatusFollower now = results;
+    return now != null && now.current();
+  }
+
+  private void watch() throws InterruptedException {
+    TopicNames topics = new TopicNames(store.job().namespace());
+    try (Admin admin = kafka.admin()) {
+      while (true) {
+        ResultTopicIds found = ResultTopicIds.of(admin, topics);
+        ResultAndStatusFollower old = results;
+        if (old != null && (found.replaces(origin) || old.isOutOfRange())) {
+          LOG.warn(
+              "The results or recounts topic is new or has lost records. Reading both afresh.");
+          results = null;
+          old.stop();
+          store.clear();
+        }
+        if (results == null) {
+          begin(found);
+        }
+        Thread.sleep(CHECK_EVERY_MS);
+      }
+    }
+  }
+
+  private synchronized void begin(ResultTopicIds found) {
+    if (!closed) {
+      origin = found;
+      results = starting.apply(found);
+      results.start();
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    watching.close();
+    ResultAndStatusFollower last = results;
+    if (last != null) {
+      last.close();
+    }
+  }
+}

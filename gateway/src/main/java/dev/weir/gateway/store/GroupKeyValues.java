@@ -1,0 +1,100 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.Arrays;
+import java.util.Comparator;
+
+/** The values of a query's group fields, in the query's order. An absent value is null. */
+public final class GroupKeyValues implements Comparable<GroupKeyValues> {
+
+  static final Comparator<String> VALUE_ORDER = GroupKeyValues::compareValues;
+
+  private final String[] values;
+  private final int hash;
+
+  public GroupKeyValues(String... values) {
+    this.values = values.clone();
+    this.hash = Arrays.hashCode(values);
+  }
+
+  public String value(int position) {
+    return values[position];
+  }
+
+  public int size() {
+    return values.length;
+  }
+
+  /** The coarser group that has only the values at some positions. */
+  GroupKeyValues project(int[] positions) {
+    String[] kept = new String[positions.length];
+    Arrays.setAll(kept, i -> values[positions[i]]);
+    return new GroupKeyValues(kept);
+  }
+
+  /** By UTF-16 unit, since a name may hold half a surrogate pair, which UTF-8 cannot. */
+  void write(WireWriter out) {
+    for (String value : values) {
+      out.flag(value != null);
+      if (value != null) {
+        out.number(value.length());
+        value.chars().forEach(out::number);
+      }
+    }
+  }
+
+  static GroupKeyValues read(WireReader in, int size) {
+    String[] values = new String[size];
+    for (int position = 0; position < size; position++) {
+      if (in.flag()) {
+        char[] units = new char[in.count()];
+        for (int unit = 0; unit < units.length; unit++) {
+          units[unit] = (char) in.number();
+        }
+        values[position] = new String(units);
+      }
+    }
+    return new GroupKeyValues(values);
+  }
+
+  /** Roughly the heap that this object and its strings take. */
+  public long bytes() {
+    long bytes = 48;
+    for (String value : values) {
+      bytes += value == null ? 4 : 48 + value.length();
+    }
+    return bytes;
+  }
+
+  @Override
+  public int compareTo(GroupKeyValues other) {
+    int order = 0;
+    for (int position = 0; order == 0 && this != other && position < values.length; position++) {
+      order = compareValues(values[position], other.values[position]);
+    }
+    return order;
+  }
+
+  /** Absent values come first. */
+  static int compareValues(String one, String other) {
+    return one == null || other == null
+        ? Boolean.compare(one != null, other != null)
+        : one.compareTo(other);
+  }
+
+  @Override
+  public boolean equals(Object other) {
+    return other instanceof GroupKeyValues group && Arrays.equals(values, group.values);
+  }
+
+  @Override
+  public int hashCode() {
+    return hash;
+  }
+
+  @Override
+  public String toString() {
+    return Arrays.toString(values);
+  }
+}

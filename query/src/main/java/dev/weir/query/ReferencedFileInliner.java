@@ -1,0 +1,46 @@
+package dev.weir.query;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+
+/** Copies into a job file the files that it names: a schema, and the rows of lookup tables. */
+final class ReferencedFileInliner {
+
+  private ReferencedFileInliner() {}
+
+  /** The job's text, which is unchanged if it names no file. */
+  static String inline(String text, Path jobFile) throws IOException {
+    if (!text.contains(EncodingSettingsParser.SCHEMA_FILE)
+        && !text.contains(TableSettingsParser.CSV_FILE)) {
+      return text;
+    }
+    JobFileSetting file = JobFileSetting.parse(text);
+    boolean changed =
+        inline(file, EncodingSettingsParser.SCHEMA_FILE, EncodingSettingsParser.SCHEMA, jobFile);
+    for (JobFileSetting table :
+        file.find(TableSettingsParser.TABLES).map(JobFileSetting::entries).orElse(List.of())) {
+      changed |= inline(table, TableSettingsParser.CSV_FILE, TableSettingsParser.CSV, jobFile);
+    }
+    return changed ? file.yaml() : text;
+  }
+
+  private static boolean inline(JobFileSetting in, String ofPath, String ofText, Path jobFile) {
+    Optional<JobFileSetting> named = in.find(ofPath);
+    if (named.isEmpty()) {
+      return false;
+    }
+    if (in.find(ofText).isPresent()) {
+      throw named.get().wrong("the job has a `%s` too. Remove one.", ofText);
+    }
+    try {
+      in.replace(ofPath, ofText, Files.readString(jobFile.resolveSibling(named.get().text())));
+      return true;
+    } catch (IOException | InvalidPathException e) {
+      throw named.get().wrong("cannot read it. Give its path from the job file's folder.");
+    }
+  }
+}

@@ -1,0 +1,157 @@
+package dev.weir.query.binary;
+
+import com.google.protobuf.Descriptors.Descriptor;
+import com.google.protobuf.Descriptors.FieldDescriptor;
+import dev.weir.core.job.Encoding;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.SetupException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.avro.Schema;
+
+/** Reads every member of Avro or Protobuf events, for a caller that has no job to name them. */
+public final class BinaryAllFieldsReader {
+
+  private static final int MOST_RECORDS = 200;
+  private static final int MOST_DEPTH = 8;
+  private static final int MOST_SCHEMAS = 20;
+  private static final int HEADER_BYTES = 5;
+
+  private final Set<List<String>> paths = new LinkedHashSet<>();
+  private int recordsEntered;
+  private Encoding encoding;
+  private RecordReader reader;
+
+  private BinaryAllFieldsReader() {}
+
+  /** For bare events that all have one schema. */
+  public static BinaryAllFieldsReader ofSchema(Encoding encoding) {
+    BinaryAllFieldsReader members = new BinaryAllFieldsReader();
+    try {
+      String text = encoding.schema().orElseThrow();
+      if (encoding.kind() == Encoding.Kind.AVRO) {
+        members.addSchema(encoding.kind(), Map.of(), text);
+      } else {
+        members.addMembers(
+            List.of(), RecordReaders.message(ProtoSchemaParser.parse(Map.of(), text), encoding));
+      }
+      return members.reading(encoding);
+    } catch (RuntimeException e) {
+      throw new SetupException("The schema cannot be used: " + e.getMessage(), e);
+    }
+  }
+
+  /** For events in Confluent's wire format. The schemas that some of them name give the format. */
+  public static BinaryAllFieldsReader ofRegistry(String address, List<byte[]> values) {
+    BinaryAllFieldsReader members = new BinaryAllFieldsReader();
+    Encoding.Kind kind = null;
+    for (int id : idsIn(values)) {
+      try {
+        SchemaRegistry.Registered schema = new SchemaRegistry(address).schema(id).orElse(null);
+        if (schema != null && List.of("AVRO", "PROTOBUF").contains(schema.kind())) {
+          kind = Encoding.Kind.valueOf(schema.kind());
+          members.addSchema(kind, schema.references(), schema.text());
+        }
+      } catch (IOException | RuntimeException e) {
+        throw new SetupException(
+            "Cannot get schema %d from the registry at %s: %s".formatted(id, address, e), e);
+      }
+    }
+    if (kind == null) {
+      throw new SetupException(
+          "No event names an Avro or Protobuf schema that %s has. For bare records, give --schema-file."
+              .formatted(address));
+    }
+    return members.reading(
+        new Encoding(kind, Optional.empty(), Optional.empty(), Optional.of(address)));
+  }
+
+  private static List<Integer> idsIn(List<byte[]> values) {
+    return values.stream()
+        .filter(value -> value.length >= HEADER_BYTES && value[0] == 0)
+        .map(value -> ByteBuffer.wrap(value).getInt(1))
+        .filter(id -> id >= 0)
+        .distinct()
+        .limit(MOST_SCHEMAS)
+        .toList();
+  }
+
+  private void addSchema(Encoding.Kind kind, Map<String, String> references, String text) {
+    if (kind == Encoding.Kind.AVRO) {
+      addMembers(List.of(), AvroReader.parse(references.values(), text));
+    } else {
+      ProtoSchemaParser.parse(references, text)
+          .getMessageTypes()
+          .forEach(message -> addMembers(List.of(), message));
+    }
+  }
+
+  private void addMembers(List<String> path, Schema type) {
+    if (type.isUnion()) {
+      type.getTypes().forEach(branch -> addMembers(path, branch));
+    } else if (type.getType() == Schema.Type.RECORD) {
+      if (hasRoomUnder(path)) {
+        type.getFields().forEach(field -> addMembers(child(path, field.name()), field.schema()));
+      }
+    } else if (type.getType() != Schema.Type.NULL && !path.isEmpty()) {
+      paths.add(path);
+    }
+  }
+
+  private void addMembers(List<String> path, Descriptor message) {
+    for (FieldDescriptor field : message.getFields()) {
+      boolean hasMembers =
+          field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+              && !field.isRepeated()
+              && !field.getMessageType().getFullName().startsWith("google.protobuf.");
+      if (!hasMembers) {
+        paths.add(child(path, field.getName()));
+      } else if (hasRoomUnder(path)) {
+        addMembers(child(path, field.getName()), field.getMessageType());
+      }
+    }
+  }
+
+  /** A schema may refer to itself, and so have no end of members. */
+  private boolean hasRoomUnder(List<String> path) {
+    return path.size() < MOST_DEPTH && ++recordsEntered <= MOST_RECORDS;
+  }
+
+  private static List<String> child(List<String> path, String name) {
+    return Stream.concat(path.stream(), Stream.of(name)).toList();
+  }
+
+  private BinaryAllFieldsReader reading(Encoding found) {
+    encoding = found;
+    reader = RecordReaders.of(found, paths.stream().map(p -> Field.text("any").at(p)).toList());
+    return this;
+  }
+
+  public Encoding encoding() {
+    return encoding;
+  }
+
+  /**
+   * An event's members that are not null, by path, as {@link RecordReader#read} gives them. Empty
+   * if the event is ill-formed.
+   */
+  public Optional<Map<List<String>, Object>> read(byte[] value) {
+    Object[] values = new Object[paths.size()];
+    if (value.length == 0 || reader.read(value, 0, value.length, values) != null) {
+      return Optional.empty();
+    }
+    Map<List<String>, Object> members = new LinkedHashMap<>();
+    int field = 0;
+    for (List<String> path : paths) {
+      Optional.ofNullable(values[field++]).ifPresent(found -> members.put(path, found));
+    }
+    return Optional.of(members);
+  }
+}

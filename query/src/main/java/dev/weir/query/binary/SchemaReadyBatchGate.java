@@ -1,0 +1,37 @@
+package dev.weir.query.binary;
+
+import dev.weir.core.sample.EventBatch;
+import java.util.function.Predicate;
+
+/**
+ * Passes the batches that can be decoded without waiting for a schema registry. One thread owns an
+ * instance.
+ */
+public final class SchemaReadyBatchGate implements Predicate<EventBatch> {
+
+  private final SchemaCache schemas;
+
+  /** Most batches have one id, which this spares a lock. */
+  private int lastKnownId = ConfluentFormatReader.NO_ID;
+
+  public SchemaReadyBatchGate(String registryAddress) {
+    schemas = SchemaCache.at(registryAddress);
+  }
+
+  @Override
+  public boolean test(EventBatch batch) {
+    if (batch.events() == 0) {
+      return true;
+    }
+    for (EventBatch.Events at = batch.open(); at.next(); ) {
+      int id = ConfluentFormatReader.idOf(at.buffer(), at.valueStart(), at.valueLength());
+      if (id >= 0 && id != lastKnownId) {
+        if (!schemas.hasAnswer(id)) {
+          return false;
+        }
+        lastKnownId = schemas.hasSchema(id) ? id : lastKnownId;
+      }
+    }
+    return true;
+  }
+}

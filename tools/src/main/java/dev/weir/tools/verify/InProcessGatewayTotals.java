@@ -1,0 +1,119 @@
+package dev.weir.tools.verify;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.log.GroupInterner;
+import dev.weir.gateway.log.ResultParser;
+import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupKeyValues;
+import dev.weir.gateway.store.GroupTotal;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.store.TotalsAccumulator;
+import dev.weir.gateway.store.TotalsRules;
+import dev.weir.tools.verify.audit.Bound;
+import dev.weir.tools.verify.audit.TotalsSource;
+import dev.weir.tools.verify.truth.WindowRange;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The totals that any gateway gives for a job's results and recounts. They are a function of those
+ * two topics, so the gateway's own code works them out here, and none need be running. That code is
+ * what is judged; the truth owes nothing to it.
+ */
+public final class InProcessGatewayTotals {
+
+  private record Partition(boolean recounts, int shard) {}
+
+  private final Job job;
+  private final int shards;
+  private final GroupInterner groups = new GroupInterner();
+  private final Map<Partition, ResultParser> parsers = new HashMap<>();
+  private final List<ShardResult> results = new ArrayList<>();
+  private final List<ShardResult> recounts = new ArrayList<>();
+
+  public InProcessGatewayTotals(Job job, int shards) {
+    this.job = job;
+    this.shards = shards;
+  }
+
+  /** Takes the committed records of each partition in order. */
+  public void add(boolean isRecount, int shard, long offset, byte[] value) {
+    if (value == null || shard >= shards) {
+      return;
+    }
+    ResultParser parser =
+        parsers.computeIfAbsent(
+            new Partition(isRecount, shard), p -> new ResultParser(job, isRecount, shard, groups));
+    try {
+      parser.read(value, 0, value.length, offset);
+    } catch (IOException junk) {
+      return; // A gateway passes it over too, and the audit reports it as malformed.
+    }
+    // Totals do not depend on the time of a commit. With none, the store forgets nothing.
+    (isRecount ? recounts : results).addAll(parser.commit(0));
+  }
+
+  /** By name, the totals of some windows before any recount and, if there are some, after all. */
+  public Map<String, TotalsSource> sources(WindowRange span) {
+    Map<String, TotalsSource> sources = new LinkedHashMap<>();
+    sources.put("totals", source(store(span)));
+    var byWindow =
+        recounts.stream()
+            .filter(recount -> span.contains(recount.positionMs()))
+            .collect(
+                Collectors.groupingBy(each -> List.of(each.positionMs(), each.summary().query())));
+    if (!byWindow.isEmpty()) {
+      ResultStore store = store(span);
+      byWindow.values().forEach(window -> store.addRecount(window.toArray(ShardResult[]::new)));
+      sources.put("recounted totals", source(store));
+    }
+    return sources;
+  }
+
+  private ResultStore store(WindowRange span) {
+    ResultStore store = new ResultStore(job, shards, span.fromMs(), Long.MAX_VALUE);
+    store.loaded(ResultsCursor.start(shards), 0);
+    results.stream().filter(result -> span.contains(result.positionMs())).forEach(store::add);
+    return store;
+  }
+
+  private TotalsSource source(ResultStore store) {
+    return (query, span) -> {
+      var pieces = store.span(query, span.fromMs(), span.toMs());
+      return by ->
+          served(query, pieces.running(GroupFilter.ALL, by.stream().mapToInt(i -> i).toArray()));
+    };
+  }
+
+  private TotalsSource.Served served(Query query, TotalsAccumulator running) {
+    List<Measure> measures = new TotalsRules(job, query).measures();
+    Map<List<String>, Map<String, Bound>> listed = new HashMap<>();
+    for (GroupTotal total : running.totals()) {
+      GroupKeyValues key = total.group();
+      listed.put(
+          IntStream.range(0, key.size()).mapToObj(key::value).toList(), bounds(total, measures));
+    }
+    return new TotalsSource.Served(
+        listed, bounds(running.withoutRows(new GroupKeyValues()), measures));
+  }
+
+  private static Map<String, Bound> bounds(GroupTotal total, List<Measure> measures) {
+    Map<String, Bound> bounds = new HashMap<>();
+    for (int m = 0; m < measures.size(); m++) {
+      var bound = total.bounds().get(m);
+      double high = Double.isInfinite(bound.high()) ? Double.NaN : bound.high();
+      bounds.put(measures.get(m).name(), new Bound(bound.estimate(), bound.low(), high));
+    }
+    return bounds;
+  }
+}
