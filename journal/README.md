@@ -18,6 +18,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 ## Reading and shedding
 
 - [The clock ends reading](clock-ends-reading.md)
+- [A level keep probability](level-keep.md)
+- [Saving decodes before skipping](decodes-before-skipping.md)
 - [Merging one partial for each reader](one-partial-per-reader.md)
 - [Handing a partition over without an overlap](handover.md)
 - [Disturbing one node near a close](disturbances.md)

@@ -47,3 +47,4 @@ times as wide, and good capacity is 3.4 to 3.8 times the fastest Flink's, where 
 [docs/benchmarks.md](../docs/benchmarks.md) has the figures. We did not find the cause. It fetches 10 to
 40% more bytes for a wider bound, which points at arcs of only a few batches, each of which wastes a batch
 and a half. It also no longer shrinks its reservoirs, and where groups are small, decodes are most of the cost.
+The main cause [turned out to be another](level-keep.md).
