@@ -8,10 +8,12 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.query.scan.Sale.Form;
+import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -21,6 +23,7 @@ class AllocationTest {
 
   private static final ThreadMXBean THREADS =
       ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+  private static final ClassLoadingMXBean CLASSES = ManagementFactory.getClassLoadingMXBean();
   private static final CompiledJob COMPILED = Sales.compiledWithoutBreakdown();
   private static final int EVENTS = 4000;
 
@@ -40,7 +43,7 @@ class AllocationTest {
     for (Consumer<EventBatch> scan :
         List.of(b -> scanner.read(0, b, true), b -> scanner.read(0, b, false), sampleRange)) {
       scan.accept(block(3, form));
-      assertThat(bytesToScan(block(3, form), scan)).isLessThan(EVENTS);
+      assertThat(bytesToScan(() -> block(3, form), scan)).isLessThan(EVENTS);
     }
   }
 
@@ -50,7 +53,7 @@ class AllocationTest {
     scanner.begin(0, 100, new LatestSamplePlans(COMPILED, 1));
     scanner.read(0, block(1_000_000, form), false);
 
-    assertThat(bytesToScan(block(1_000_000, form), b -> scanner.read(0, b, false)))
+    assertThat(bytesToScan(() -> block(1_000_000, form), b -> scanner.read(0, b, false)))
         .isLessThan(EVENTS);
   }
 
@@ -59,9 +62,21 @@ class AllocationTest {
         0, Stream.generate(() -> Sale.random(random, shops, form)).limit(EVENTS).toList());
   }
 
-  private long bytesToScan(EventBatch batch, Consumer<EventBatch> scan) {
-    long before = THREADS.getCurrentThreadAllocatedBytes();
-    scan.accept(batch);
-    return THREADS.getCurrentThreadAllocatedBytes() - before;
+  /**
+   * Before the JVM compiles a method, it loads the classes of its signature on the calling thread,
+   * which allocates some 10 KB for each. A scan during which that happened is replaced by the next.
+   */
+  private long bytesToScan(Supplier<EventBatch> batches, Consumer<EventBatch> scan) {
+    long bytes;
+    long classesBefore;
+    int scans = 0;
+    do {
+      EventBatch batch = batches.get();
+      classesBefore = CLASSES.getTotalLoadedClassCount();
+      long before = THREADS.getCurrentThreadAllocatedBytes();
+      scan.accept(batch);
+      bytes = THREADS.getCurrentThreadAllocatedBytes() - before;
+    } while (CLASSES.getTotalLoadedClassCount() != classesBefore && ++scans < 4);
+    return bytes;
   }
 }
