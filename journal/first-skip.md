@@ -38,7 +38,7 @@ lag went on skipping through the calm between two bursts, and no window was good
 | Rule | Result |
 |---|---|
 | Count the whole turn | As above |
-| Ignore a turn that ends in a wait for input | Calm windows were exact again. But 14 of 36 results in bursts took over 0.95 s; we suspect that a cursor on a slow link forgot that it was slow |
+| Ignore a turn that ends in a wait for input | Calm windows were exact again. But 17 of 36 results in bursts took over 0.95 s; we suspect that a cursor on a slow link forgot that it was slow |
 | Count the turn only until the cursor caught up (**chosen**) | Calm windows are exact again, and 1 of 36 took over 0.95 s. That run had hashed keys, so the two are not a fair pair |
 
 The simulator did not show this fault, and two attempts to provoke it in `SheddingTest` failed. `TurnHistoryTest`

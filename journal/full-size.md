@@ -5,9 +5,9 @@
 With spread keys no layout had answered 40M events/s well. Twenty readers of four cores left 2 to 5% of
 every window unread, and sent 500 MB for each. The cures are in [the clock ends reading](clock-ends-reading.md)
 and [one partial for each reader](one-partial-per-reader.md). This entry has the runs at full size that
-shaped them. The final figures are in [docs/scaling.md](../docs/scaling.md).
+shaped them, in two series. [docs/scaling.md](../docs/scaling.md) has the last runs of each layout.
 
-## The runs on the way
+## The first series
 
 All had 400 partitions and 820 campaigns on 40 brokers, and bursts of 30 to 120 s. Each line is one run.
 
@@ -22,7 +22,7 @@ All had 400 partitions and 820 campaigns on 40 brokers, and bursts of 30 to 120 
 | 10 of one core | Hashed | Not shrunk; beside a job of 32 | 1.46 | ±0.75% | 83-89% |
 | 10 of one core | Hashed | Spare room for large strata; beside a job of 32, started 15 s before the load | 1.29 | ±1.35%, then ±0.75% | 40%, then 85-89% |
 
-## What we learned
+### What we learned
 
 - **Eight readers of four cores were limited by their machines' network**, which the same four cores had
   to tunnel. The same number of cores on 32 machines read everything. We had expected the merger to be
@@ -36,15 +36,64 @@ All had 400 partitions and 820 campaigns on 40 brokers, and bursts of 30 to 120 
   with it. Shards follow partitions (one for each 50, at most 8) and not groups, because the number of
   groups is unknown when a job is founded.
 
+### Its last runs
+
+These are of `f76e3d6e`, on 40 brokers of eight cores. Each cell is the worst of a burst's twelve windows. No
+window was late or missed input, and in every window at least 98% of the bounds that were not exact held the truth.
+
+| Readers | Keys | Slowest result, s | Skipped | Median spend bound, ±% | Spend within ±1% | With faults: slowest, and widest median |
+|--:|---|---|---|---|---|---|
+| 10 | Hashed | 1.06, 1.05, 1.03 | 20-35% | 0.75, 0.75, 0.75 | 88%, 89%, 88% | 1.27 s, ±0.75% |
+| 10 | Spread | 0.74, 0.65, 0.60 | 42-51% | 2.26, 2.04, 2.04 | 60%, 60%, 60% | 1.09 s, ±2.7% |
+| 31 | Spread | 1.02, 0.48, 0.56 | Up to 0.16% | 0.76, 0.26, 0.43 | 100%, 100%, 100% | 0.91 s, ±0.28% |
+
+Hashed keys on 31 readers and a job of 217 readers were started, but the machines were released before
+their results were copied. On one small node the new reader was worse than the old, for [a reason found later](level-keep.md).
+
+## The second series
+
+It was to make the missing runs, and to try [a level keep probability](level-keep.md) and
+[patience before the first skip](first-skip.md). Its hosts were busier: they took up to 1.3 cores from a machine.
+The records of these runs were lost afterwards, and the figures are from notes made at the time.
+
+| Readers | Keys | Build | What it showed |
+|--:|---|---|---|
+| 32 | Spread | `966ff2b` | Results within 1.0 s, but only 9 of 18 windows were good, because of very small skips |
+| 32 | Spread | With patience | 9 of 12 were good, within 0.91 s |
+| 32 | Hashed | The same | 97.7 to 99% good, but up to 1.21 s. The brokers that led the hottest partitions were saturated |
+| 32 | Spread | `284e37c` | 2% good. A cursor that had begun to skip never stopped |
+| 10 | Hashed | `966ff2b` and the new build, on the same machines | 73 to 79% of spend within ±1%, and 80 to 82% |
+
+The last runs then had 67 brokers of six cores, with partitions dealt to them by their load (`firehose topic --balance`).
+Those of 32 readers with spread keys ran the second rule of [when to stop skipping](first-skip.md#when-to-stop), those with
+hashed keys `e341d86`, and those of ten readers `25ecb20`.
+
+### What we learned
+
+- **The machines mattered more than the code.** Ten readers met their target in the first series and missed it in
+  the second, where the first series' code did worse still. Ten cores are the least that can do it, with nothing to spare.
+- **A reader could be left with no partitions.** Its request to rejoin the group, made when it became warm, was lost
+  if a rebalance was under way. That is fixed.
+- **Four partitions of `__transaction_state` are too few for many shards.** One slow broker then held up a quarter of
+  the commits. `deploy/hosts/kafka` now makes 50, as Kafka does.
+- **A broker's tunnel saturated near 1M events/s**, so with hashed keys the brokers must be balanced by load, and not by
+  the number of partitions.
+- **Two brokers and two readers were lost for good** in the second burst of ten readers with spread keys. The input had
+  one replica, so every later window was flagged, with open bounds, and all were on time. The run was repeated, but its
+  results were lost with the machines, and it counts for nothing.
+
 ## What is still missed
 
-The last two planned runs, hashed keys on 31 readers and a job of 217 readers, were started, but the
-machines were released before their results were copied. They count for nothing. The round used 1,000
-core-hours of machines, and about 40 on a quiet machine for benchmarks.
+| Target | First design: one partial for each reader | Second: a level keep probability, and patience |
+|---|---|---|
+| Ten readers, hashed keys: ±1%, and 85% of spend | Met on the faster machines; 73 to 79% on the slower | ±0.86 to 2.0%, and 66 to 78%, on the slower |
+| 32 readers, spread keys: 99% good, within 1 s | One window of twelve missed in each burst; half of them on the slower machines | Spend was within ±1% for 71 to 98%, and click rate mostly was not. Up to 1.45 s |
+| 32 readers, hashed keys: the same | Not judged | Within 0.97 s, but 89 to 97% good |
+| 200 readers, every window within 1 s | Not judged | Nine windows of ten, at half the rate |
 
-On one small node the new reader is worse than the old. At 0.27 CPUs its worst bound is about 1.3 to 1.6
-times as wide, and good capacity is 3.4 to 3.8 times the fastest Flink's, where four was the target.
-[docs/benchmarks.md](../docs/benchmarks.md) has the figures. We did not find the cause. It fetches 10 to
-40% more bytes for a wider bound, which points at arcs of only a few batches, each of which wastes a batch
-and a half. It also no longer shrinks its reservoirs, and where groups are small, decodes are most of the cost.
-The main cause [turned out to be another](level-keep.md).
+An answer is good only if its click rate is within ±1% too, and with 50 clicks in a group that means that nothing at all was
+skipped. So "99% good" asks that none of 32 readers falls behind in any window, on machines that lose a core for
+seconds at a time. A design that could meet it would hand a lagging reader's backlog to an idle one within the window, as a
+rescue does after it. That was not built.
+
+The two series used about 2,000 core-hours of machines.
