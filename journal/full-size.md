@@ -60,7 +60,7 @@ The records of these runs were lost afterwards, and the figures are from notes m
 |--:|---|---|---|
 | 32 | Spread | `966ff2b` | Results within 1.0 s, but only 9 of 18 windows were good, because of very small skips |
 | 32 | Spread | With patience | 9 of 12 were good, within 0.91 s |
-| 32 | Hashed | The same | 97.7 to 99% good, but up to 1.21 s. The brokers that led the hottest partitions were saturated |
+| 32 | Hashed | Not noted | 97.7 to 99% good, but up to 1.21 s. The brokers that led the hottest partitions were saturated |
 | 32 | Spread | `284e37c` | 2% good. A cursor that had begun to skip never stopped |
 | 10 | Hashed | `966ff2b` and the new build, on the same machines | 73 to 79% of spend within ±1%, and 80 to 82% |
 
@@ -74,8 +74,8 @@ hashed keys `e341d86`, and those of ten readers `25ecb20`.
   the second, where the first series' code did worse still. Ten cores are the least that can do it, with nothing to spare.
 - **A reader could be left with no partitions.** Its request to rejoin the group, made when it became warm, was lost
   if a rebalance was under way. That is fixed.
-- **Four partitions of `__transaction_state` are too few for many shards.** One slow broker then held up a quarter of
-  the commits. `deploy/hosts/kafka` now makes 50, as Kafka does.
+- **Four partitions of `__transaction_state` are too few for many shards.** One slow broker can then hold up a quarter of
+  the commits, which we suspect in the first runs of 200 readers. `deploy/hosts/kafka` now makes 50, as Kafka does.
 - **A broker's tunnel saturated near 1M events/s**, so with hashed keys the brokers must be balanced by load, and not by
   the number of partitions.
 - **Two brokers and two readers were lost for good** in the second burst of ten readers with spread keys. The input had
