@@ -165,3 +165,18 @@ Classes that were written during that round were read in the same way:
 | `query.binary` | BinaryMembers → `BinaryMemberReader` |
 | `query.sql` | Variance → `VarianceRewriter`, FlinkSpelling → `FlinkSyntaxRewriter`, LookupRow → `LookupRowFormula`, LookupColumn → `LookupColumnFormula` |
 | `tools.traffic` | Example → `ExampleJob` |
+
+The last round gave every class a name that no other has, and replaced words that suggest something else:
+an *extreme* (a MIN or MAX, not a tail), a *row expression* (computed from aggregates, not from an input row),
+a query's *history* and its *lineage*.
+
+| Module | Renamed |
+|---|---|
+| `cli` | doctor.Finding → `DoctorFinding`, export.VersionedFlatteners → `FlattenersByJobVersion`, watch.ResultRecord → `RawResultRecord` |
+| `core` | compose.GroupTotal → `GroupTotalOverPanes`, compose.IntervalValue → `ExactOrIntervalNumber`, compose.RowEvaluator → `PostAggregateEvaluator`, compose.RowSelector → `HavingAndTopNSelector`, compose.SortPosition → `TopNSortPosition`, compose.WindowBuilder → `ComposedWindowBuilder`, cut.Cut → `WindowBoundaryCut`, cut.CutTable → `AcceptedCuts`, cut.OffsetLog → `UntimedInputLog`, cut.TimestampSearch → `BoundaryOffsetSearch`, estimate.ExtremeBounds → `MinMaxBounds`, job.Composition → `ComposedQuery`, job.RowCondition → `PostAggregateCondition`, job.RowExpression → `PostAggregateExpression`, job.SignedPart → `PositiveOrNegativePart`, merge.GroupExtremes → `GroupMinMaxBounds`, sample.ExtremeRecorder → `MinMaxRecorder`, sample.ExtremeTable → `MinMaxTable` |
+| `engine` | arrival.InputOffsets → `InputOffsetLookups`, compose.CompiledVersions → `CompiledJobVersions`, merge.LedgerSeal → `JobVersionSealer`, node.Pipeline → `JobVersionPipeline`, node.Pipelines → `JobVersionPipelines`, node.NoteSender → `NoteAndCloseReportSender`, node.RecentStatuses → `RunningNodeFinder`, read.InputSources → `InputSourceFactory`, recount.VersionedRecountRange → `RecountRangeByJobVersion`, recount.WindowRecord → `PublishedWindowSummary` |
+| `gateway` | health.KafkaState → `BrokerLiveness`, health.WatchedInput → `InputProbeConfig`, http.WindowRange → `RequestedWindowRange`, log.ResultParser → `ShardResultParser`, store.Bound → `ServedBound`, store.QueryHistory → `QueryResultHistory`, store.QueryLineage → `QueryAcrossVersions`, store.WindowRecord → `ShardWindowRecord` |
+| `kafka` | log.LeaderEpochWatch → `LeaderEpochLookup` |
+| `lab` | bench.ReplayOutcome → `ReplayComparison`, judge.ReplayOutcome → `WindowReplayOutcome`, judge.RunLog → `FaultRunObservations`, slowness.RunRecord → `SlownessRunObservations`, firehose.PublishedWindow → `ReceivedWindowRecords`, flink.AdEvent → `FlinkAdEvent`, flink.GroupKey → `CampaignRegionKey`, cluster.WindowOffsetLookups → `SimulatedWindowOffsetLookups`, study.FlatThresholdStudy → `ClimbingVsFlatThresholdStudy`, study.TotalsStudy → `GatewayTotalsStudy`, study.TotalsTrial → `GatewayTotalsTrial` |
+| `query` | expression.FlinkFunctions → `ScalarFunctionImplementations`, expression.ScalarExpressions → `ScalarExpressionCompiler`, message.InvalidReasons → `InvalidEventMessages`, sql.RowFunctions → `FunctionsOfAggregates`, sql.RowTranslator → `PostAggregateTranslator` |
+| `tools` | traffic.AdEvent → `GeneratedAdEvent`, verify.JobVersion → `JobVersionUnderAudit`, audit.Bound → `PublishedBound`, audit.ResultDelivery → `ResultWithCommitTime`, audit.ResultParser → `StrictResultParser`, audit.ResultRecord → `ParsedResultRecord`, audit.ValueChecks → `EstimateAndBoundChecks`, truth.ExactRowEvaluator → `ExactPostAggregateEvaluator` |

@@ -2,12 +2,12 @@ package dev.weir.cli;
 
 import dev.weir.cli.doctor.ClusterFacts;
 import dev.weir.cli.doctor.ClusterSettingsRules;
-import dev.weir.cli.doctor.Finding;
+import dev.weir.cli.doctor.DoctorFinding;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.health.BrokerLivenessProbe;
-import dev.weir.gateway.health.KafkaState;
+import dev.weir.gateway.health.BrokerLiveness;
 import dev.weir.gateway.health.TroubleDetector;
-import dev.weir.gateway.health.WatchedInput;
+import dev.weir.gateway.health.InputProbeConfig;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -46,11 +46,11 @@ final class DoctorCommand implements Callable<Integer> {
     KafkaSettings kafka = kafkaOptions.connect();
     TopicNames topics = jobOptions.topics();
     String likelyInput = topic == null ? JobFile.parse(JobFile.defaultText()).topic() : topic;
-    KafkaState state =
-        BrokerLivenessProbe.look(kafka, topics, Optional.of(new WatchedInput(likelyInput, true)));
-    List<Finding> findings = new ArrayList<>();
+    BrokerLiveness state =
+        BrokerLivenessProbe.look(kafka, topics, Optional.of(new InputProbeConfig(likelyInput, true)));
+    List<DoctorFinding> findings = new ArrayList<>();
     if (!state.brokers().isEmpty()) { // Else none of the topics exists yet.
-      TroubleDetector.ofBrokers(state).map(Finding::of).ifPresent(findings::add);
+      TroubleDetector.ofBrokers(state).map(DoctorFinding::of).ifPresent(findings::add);
     }
     if (!state.stuck().isEmpty()) {
       print(findings, "Settings were not checked. Run this again when Kafka is back.");
@@ -95,10 +95,10 @@ final class DoctorCommand implements Callable<Integer> {
         findings,
         "%s%n%s finding(s) on %s broker(s) and %s topic(s)."
             .formatted(survival, findings.size(), facts.brokers().size(), facts.topics().size()));
-    return findings.stream().anyMatch(finding -> finding.cost() == Finding.Cost.FATAL) ? 1 : 0;
+    return findings.stream().anyMatch(finding -> finding.cost() == DoctorFinding.Cost.FATAL) ? 1 : 0;
   }
 
-  private void print(List<Finding> findings, String summary) {
+  private void print(List<DoctorFinding> findings, String summary) {
     if (json) {
       System.out.writeBytes(JsonRecords.write(findings));
       System.out.println();

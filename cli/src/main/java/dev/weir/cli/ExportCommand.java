@@ -1,7 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.cli.export.FlatRowExporter;
-import dev.weir.cli.export.VersionedFlatteners;
+import dev.weir.cli.export.FlattenersByJobVersion;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
@@ -69,7 +69,7 @@ final class ExportCommand implements Runnable {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
     var rows =
-        new VersionedFlatteners(
+        new FlattenersByJobVersion(
             new JobHistoryFollower(kafka, topics, history), query.name(), withSchema);
     while (true) {
       try (FlatRowExporter exporter =

@@ -3,7 +3,7 @@ package dev.weir.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ExactComposedWindows.Period;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
@@ -11,7 +11,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.recount.ComposedRangeRecount;
-import dev.weir.engine.recount.VersionedRecountRange;
+import dev.weir.engine.recount.RecountRangeByJobVersion;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.kafka.KafkaSettings;
 import java.io.BufferedWriter;
@@ -65,14 +65,14 @@ final class RecountCommand implements Callable<Integer> {
             .findFirst()
             .filter(query -> query.composition().isPresent());
     if (composed.isPresent()) {
-      Composition composition = composed.get().composition().orElseThrow();
+      ComposedQuery composition = composed.get().composition().orElseThrow();
       var bill = new ComposedRangeRecount(history, job, composed.get(), askedFromMs, askedToMs);
       ExactTotals totals = bill.recount(settings);
-      List<String> columns = composition.columns().stream().map(Composition.Column::name).toList();
+      List<String> columns = composition.columns().stream().map(ComposedQuery.Column::name).toList();
       return print(job.groupFields(composition.stated()), columns, bill.periods(totals), totals);
     }
-    VersionedRecountRange bill =
-        new VersionedRecountRange(history, queryName, askedFromMs, askedToMs);
+    RecountRangeByJobVersion bill =
+        new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs);
     ExactTotals totals = bill.recount(settings);
     if (!bill.leftOut().isEmpty()) {
       System.err.printf(

@@ -1,7 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.cli.watch.CommittedRecordReader;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.Field;
@@ -63,19 +63,19 @@ final class TailCommand implements Runnable {
     }
     long slideMs = ResultSchedule.of(job, query).slideMs();
     long fromMs = fromStart ? 0 : System.currentTimeMillis() - slideMs - query.deadlineMs();
-    try (CommittedRecordReader<ResultRecord> feed =
+    try (CommittedRecordReader<RawResultRecord> feed =
         new CommittedRecordReader<>(
-            kafka, jobOptions.topics().results(), fromMs, ResultRecord::parse)) {
+            kafka, jobOptions.topics().results(), fromMs, RawResultRecord::parse)) {
       follow(feed, query);
     }
   }
 
-  private void follow(CommittedRecordReader<ResultRecord> feed, Query query) {
+  private void follow(CommittedRecordReader<RawResultRecord> feed, Query query) {
     WindowSummarizer summaries = new WindowSummarizer();
     long seen = 0;
     // An error on standard output is how a closed pipe shows, as in `weir tail | head`.
     while (!System.out.checkError()) {
-      for (ResultRecord result : feed.poll()) {
+      for (RawResultRecord result : feed.poll()) {
         if (result.query().equals(query.name())) {
           Optional<WindowSummary> completed = summaries.add(result);
           print(result, completed);
@@ -87,7 +87,7 @@ final class TailCommand implements Runnable {
     }
   }
 
-  private void print(ResultRecord result, Optional<WindowSummary> completed) {
+  private void print(RawResultRecord result, Optional<WindowSummary> completed) {
     if (rows && result.matches(where)) {
       out.println(json ? result.text() : result.line());
     } else if (json && !result.isRow()) {

@@ -2,7 +2,7 @@ package dev.weir.engine;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JsonRecords;
@@ -71,7 +71,7 @@ public record JobManifest(
    * @param job this version's
    */
   public boolean isLeadIn(Job job, long paneMs) {
-    return jobVersion == 1 && job.composes() && paneMs < firstWindowMs + Composition.leadInMs(job);
+    return jobVersion == 1 && job.composes() && paneMs < firstWindowMs + ComposedQuery.leadInMs(job);
   }
 
   public boolean byArrival() {

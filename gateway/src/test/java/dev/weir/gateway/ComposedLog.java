@@ -8,7 +8,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.log.GroupInterner;
-import dev.weir.gateway.log.ResultParser;
+import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
@@ -143,7 +143,7 @@ final class ComposedLog {
             0,
             "reasons",
             List.of());
-    ResultParser parser = new ResultParser(JOB, recount, 0, groups);
+    ShardResultParser parser = new ShardResultParser(JOB, recount, 0, groups);
     rows.forEach(row -> write(parser, "row", heading, row));
     write(
         parser,
@@ -163,7 +163,7 @@ final class ComposedLog {
   }
 
   private void write(
-      ResultParser parser, String kind, Map<String, ?> heading, Map<String, ?> rest) {
+      ShardResultParser parser, String kind, Map<String, ?> heading, Map<String, ?> rest) {
     Map<String, Object> record = new HashMap<>(heading);
     record.putAll(rest);
     record.put("kind", kind);

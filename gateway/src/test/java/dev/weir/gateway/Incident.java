@@ -4,7 +4,7 @@ import dev.weir.engine.NodeNote;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.gateway.health.DeadLetter;
-import dev.weir.gateway.health.KafkaState;
+import dev.weir.gateway.health.BrokerLiveness;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -128,19 +128,19 @@ enum Incident {
     return Scene.status(node, timeMs, eventsPerSecond, readShare, starved ? 0.1 : 0.9);
   }
 
-  private KafkaState kafka(long nowMs) {
+  private BrokerLiveness kafka(long nowMs) {
     int dead = this == TWO_BROKERS_DEAD ? 2 : this == BROKER_DEAD ? 1 : 0;
-    return new KafkaState(
+    return new BrokerLiveness(
         IntStream.range(0, 3)
             .mapToObj(
                 id ->
-                    new KafkaState.Broker(
+                    new BrokerLiveness.Broker(
                         id, "kafka-" + id + ":9092", id == 0 || id > dead, nowMs - 9000, List.of()))
             .toList(),
         false,
         dead == 2 ? List.of("impressions", "weir.results") : List.of(),
         dead == 2 ? nowMs : 0,
-        new KafkaState.Input(
+        new BrokerLiveness.Input(
             6,
             this == NO_INPUT || dead == 2 ? nowMs - 20_000 : nowMs,
             0,

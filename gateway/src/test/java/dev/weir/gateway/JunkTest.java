@@ -6,7 +6,7 @@ import static dev.weir.gateway.Log.bound;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.gateway.log.GroupInterner;
-import dev.weir.gateway.log.ResultParser;
+import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.JsonRecords;
 import java.io.IOException;
@@ -47,7 +47,7 @@ class JunkTest {
   private static List<ShardResult> damaged(Log log, int nth, Mutator mutator) {
     List<byte[]> records =
         log.window(nth, 0).row("c1", "east", bound(9, 8, 11), 3, 1, "accuracy").records();
-    ResultParser parser = new ResultParser(Log.JOB, false, 0, new GroupInterner());
+    ShardResultParser parser = new ShardResultParser(Log.JOB, false, 0, new GroupInterner());
     for (int index = 0; index < records.size(); index++) {
       byte[] json = index == nth % 2 ? mutator.damage(records.get(index)) : records.get(index);
       try {

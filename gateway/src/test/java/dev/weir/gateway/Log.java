@@ -3,7 +3,7 @@ package dev.weir.gateway;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.log.GroupInterner;
-import dev.weir.gateway.log.ResultParser;
+import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
@@ -194,7 +194,7 @@ public final class Log {
     }
 
     private ShardResult commit(boolean recount, long delayMs) {
-      ResultParser parser = new ResultParser(ofJob, ofVersion, recount, shard, groups);
+      ShardResultParser parser = new ShardResultParser(ofJob, ofVersion, recount, shard, groups);
       try {
         for (byte[] json : records()) {
           parser.read(json, 0, json.length, nextOffsets[shard]++);

@@ -8,7 +8,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.FullEventReader;
-import dev.weir.query.message.InvalidReasons;
+import dev.weir.query.message.InvalidEventMessages;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -86,7 +86,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
     for (int field = first; field < values.length; field++) {
       if (failures[field] != null && computations[field].needed().test(into)) {
         failed = field;
-        return InvalidReasons.uncomputable(fields.get(field));
+        return InvalidEventMessages.uncomputable(fields.get(field));
       }
     }
     return null;
@@ -140,9 +140,9 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
       Field read = fields.get(input);
       found.add(read.name() + " = " + read.literal(Objects.toString(values[input], null)));
     }
-    return InvalidReasons.value(found.toString())
+    return InvalidEventMessages.value(found.toString())
         + " ("
-        + InvalidReasons.value(failures[failed])
+        + InvalidEventMessages.value(failures[failed])
         + ")";
   }
 }

@@ -3,7 +3,7 @@ package dev.weir.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Aggregate;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.EventTime;
@@ -209,7 +209,7 @@ public final class JobFile {
     }
     List<Integer> slots =
         queries.stream()
-            .flatMap(query -> query.composition().flatMap(Composition::eventTime).stream())
+            .flatMap(query -> query.composition().flatMap(ComposedQuery::eventTime).stream())
             .map(EventTime::slotField)
             .toList();
     // A query in event time groups by slot, and is bounded far better if the strata do too. But a

@@ -1,10 +1,10 @@
 package dev.weir.query;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.RowExpression;
+import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.query.message.SpellingSuggestions;
 import dev.weir.query.sql.SqlException;
@@ -35,14 +35,14 @@ final class QuerySettingsParser {
   static PaneQueries read(JobFileSetting file, SqlTableSchema schema) {
     long latenessMs = wholeSeconds(file, "lateness").orElse(DEFAULT_LATENESS_MS);
     long earlinessMs = wholeSeconds(file, "earliness").orElse(DEFAULT_EARLINESS_MS);
-    List<Composition> all = new ArrayList<>();
+    List<ComposedQuery> all = new ArrayList<>();
     for (JobFileSetting entry : file.require("queries", "{totals: {sql: SELECT ...}}").entries()) {
       SqlQuery sql = sql(entry, schema);
       Optional<EventTime> time =
           sql.timeField().map(f -> schema.addSlot(f, sql.windows(), latenessMs, earlinessMs));
-      List<Composition.Column> columns = withTargets(entry, sql.columns());
+      List<ComposedQuery.Column> columns = withTargets(entry, sql.columns());
       all.add(
-          new Composition(
+          new ComposedQuery(
               query(entry, sql, columns), sql.windows(), time, columns, sql.having(), sql.top()));
     }
     long paneMs = paneLengthMs(all);
@@ -50,18 +50,18 @@ final class QuerySettingsParser {
         paneMs, all.stream().map(c -> isPane(c, paneMs) ? c.stated() : c.paneQuery()).toList());
   }
 
-  private static long paneLengthMs(List<Composition> all) {
+  private static long paneLengthMs(List<ComposedQuery> all) {
     long sizeMs = all.get(0).windows().sizeMs();
     if (sizeMs < TOO_LONG_A_PANE_MS && all.stream().allMatch(each -> isPane(each, sizeMs))) {
       return sizeMs;
     }
     long latenessMs = all.stream().mapToLong(each -> each.closeMs(0)).max().orElseThrow();
-    return Composition.paneLengthMs(all.stream().map(Composition::windows).toList(), latenessMs);
+    return ComposedQuery.paneLengthMs(all.stream().map(ComposedQuery::windows).toList(), latenessMs);
   }
 
   /** Whether a pane's result is already the query's, so that it needs no second stage. */
-  private static boolean isPane(Composition query, long paneMs) {
-    return query.equals(Composition.of(query.stated(), WindowSpec.tumble(paneMs)));
+  private static boolean isPane(ComposedQuery query, long paneMs) {
+    return query.equals(ComposedQuery.of(query.stated(), WindowSpec.tumble(paneMs)));
   }
 
   private static Optional<Long> wholeSeconds(JobFileSetting file, String name) {
@@ -82,10 +82,10 @@ final class QuerySettingsParser {
     }
   }
 
-  private static List<Composition.Column> withTargets(
-      JobFileSetting entry, List<Composition.Column> selected) {
-    List<String> names = selected.stream().map(Composition.Column::name).toList();
-    List<Composition.Column> columns = new ArrayList<>(selected);
+  private static List<ComposedQuery.Column> withTargets(
+      JobFileSetting entry, List<ComposedQuery.Column> selected) {
+    List<String> names = selected.stream().map(ComposedQuery.Column::name).toList();
+    List<ComposedQuery.Column> columns = new ArrayList<>(selected);
     for (JobFileSetting target :
         entry.find(ABSOLUTE_TARGETS).map(JobFileSetting::entries).orElse(List.of())) {
       int index = names.indexOf(target.name());
@@ -93,18 +93,18 @@ final class QuerySettingsParser {
         throw target.wrong(
             "the query has no such measure. %s", SpellingSuggestions.hint(target.name(), names));
       }
-      RowExpression value = columns.get(index).value();
-      columns.set(index, new Composition.Column(target.name(), value, target.positiveNumber()));
+      PostAggregateExpression value = columns.get(index).value();
+      columns.set(index, new ComposedQuery.Column(target.name(), value, target.positiveNumber()));
     }
     return List.copyOf(columns);
   }
 
   /** A measure that is a column as it is takes that column's absolute target. */
-  private static List<Measure> measures(SqlQuery sql, List<Composition.Column> columns) {
+  private static List<Measure> measures(SqlQuery sql, List<ComposedQuery.Column> columns) {
     List<Measure> measures = new ArrayList<>(sql.measures());
-    for (Composition.Column column : columns) {
+    for (ComposedQuery.Column column : columns) {
       for (int i = 0; i < measures.size(); i++) {
-        if (column.value().equals(new RowExpression.MeasureValue(i))) {
+        if (column.value().equals(new PostAggregateExpression.MeasureValue(i))) {
           measures.set(i, measures.get(i).withAbsoluteTarget(column.absoluteTarget()));
         }
       }
@@ -112,7 +112,7 @@ final class QuerySettingsParser {
     return List.copyOf(measures);
   }
 
-  private static Query query(JobFileSetting entry, SqlQuery sql, List<Composition.Column> columns) {
+  private static Query query(JobFileSetting entry, SqlQuery sql, List<ComposedQuery.Column> columns) {
     return new Query(
         JobFile.name(entry),
         sql.groupBy(),

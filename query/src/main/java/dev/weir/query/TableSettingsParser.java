@@ -7,7 +7,7 @@ import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import dev.weir.core.job.Field;
 import dev.weir.query.json.TimestampParser;
-import dev.weir.query.message.InvalidReasons;
+import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.sql.LookupTable;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -116,7 +116,7 @@ final class TableSettingsParser {
             () ->
                 table.wrong(
                     "in row %d, %s, but is '%s'.",
-                    row, InvalidReasons.rule(column), InvalidReasons.value(cell)));
+                    row, InvalidEventMessages.rule(column), InvalidEventMessages.value(cell)));
   }
 
   private static Optional<?> value(Field column, String cell) {

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
@@ -41,7 +41,7 @@ class EventTimeTest {
           """)
   void aPaneEndsJustWhenAWindowCloses(String window, String lateness, long paneMs, long waitMs) {
     Job job = job("lateness: " + lateness, window);
-    Composition composition = job.queries().get(0).composition().orElseThrow();
+    ComposedQuery composition = job.queries().get(0).composition().orElseThrow();
     long endMs = composition.windows().endAfter(PANE);
 
     assertThat(job.windowLengthMs()).isEqualTo(paneMs);
@@ -80,7 +80,7 @@ class EventTimeTest {
       })
   void aPeekAndADecodeBothFollowTheRuleInEveryPane(String window) {
     Job job = job("lateness: 3s", window);
-    Composition query = job.queries().get(0).composition().orElseThrow();
+    ComposedQuery query = job.queries().get(0).composition().orElseThrow();
     EventTime rule = query.eventTime().orElseThrow();
     Decoder decoder = Decoders.of(job);
     Random random = new Random(1);

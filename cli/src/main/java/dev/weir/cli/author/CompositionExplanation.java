@@ -1,11 +1,11 @@
 package dev.weir.cli.author;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlot;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.RowCondition;
-import dev.weir.core.job.RowExpression;
+import dev.weir.core.job.PostAggregateCondition;
+import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.TopN;
 import dev.weir.core.job.WindowSpec;
 import java.util.ArrayList;
@@ -15,19 +15,19 @@ import java.util.List;
 final class CompositionExplanation {
 
   private final Job job;
-  private final Composition composition;
+  private final ComposedQuery composition;
   private final List<String> lines = new ArrayList<>();
 
-  private CompositionExplanation(Job job, Composition composition) {
+  private CompositionExplanation(Job job, ComposedQuery composition) {
     this.job = job;
     this.composition = composition;
   }
 
-  static List<String> of(Job job, Composition composition) {
+  static List<String> of(Job job, ComposedQuery composition) {
     CompositionExplanation explanation = new CompositionExplanation(job, composition);
     explanation.describeWindows(composition.windows());
     composition.eventTime().ifPresent(explanation::describeEventTime);
-    if (!composition.having().equals(RowCondition.ALWAYS)) {
+    if (!composition.having().equals(PostAggregateCondition.ALWAYS)) {
       explanation.lines.add(
           "HAVING drops the groups that fail it. One whose bound leaves that open is given, and marked uncertain.");
     }
@@ -50,11 +50,11 @@ final class CompositionExplanation {
     lines.add(
         shape + offset + (composition.eventTime().isEmpty() ? ", by the time of arrival." : "."));
     long spanMs = windows.sizeMs() + composition.eventTime().map(EventTime::earlinessMs).orElse(0L);
-    if (spanMs > Composition.leadInMs(job) + job.windowLengthMs()) {
+    if (spanMs > ComposedQuery.leadInMs(job) + job.windowLengthMs()) {
       lines.add(
           "A new job reads only the last %s, so its first windows may be flagged missing_input. --start avoids that."
               .formatted(
-                  JobExplanation.duration(Composition.leadInMs(job) + job.windowLengthMs())));
+                  JobExplanation.duration(ComposedQuery.leadInMs(job) + job.windowLengthMs())));
     }
   }
 
@@ -85,8 +85,8 @@ final class CompositionExplanation {
   }
 
   /** What to say of a column that is more than one measure. */
-  static String ofComputed(RowExpression value) {
-    return value instanceof RowExpression.Rank
+  static String ofComputed(PostAggregateExpression value) {
+    return value instanceof PostAggregateExpression.Rank
         ? "the row's place, bounded by the best and the worst that the bounds allow."
         : "computed from the bounds of its parts, so a difference of large parts has a wide bound.";
   }

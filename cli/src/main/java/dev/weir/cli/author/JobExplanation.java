@@ -2,12 +2,12 @@ package dev.weir.cli.author;
 
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.RowExpression;
+import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.query.Decoders;
@@ -66,10 +66,10 @@ public final class JobExplanation {
 
   private void describeQuery(CompiledJob.Output output) {
     Query query = SignedSumAnswer.stated(job, output.query());
-    Composition composition =
+    ComposedQuery composition =
         query
             .composition()
-            .orElseGet(() -> Composition.of(query, WindowSpec.tumble(job.windowLengthMs())));
+            .orElseGet(() -> ComposedQuery.of(query, WindowSpec.tumble(job.windowLengthMs())));
     Query stated = composition.stated();
     lines.add("");
     lines.add(
@@ -91,8 +91,8 @@ public final class JobExplanation {
                   + " in a stratum it is sampled at any load.")
               .formatted(names(outside), job.labelsPerStratum()));
     }
-    for (Composition.Column column : composition.columns()) {
-      if (column.value() instanceof RowExpression.MeasureValue measure) {
+    for (ComposedQuery.Column column : composition.columns()) {
+      if (column.value() instanceof PostAggregateExpression.MeasureValue measure) {
         describe("  " + column.name(), stated.measures().get(measure.index()), output);
       } else {
         lines.add(

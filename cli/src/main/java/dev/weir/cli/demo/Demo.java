@@ -5,7 +5,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.cli.watch.JobStatusSnapshot;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.TerminalFormats;
 import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
@@ -92,8 +92,8 @@ public final class Demo implements AutoCloseable {
         "  Load:      %s events/s%n", TerminalFormats.number((double) size.eventsPerSecond()));
     out.printf("  Ctrl-C stops everything and deletes %s%n%n", processes.folder());
     out.println(WindowSummary.HEADING);
-    try (CommittedRecordReader<ResultRecord> feed =
-        new CommittedRecordReader<>(kafka, TOPICS.results(), 0, ResultRecord::parse)) {
+    try (CommittedRecordReader<RawResultRecord> feed =
+        new CommittedRecordReader<>(kafka, TOPICS.results(), 0, RawResultRecord::parse)) {
       return verify(show(feed));
     }
   }
@@ -143,11 +143,11 @@ public final class Demo implements AutoCloseable {
   }
 
   /** Prints windows until one has covered the end of the load, and returns the end of that one. */
-  private long show(CommittedRecordReader<ResultRecord> feed) {
+  private long show(CommittedRecordReader<RawResultRecord> feed) {
     WindowSummarizer summaries = new WindowSummarizer();
     long shownUpToMs = 0;
     while (advance(System.currentTimeMillis(), shownUpToMs)) {
-      for (ResultRecord result : feed.poll()) {
+      for (RawResultRecord result : feed.poll()) {
         if (result.query().equals(QUERY)) {
           for (WindowSummary window : summaries.add(result).stream().toList()) {
             out.println(window.line());

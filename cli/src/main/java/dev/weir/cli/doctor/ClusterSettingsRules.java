@@ -1,11 +1,11 @@
 package dev.weir.cli.doctor;
 
-import static dev.weir.cli.doctor.Finding.Cost.FATAL;
-import static dev.weir.cli.doctor.Finding.Cost.SAFETY;
-import static dev.weir.cli.doctor.Finding.Cost.TIME;
+import static dev.weir.cli.doctor.DoctorFinding.Cost.FATAL;
+import static dev.weir.cli.doctor.DoctorFinding.Cost.SAFETY;
+import static dev.weir.cli.doctor.DoctorFinding.Cost.TIME;
 
 import dev.weir.cli.doctor.ClusterFacts.Topic;
-import dev.weir.cli.doctor.Finding.Cost;
+import dev.weir.cli.doctor.DoctorFinding.Cost;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ public final class ClusterSettingsRules {
               "A commit waits this long on a frozen broker before it turns to the new leader."));
 
   private final ClusterFacts facts;
-  private final List<Finding> findings = new ArrayList<>();
+  private final List<DoctorFinding> findings = new ArrayList<>();
 
   private ClusterSettingsRules(ClusterFacts facts) {
     this.facts = facts;
@@ -73,7 +73,7 @@ public final class ClusterSettingsRules {
    *
    * @param byArrival true unless a job has begun that follows the brokers' stamps
    */
-  public static List<Finding> of(
+  public static List<DoctorFinding> of(
       ClusterFacts facts, String inputTopic, boolean byArrival, List<TopicSpec> own) {
     ClusterSettingsRules diagnosis = new ClusterSettingsRules(facts);
     diagnosis.checkBrokers();
@@ -90,7 +90,7 @@ public final class ClusterSettingsRules {
           .filter(spec -> spec.name().equals(topic.name()))
           .forEach(spec -> diagnosis.checkOwn(topic, spec));
     }
-    return diagnosis.findings.stream().sorted(Comparator.comparing(Finding::cost)).toList();
+    return diagnosis.findings.stream().sorted(Comparator.comparing(DoctorFinding::cost)).toList();
   }
 
   /** How a topic is divided into windows, by the job that runs on it if there is one. */
@@ -129,7 +129,7 @@ public final class ClusterSettingsRules {
         .forEach((name, value) -> change(SAFETY, topic, name, value, why));
     if (topic.partitions() < spec.partitions()) {
       findings.add(
-          new Finding(
+          new DoctorFinding(
               SAFETY,
               "topic " + topic.name(),
               topic.partitions() + " partition(s)",
@@ -161,7 +161,7 @@ public final class ClusterSettingsRules {
     }
     if (brokers < 3) {
       findings.add(
-          new Finding(
+          new DoctorFinding(
               SAFETY,
               "cluster",
               brokers + " broker(s)",
@@ -189,14 +189,14 @@ public final class ClusterSettingsRules {
     brokersByValue.forEach(
         (value, ids) ->
             findings.add(
-                new Finding(
+                new DoctorFinding(
                     cost, "brokers " + ids, ceiling.setting() + "=" + value, ceiling.why(), fix)));
   }
 
   private void checkDurability(Topic topic) {
     if (topic.replicas() < 3 && facts.brokers().size() >= 3) {
       findings.add(
-          new Finding(
+          new DoctorFinding(
               SAFETY,
               "topic " + topic.name(),
               topic.replicas() + " replica(s)",
@@ -251,7 +251,7 @@ public final class ClusterSettingsRules {
 
   private void change(Cost cost, Topic topic, String setting, String better, String why) {
     findings.add(
-        new Finding(
+        new DoctorFinding(
             cost,
             "topic " + topic.name(),
             setting + "=" + topic.settings().get(setting),

@@ -32,14 +32,14 @@ public final class FlatRowExporter implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(500);
 
   private final TopicNames topics;
-  private final VersionedFlatteners rows;
+  private final FlattenersByJobVersion rows;
   private final String into;
   private final Producer<byte[], byte[]> producer;
   private final Consumer<byte[], byte[]> consumer;
 
   /** {@code id} is both the transactional id and the group whose offsets say what is done. */
   public FlatRowExporter(
-      KafkaSettings kafka, TopicNames topics, VersionedFlatteners rows, String into, String id) {
+      KafkaSettings kafka, TopicNames topics, FlattenersByJobVersion rows, String into, String id) {
     this.topics = topics;
     this.rows = rows;
     this.into = into;

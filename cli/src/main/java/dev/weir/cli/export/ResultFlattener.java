@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -155,12 +155,12 @@ public final class ResultFlattener {
    * bounds then stand.
    */
   public Optional<Row> flatten(byte[] record, Source source) {
-    return ResultRecord.parse(record, 0)
+    return RawResultRecord.parse(record, 0)
         .filter(result -> result.query().equals(query) && !result.json().has("unrecountable"))
         .map(result -> row(result, source.name().toLowerCase(Locale.ROOT)));
   }
 
-  private Row row(ResultRecord result, String source) {
+  private Row row(RawResultRecord result, String source) {
     JsonNode record = result.json();
     if (record.path("group").valueStream().anyMatch(JsonNode::isDouble)) {
       record = withExactDecimals(result.text());

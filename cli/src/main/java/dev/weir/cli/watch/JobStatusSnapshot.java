@@ -10,10 +10,10 @@ import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.HealthEvidence;
-import dev.weir.gateway.health.KafkaState;
+import dev.weir.gateway.health.BrokerLiveness;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.TroubleDetector;
-import dev.weir.gateway.health.WatchedInput;
+import dev.weir.gateway.health.InputProbeConfig;
 import dev.weir.gateway.health.WindowHealth;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -40,7 +40,7 @@ public record JobStatusSnapshot(
     int shards,
     List<NodeStatus> nodes,
     List<WindowSummary> windows,
-    List<KafkaState.Broker> brokers,
+    List<BrokerLiveness.Broker> brokers,
     List<Trouble> troubles) {
 
   /** Three of a node's reports. */
@@ -54,9 +54,9 @@ public record JobStatusSnapshot(
   /** Reads the job's topics, which takes a Kafka that works. */
   public static JobStatusSnapshot read(KafkaSettings kafka, Job job, JobManifest manifest) {
     TopicNames topics = new TopicNames(job.namespace());
-    KafkaState state =
+    BrokerLiveness state =
         BrokerLivenessProbe.look(
-            kafka, topics, Optional.of(new WatchedInput(job.topic(), manifest.byArrival())));
+            kafka, topics, Optional.of(new InputProbeConfig(job.topic(), manifest.byArrival())));
     long nowMs = System.currentTimeMillis();
     ClusterState cluster = new ClusterState();
     readAll(
@@ -103,7 +103,7 @@ public record JobStatusSnapshot(
   }
 
   /** All that can be said while Kafka is too broken for the job's topics to be read. */
-  public static JobStatusSnapshot ofOutage(String namespace, KafkaState state) {
+  public static JobStatusSnapshot ofOutage(String namespace, BrokerLiveness state) {
     List<Trouble> troubles = TroubleDetector.ofBrokers(state).stream().toList();
     return new JobStatusSnapshot(
         namespace, null, 0, List.of(), List.of(), state.brokers(), troubles);
@@ -188,7 +188,7 @@ public record JobStatusSnapshot(
         kafka,
         topics.results(),
         sinceMs,
-        (json, ms) -> ResultRecord.parse(json, ms).flatMap(summaries::add));
+        (json, ms) -> RawResultRecord.parse(json, ms).flatMap(summaries::add));
   }
 
   private static <T> List<T> readAll(

@@ -21,7 +21,7 @@ public final class WindowSummarizer {
   private final Map<Key, OpenWindow> open = new LinkedHashMap<>();
 
   /** Returns the window that this result completes, if it does. */
-  public Optional<WindowSummary> add(ResultRecord result) {
+  public Optional<WindowSummary> add(RawResultRecord result) {
     Key key = new Key(result.query(), result.windowEnd());
     OpenWindow window = open.computeIfAbsent(key, absent -> new OpenWindow());
     if (open.size() > MAX_OPEN) {
@@ -57,7 +57,7 @@ public final class WindowSummarizer {
     private boolean cutByTimestamps;
     private long appendedMs;
 
-    void addRow(ResultRecord row) {
+    void addRow(RawResultRecord row) {
       firstArms.add(row.firstArm());
       rowsDegraded += row.reasons().isEmpty() ? 0 : 1;
       rowsUncertain += row.isUncertain() ? 1 : 0;
@@ -65,7 +65,7 @@ public final class WindowSummarizer {
       widestArm = Math.max(widestArm, row.widestArm());
     }
 
-    void addShard(ResultRecord window) {
+    void addShard(RawResultRecord window) {
       shards.set(window.json().path("shard").asInt());
       events += window.json().path("events").asLong();
       eventsDecoded += window.json().path("events_decoded").asLong();
@@ -77,7 +77,7 @@ public final class WindowSummarizer {
       appendedMs = Math.max(appendedMs, window.appendedMs());
     }
 
-    WindowSummary summary(ResultRecord window) {
+    WindowSummary summary(RawResultRecord window) {
       double medianArm =
           firstArms.stream().sorted().skip(firstArms.size() / 2).findFirst().orElse(0.0);
       return new WindowSummary(

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.weir.cli.doctor.ClusterFacts.Topic;
-import dev.weir.cli.doctor.Finding.Cost;
+import dev.weir.cli.doctor.DoctorFinding.Cost;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import java.util.HashMap;
@@ -25,7 +25,7 @@ class ClusterSettingsRulesTest {
   @Test
   void brokersThatShareASlowSettingShareOneFindingWithItsFix() {
     assertThat(diagnose(3, Map.of("broker.session.timeout.ms", "9000"), 3, Map.of()))
-        .extracting(Finding::subject, Finding::setting, Finding::fix)
+        .extracting(DoctorFinding::subject, DoctorFinding::setting, DoctorFinding::fix)
         .containsExactly(
             tuple(
                 "brokers [0, 1, 2]",
@@ -39,7 +39,7 @@ class ClusterSettingsRulesTest {
         Map.of("message.timestamp.type", "CreateTime", "min.insync.replicas", "1");
 
     assertThat(diagnose(3, Map.of("group.min.session.timeout.ms", "6000"), 3, topic))
-        .extracting(Finding::cost, Finding::setting)
+        .extracting(DoctorFinding::cost, DoctorFinding::setting)
         .containsExactly(
             tuple(Cost.FATAL, "message.timestamp.type=CreateTime"),
             tuple(Cost.SAFETY, "min.insync.replicas=1"),
@@ -70,7 +70,7 @@ class ClusterSettingsRulesTest {
   @Test
   void oneBrokerCannotHoldThreeCopiesOfTheTransactionLog() {
     assertThat(diagnose(1, Map.of("transaction.state.log.replication.factor", "3"), 1, Map.of()))
-        .extracting(Finding::cost, Finding::setting)
+        .extracting(DoctorFinding::cost, DoctorFinding::setting)
         .containsExactly(
             tuple(Cost.FATAL, "transaction.state.log.replication.factor=3"),
             tuple(Cost.SAFETY, "1 broker(s)"));
@@ -118,7 +118,7 @@ class ClusterSettingsRulesTest {
         .contains("disks of at least 1", "and every broker losing power");
   }
 
-  private static List<Finding> diagnose(
+  private static List<DoctorFinding> diagnose(
       int brokers, Map<String, String> onBrokers, int replicas, Map<String, String> onTopic) {
     Map<Integer, Map<String, String>> settingsById = new TreeMap<>();
     for (int id = 0; id < brokers; id++) {

@@ -48,9 +48,9 @@ class JsonFuzzTest {
   @Test
   void results() {
     WindowSummarizer summaries = new WindowSummarizer();
-    List<ResultRecord> read =
+    List<RawResultRecord> read =
         Stream.concat(junkLike(ROW), junkLike(WINDOW))
-            .flatMap(junk -> ResultRecord.parse(junk, 20).stream())
+            .flatMap(junk -> RawResultRecord.parse(junk, 20).stream())
             .toList();
 
     assertThat(read)

@@ -36,7 +36,7 @@ class WindowSummarizerTest {
 
   @Test
   void anOpenBoundIsNeverShownAsExact() {
-    ResultRecord open = row(0, "a", 5, 5, null);
+    RawResultRecord open = row(0, "a", 5, 5, null);
     summaries.add(open);
     summaries.add(window(0, 0, 1, 10_100));
 
@@ -57,7 +57,7 @@ class WindowSummarizerTest {
     assertThat(row(0, "b", 1, 1, 1).matches(Map.of("campaign", "a"))).isFalse();
   }
 
-  private static ResultRecord row(
+  private static RawResultRecord row(
       long start, String group, Number estimate, Number low, Number high) {
     return result(
         """
@@ -67,7 +67,7 @@ class WindowSummarizerTest {
         0);
   }
 
-  private static ResultRecord window(long start, int shard, int rows, long appendedMs) {
+  private static RawResultRecord window(long start, int shard, int rows, long appendedMs) {
     return result(
         """
         {"kind":"window","query":"q","window_start":%s,"window_end":%s,"shard":%s,"shards":2,
@@ -76,7 +76,7 @@ class WindowSummarizerTest {
         appendedMs);
   }
 
-  private static ResultRecord result(String json, long appendedMs) {
-    return ResultRecord.parse(json.getBytes(StandardCharsets.UTF_8), appendedMs).orElseThrow();
+  private static RawResultRecord result(String json, long appendedMs) {
+    return RawResultRecord.parse(json.getBytes(StandardCharsets.UTF_8), appendedMs).orElseThrow();
   }
 }

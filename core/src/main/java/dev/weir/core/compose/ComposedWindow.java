@@ -1,6 +1,6 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
@@ -20,7 +20,7 @@ import java.util.Optional;
  * @param obstacle why one of its panes could not be recounted
  */
 public record ComposedWindow(
-    Composition composition,
+    ComposedQuery composition,
     long endMs,
     Result result,
     BitSet uncertain,

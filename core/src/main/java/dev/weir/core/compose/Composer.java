@@ -2,7 +2,7 @@ package dev.weir.core.compose;
 
 import dev.weir.core.compose.JobVersions.Version;
 import dev.weir.core.job.CompiledJob;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -62,7 +62,7 @@ public final class Composer {
     this.shards = shards;
     this.mostBytes = mostBytes;
     Version first = versions.at(0);
-    begin(first, first.firstMs() + Composition.leadInMs(first.compiled().job()));
+    begin(first, first.firstMs() + ComposedQuery.leadInMs(first.compiled().job()));
   }
 
   /** The windows that end by {@code startedMs} are not owed. */

@@ -1,10 +1,10 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.RowCondition;
+import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.ExactTotals;
 import java.math.BigDecimal;
@@ -24,13 +24,13 @@ public final class ExactComposedWindows {
   /** The rows for the time from one window's start to its end, or to the end of the last. */
   public record Period(long fromMs, long toMs, Map<List<String>, List<BigDecimal>> rows) {}
 
-  private final Composition composition;
+  private final ComposedQuery composition;
   private final WindowSpec windows;
   private final long firstEndMs;
   private final long lastEndMs;
 
   /** For the windows that start in [fromMs, toMs). */
-  public ExactComposedWindows(Composition composition, long fromMs, long toMs) {
+  public ExactComposedWindows(ComposedQuery composition, long fromMs, long toMs) {
     this.composition = composition;
     windows = composition.windows();
     firstEndMs = windows.firstEndStartingFrom(fromMs);
@@ -53,11 +53,11 @@ public final class ExactComposedWindows {
   private boolean addsUp() {
     return windows.slideMs() == windows.sizeMs()
         && composition.top().isEmpty()
-        && composition.having().equals(RowCondition.ALWAYS);
+        && composition.having().equals(PostAggregateCondition.ALWAYS);
   }
 
   /** Puts each event in a class by the run of these windows in which it counts. */
-  public ExactTotals.Classifier classifier(Composition ofVersion) {
+  public ExactTotals.Classifier classifier(ComposedQuery ofVersion) {
     boolean addsUp = addsUp();
     return (paneMs, event) -> {
       Optional<Long> sliceMs = sliceOf(ofVersion, paneMs, event);
@@ -74,7 +74,7 @@ public final class ExactComposedWindows {
     };
   }
 
-  private Optional<Long> sliceOf(Composition ofVersion, long paneMs, Event event) {
+  private Optional<Long> sliceOf(ComposedQuery ofVersion, long paneMs, Event event) {
     if (ofVersion.eventTime().isEmpty()) {
       return Optional.of(paneMs);
     }
@@ -106,23 +106,23 @@ public final class ExactComposedWindows {
 
   private Map<List<String>, List<BigDecimal>> columns(
       Job job, Map<List<String>, List<BigDecimal>> measures) {
-    List<RowSelector.Candidate> candidates = new ArrayList<>();
+    List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
     measures.forEach(
         (group, values) -> {
-          List<IntervalValue> exact =
+          List<ExactOrIntervalNumber> exact =
               values.stream()
-                  .map(v -> v == null ? IntervalValue.NULL : IntervalValue.of(v))
+                  .map(v -> v == null ? ExactOrIntervalNumber.NULL : ExactOrIntervalNumber.of(v))
                   .toList();
-          var row = new RowEvaluator(job, composition.stated().groupBy(), group, exact);
-          candidates.add(new RowSelector.Candidate(row, true));
+          var row = new PostAggregateEvaluator(job, composition.stated().groupBy(), group, exact);
+          candidates.add(new HavingAndTopNSelector.Candidate(row, true));
         });
     Map<List<String>, List<BigDecimal>> rows = new HashMap<>();
-    for (var selected : new RowSelector(composition).select(candidates, Optional.empty())) {
+    for (var selected : new HavingAndTopNSelector(composition).select(candidates, Optional.empty())) {
       rows.put(
           selected.row().group(),
           composition.columns().stream()
               .map(selected::value)
-              .map(value -> value.isNull() ? null : IntervalValue.decimal(value.exact()))
+              .map(value -> value.isNull() ? null : ExactOrIntervalNumber.decimal(value.exact()))
               .toList());
     }
     return rows;

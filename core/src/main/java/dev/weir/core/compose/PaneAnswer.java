@@ -142,7 +142,7 @@ final class PaneAnswer {
    *
    * @param whole null if it is not known
    */
-  void allowForAbsent(List<String> whole, GroupTotal total) {
+  void allowForAbsent(List<String> whole, GroupTotalOverPanes total) {
     List<AbsentGroupAllowance> ofPart = ofParts.get(whole);
     if (ofPart != null) {
       ofPart.forEach(total::allowFor);

@@ -3,7 +3,7 @@ package dev.weir.core.compose;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -24,7 +24,7 @@ final class PaneColumns {
   final CompiledJob compiled;
   final Job job;
   final Query query;
-  final Composition composition;
+  final ComposedQuery composition;
   final boolean breakdown;
 
   /** The standard errors in an arm of a pane's bound. */

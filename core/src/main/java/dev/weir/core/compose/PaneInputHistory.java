@@ -1,6 +1,6 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -18,7 +18,7 @@ import java.util.TreeMap;
 final class PaneInputHistory {
 
   private final PaneColumns shape;
-  private final Composition composition;
+  private final ComposedQuery composition;
   private final WindowSpec windows;
 
   /** By the start of their first pane. */

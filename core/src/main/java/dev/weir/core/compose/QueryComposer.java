@@ -1,6 +1,6 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Result;
@@ -22,11 +22,11 @@ import java.util.function.Predicate;
 final class QueryComposer {
 
   private final PaneColumns shape;
-  private final Composition composition;
+  private final ComposedQuery composition;
   private final WindowSpec windows;
   private final int shards;
   private final long bytesPerSlice;
-  private final WindowBuilder builder;
+  private final ComposedWindowBuilder builder;
   private final NavigableMap<Long, SliceTotals> slices = new TreeMap<>();
   private final PaneInputHistory history;
 
@@ -56,7 +56,7 @@ final class QueryComposer {
     long heldMs =
         windows.kind() == WindowSpec.Kind.CUMULATE ? 2 * windows.sliceMs() : windows.sizeMs();
     bytesPerSlice = mostBytes / ((heldMs + beyondMs - 1) / windows.sliceMs() + 1);
-    builder = new WindowBuilder(shape);
+    builder = new ComposedWindowBuilder(shape);
     history = new PaneInputHistory(shape);
     nextEndMs = windows.endAfter(sinceMs - composition.closeMs(0));
   }

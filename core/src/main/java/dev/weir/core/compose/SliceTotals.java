@@ -35,9 +35,9 @@ final class SliceTotals {
   private final PaneColumns shape;
   private final long mostBytes;
   private final int bytesPerTotal;
-  private final Map<List<String>, GroupTotal> groups = new LinkedHashMap<>();
-  private final Map<List<String>, GroupTotal> otherParts = new LinkedHashMap<>();
-  private final GroupTotal[] otherGroups;
+  private final Map<List<String>, GroupTotalOverPanes> groups = new LinkedHashMap<>();
+  private final Map<List<String>, GroupTotalOverPanes> otherParts = new LinkedHashMap<>();
+  private final GroupTotalOverPanes[] otherGroups;
   private final int anyShard;
 
   /** By measure, the most that the dropped groups add up to. */
@@ -48,10 +48,10 @@ final class SliceTotals {
   SliceTotals(PaneColumns shape, int shards, long mostBytes) {
     this.shape = shape;
     this.mostBytes = Math.min(mostBytes, LARGEST_BYTES);
-    bytesPerTotal = GroupTotal.bytes(shape);
+    bytesPerTotal = GroupTotalOverPanes.bytes(shape);
     anyShard = shards;
-    otherGroups = new GroupTotal[shards + 1];
-    Arrays.setAll(otherGroups, shard -> new GroupTotal(shape, shard));
+    otherGroups = new GroupTotalOverPanes[shards + 1];
+    Arrays.setAll(otherGroups, shard -> new GroupTotalOverPanes(shape, shard));
     dropped = new double[shape.measures()];
   }
 
@@ -59,7 +59,7 @@ final class SliceTotals {
   void addRows(PaneAnswer answer, List<Result.Row> rows) {
     for (Result.Row row : rows) {
       List<String> group = shape.groupOf(row.group());
-      GroupTotal total = admit(group, answer.shard());
+      GroupTotalOverPanes total = admit(group, answer.shard());
       if (total == null) {
         drop(row.measures());
       } else {
@@ -69,8 +69,8 @@ final class SliceTotals {
   }
 
   /** Null if the group is new and there is no room for it. */
-  private GroupTotal admit(List<String> group, int shard) {
-    GroupTotal total = groups.get(group);
+  private GroupTotalOverPanes admit(List<String> group, int shard) {
+    GroupTotalOverPanes total = groups.get(group);
     if (total == null && makeRoom(group)) {
       total = withDropped(unmet(wholeOf(group), shard));
       groups.put(group, total);
@@ -100,11 +100,11 @@ final class SliceTotals {
   }
 
   /** A new total for a group that it does not hold, but for what it has dropped. */
-  private GroupTotal unmet(List<String> whole, int shard) {
+  private GroupTotalOverPanes unmet(List<String> whole, int shard) {
     return otherParts.getOrDefault(whole, otherGroups[shard]).copy();
   }
 
-  private GroupTotal withDropped(GroupTotal total) {
+  private GroupTotalOverPanes withDropped(GroupTotalOverPanes total) {
     if (hasDropped()) {
       total.allowFor(new AbsentGroupAllowance(shape, measure -> dropped[measure], false));
     }
@@ -153,7 +153,7 @@ final class SliceTotals {
     otherParts.clear();
     groups.values().forEach(total -> total.shard = anyShard);
     for (int shard = 0; shard < anyShard; shard++) {
-      otherGroups[shard] = new GroupTotal(shape, shard);
+      otherGroups[shard] = new GroupTotalOverPanes(shape, shard);
       otherGroups[shard].add(otherGroups[anyShard]);
     }
   }
@@ -184,7 +184,7 @@ final class SliceTotals {
         });
     groups.forEach(
         (group, total) -> {
-          GroupTotal theirs = other.groups.get(group);
+          GroupTotalOverPanes theirs = other.groups.get(group);
           total.add(
               theirs != null
                   ? theirs
@@ -200,7 +200,7 @@ final class SliceTotals {
           }
         });
     otherParts.forEach((whole, total) -> total.add(other.unmet(whole, total.shard)));
-    for (GroupTotal total : otherGroups) {
+    for (GroupTotalOverPanes total : otherGroups) {
       total.add(other.otherGroups[total.shard]);
     }
     Arrays.setAll(dropped, measure -> dropped[measure] + other.dropped[measure]);
@@ -223,13 +223,13 @@ final class SliceTotals {
   }
 
   /** In the order in which they were met. */
-  Map<List<String>, GroupTotal> groups() {
+  Map<List<String>, GroupTotalOverPanes> groups() {
     return groups;
   }
 
   /** Every group that it does not hold is bounded by one of these. */
-  List<GroupTotal> others() {
-    List<GroupTotal> others = new ArrayList<>(List.of(otherGroups).subList(0, anyShard));
+  List<GroupTotalOverPanes> others() {
+    List<GroupTotalOverPanes> others = new ArrayList<>(List.of(otherGroups).subList(0, anyShard));
     others.addAll(otherParts.values());
     others.replaceAll(total -> withDropped(total.copy()));
     return others;
@@ -244,7 +244,7 @@ final class SliceTotals {
   }
 
   void write(WireWriter out) {
-    for (Map<List<String>, GroupTotal> totals : List.of(groups, otherParts)) {
+    for (Map<List<String>, GroupTotalOverPanes> totals : List.of(groups, otherParts)) {
       out.number(totals.size());
       totals.forEach((key, total) -> total.write(out.list(key, (value, to) -> to.text(value))));
     }
@@ -255,12 +255,12 @@ final class SliceTotals {
 
   /** Fills an empty slice with what {@link #write} wrote. */
   SliceTotals read(WireReader in) {
-    for (Map<List<String>, GroupTotal> totals : List.of(groups, otherParts)) {
+    for (Map<List<String>, GroupTotalOverPanes> totals : List.of(groups, otherParts)) {
       for (int left = in.count(); left > 0; left--) {
-        totals.put(in.list(WireReader::text), GroupTotal.read(shape, in));
+        totals.put(in.list(WireReader::text), GroupTotalOverPanes.read(shape, in));
       }
     }
-    Arrays.setAll(otherGroups, shard -> GroupTotal.read(shape, in));
+    Arrays.setAll(otherGroups, shard -> GroupTotalOverPanes.read(shape, in));
     Arrays.setAll(dropped, measure -> in.real());
     bytes = in.number();
     return this;

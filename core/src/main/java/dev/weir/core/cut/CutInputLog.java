@@ -1,6 +1,6 @@
 package dev.weir.core.cut;
 
-import dev.weir.core.cut.OffsetLog.Extent;
+import dev.weir.core.cut.UntimedInputLog.Extent;
 import dev.weir.core.cut.PartitionCuts.Stretch;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.sample.BatchSlice;
@@ -29,7 +29,7 @@ public final class CutInputLog implements InputLog {
   /** The offsets before {@code end} could be read at {@code seenMs}, before a boundary. */
   private record Sighting(long boundaryMs, long end, long seenMs) {}
 
-  private final OffsetLog log;
+  private final UntimedInputLog log;
   private final CutSchedule schedule;
 
   private final Map<Integer, Sighting> sightings = new HashMap<>();
@@ -37,7 +37,7 @@ public final class CutInputLog implements InputLog {
   /** By partition, the epoch of the leader that last gave its end. */
   private final Map<Integer, Integer> answeringEpochs = new HashMap<>();
 
-  public CutInputLog(OffsetLog log, CutSchedule schedule) {
+  public CutInputLog(UntimedInputLog log, CutSchedule schedule) {
     this.log = log;
     this.schedule = schedule;
   }
@@ -53,7 +53,7 @@ public final class CutInputLog implements InputLog {
    */
   @Override
   public Optional<Leader> leaderOf(int partition) {
-    CutTable table = log.cuts();
+    AcceptedCuts table = log.cuts();
     PartitionCuts cuts = table.of(partition);
     if (cuts.isEmpty()) {
       return Optional.empty();
@@ -189,7 +189,7 @@ public final class CutInputLog implements InputLog {
   /** The table is read first, so a log that then ends before a cut has been truncated. */
   @Override
   public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    CutTable table = log.cuts();
+    AcceptedCuts table = log.cuts();
     log.extents(
         questions.stream().map(Question::partition).toList(),
         extents -> {

@@ -43,7 +43,7 @@ public final class PartitionCuts {
   }
 
   /** With one more cut, unless an earlier writer has made that cut already. */
-  PartitionCuts plus(Cut cut, Cut.End end) {
+  PartitionCuts plus(WindowBoundaryCut cut, WindowBoundaryCut.End end) {
     if (isEmpty()) {
       return startingWith(
           new Entry(cut.boundaryMs(), end.offset(), end.leaderEpoch(), cut.byTimestamps(), false));

@@ -164,7 +164,7 @@ public record Job(
    */
   public List<Integer> summedFields() {
     return queries.stream()
-        .flatMap(query -> SignedPart.split(this, query).measures().stream())
+        .flatMap(query -> PositiveOrNegativePart.split(this, query).measures().stream())
         .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
         .filter(aggregate -> !aggregate.isExtreme())
         .map(Aggregate::field)

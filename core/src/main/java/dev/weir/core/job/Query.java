@@ -21,7 +21,7 @@ public record Query(
     double confidence,
     long deadlineMs,
     Map<Integer, String> aliases,
-    Optional<Composition> composition) {
+    Optional<ComposedQuery> composition) {
 
   /** A query whose results are published as they are. */
   public Query(
@@ -55,7 +55,7 @@ public record Query(
 
   /** The query with the groups and the confidence that its results have, and not its panes. */
   public Query stated() {
-    return composition.map(Composition::stated).orElse(this);
+    return composition.map(ComposedQuery::stated).orElse(this);
   }
 
   /** The measures that its results have. */
@@ -69,13 +69,13 @@ public record Query(
   /** Whether HAVING or a top-N may leave a group that has events without a row. */
   public boolean isSelective() {
     return ranking().isPresent()
-        || composition.filter(whole -> !whole.having().equals(RowCondition.ALWAYS)).isPresent();
+        || composition.filter(whole -> !whole.having().equals(PostAggregateCondition.ALWAYS)).isPresent();
   }
 
   /** Its top-N, unless that is a bare ORDER BY, which neither drops a row nor numbers one. */
   public Optional<TopN> ranking() {
     return composition
-        .flatMap(Composition::top)
+        .flatMap(ComposedQuery::top)
         .filter(
             top ->
                 top.limit() < Integer.MAX_VALUE
@@ -83,7 +83,7 @@ public record Query(
   }
 
   public boolean isInEventTime() {
-    return composition.flatMap(Composition::eventTime).isPresent();
+    return composition.flatMap(ComposedQuery::eventTime).isPresent();
   }
 
   /** How many shards publish each of its windows, in a job that has so many. */

@@ -29,7 +29,7 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
 
   /** For a composed query: what its panes hold, and in which windows it counts an event. */
   public static QueryMeaning ofPanes(Job job, Query paneQuery) {
-    Composition composition = paneQuery.composition().orElseThrow();
+    ComposedQuery composition = paneQuery.composition().orElseThrow();
     String time =
         composition
             .eventTime()

@@ -15,15 +15,15 @@ public record ResultColumn(
     return new ResultColumn(measure.name(), Optional.of(measure), false, measure.absoluteTarget());
   }
 
-  static ResultColumn of(Query stated, Composition.Column column) {
+  static ResultColumn of(Query stated, ComposedQuery.Column column) {
     Optional<Measure> measure =
-        column.value() instanceof RowExpression.MeasureValue value
+        column.value() instanceof PostAggregateExpression.MeasureValue value
             ? Optional.of(stated.measures().get(value.index()).named(column.name()))
             : Optional.empty();
     return new ResultColumn(
         column.name(),
         measure,
-        column.value() instanceof RowExpression.Rank,
+        column.value() instanceof PostAggregateExpression.Rank,
         column.absoluteTarget());
   }
 

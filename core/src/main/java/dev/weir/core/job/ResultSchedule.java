@@ -17,14 +17,14 @@ public record ResultSchedule(WindowSpec windows, long latenessMs, long deadlineM
                     composition.windows(),
                     composition.eventTime().map(EventTime::latenessMs).orElse(0L),
                     query.deadlineMs(),
-                    Composition.leadInMs(job)))
+                    ComposedQuery.leadInMs(job)))
         .orElseGet(
             () ->
                 new ResultSchedule(
                     WindowSpec.tumble(job.windowLengthMs()),
                     0,
                     query.deadlineMs(),
-                    Composition.leadInMs(job)));
+                    ComposedQuery.leadInMs(job)));
   }
 
   /** The time from one window's end to the next. */

@@ -11,5 +11,5 @@ import java.util.List;
 public record TopN(int limit, List<Integer> partitionBy, List<SortKey> orderBy) {
 
   /** One term of an {@code ORDER BY}. */
-  public record SortKey(RowExpression value, boolean descending, boolean nullsFirst) {}
+  public record SortKey(PostAggregateExpression value, boolean descending, boolean nullsFirst) {}
 }

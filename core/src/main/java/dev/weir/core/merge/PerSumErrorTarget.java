@@ -2,7 +2,7 @@ package dev.weir.core.merge;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
-import dev.weir.core.job.SignedPart;
+import dev.weir.core.job.PositiveOrNegativePart;
 
 /**
  * The widest arm that a measure allows one of its sums, relative to that sum. It is the query's
@@ -17,7 +17,7 @@ record PerSumErrorTarget(double relative, double absolute, int source, int oppos
   static PerSumErrorTarget of(CompiledJob.Output output, Measure measure) {
     int opposite =
         output.query().measures().stream()
-            .filter(other -> SignedPart.areOpposite(measure, other))
+            .filter(other -> PositiveOrNegativePart.areOpposite(measure, other))
             .mapToInt(other -> output.sourceOf().get(other.numerator()))
             .findFirst()
             .orElse(-1);

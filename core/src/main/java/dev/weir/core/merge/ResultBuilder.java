@@ -39,7 +39,7 @@ public final class ResultBuilder {
    * @param extremes null unless it is a MIN or a MAX
    */
   private record Formula(
-      int measure, int top, int values, int bottom, RationalFactor scale, GroupExtremes extremes) {}
+      int measure, int top, int values, int bottom, RationalFactor scale, GroupMinMaxBounds extremes) {}
 
   private final CompiledJob compiled;
   private final CompiledJob.Output output;
@@ -86,7 +86,7 @@ public final class ResultBuilder {
         compiled.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
         measure.denominator().map(output.sourceOf()::get).orElse(-1),
         measure.factor(),
-        measure.isExtreme() ? new GroupExtremes(compiled, output, measure, sums) : null);
+        measure.isExtreme() ? new GroupMinMaxBounds(compiled, output, measure, sums) : null);
   }
 
   public static Result result(
@@ -248,7 +248,7 @@ public final class ResultBuilder {
     Bound[] bounds = new Bound[formulas.length];
     boolean onTarget = !plannedTooSmall.get(rows.size());
     for (int i = 0; i < bounds.length; i++) {
-      GroupExtremes extremes = formulas[i].extremes();
+      GroupMinMaxBounds extremes = formulas[i].extremes();
       bounds[i] = extremes == null ? bound(formulas[i], sampled) : extremes.bound(group, key);
       onTarget &= bounds[i].meetsTarget(query.measures().get(i), query.target());
     }

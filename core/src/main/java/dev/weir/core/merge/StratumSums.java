@@ -4,7 +4,7 @@ import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BreakdownRowReservoir;
-import dev.weir.core.sample.ExtremeTable;
+import dev.weir.core.sample.MinMaxTable;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
@@ -22,7 +22,7 @@ public final class StratumSums {
 
   private static final int[] NO_BLOCKS = {};
   private static final BreakdownRowReservoir[] NO_ROWS = {};
-  private static final ExtremeTable[] NO_EXTREMES = {};
+  private static final MinMaxTable[] NO_EXTREMES = {};
 
   private final StratumToGroupCache.Member member;
   private final byte[] name;
@@ -30,7 +30,7 @@ public final class StratumSums {
   private final int number;
   private final RatioEstimator[] estimators;
   private final BreakdownRowReservoir[] rows;
-  private final ExtremeTable[] extremes;
+  private final MinMaxTable[] extremes;
 
   /**
    * For each cell that has blocks, where in its partial's bytes their estimates are. They are not
@@ -69,9 +69,9 @@ public final class StratumSums {
       rows[division] = new BreakdownRowReservoir(rowCapacity);
     }
     extremes =
-        compiled.extremes().isEmpty() ? NO_EXTREMES : new ExtremeTable[compiled.extremes().size()];
+        compiled.extremes().isEmpty() ? NO_EXTREMES : new MinMaxTable[compiled.extremes().size()];
     for (int extreme = 0; extreme < extremes.length; extreme++) {
-      extremes[extreme] = new ExtremeTable(rowCapacity);
+      extremes[extreme] = new MinMaxTable(rowCapacity);
     }
   }
 
@@ -90,7 +90,7 @@ public final class StratumSums {
     for (BreakdownRowReservoir reservoir : rows) {
       reservoir.add(cell);
     }
-    for (ExtremeTable table : extremes) {
+    for (MinMaxTable table : extremes) {
       table.merge(cell);
     }
     vote(cell.integer(), (double) cell.number());
@@ -178,7 +178,7 @@ public final class StratumSums {
     return estimators[term];
   }
 
-  ExtremeTable extremes(int extreme) {
+  MinMaxTable extremes(int extreme) {
     return extremes[extreme];
   }
 
@@ -196,7 +196,7 @@ public final class StratumSums {
       long nameBytes = (long) member.nameBytes() + reservoir.longestLabelBytes();
       held += reservoir.size() * (1 + nameBytes / NAME_BYTES_PER_ROW);
     }
-    for (ExtremeTable table : extremes) {
+    for (MinMaxTable table : extremes) {
       // The first entry is already counted as part of the stratum.
       held += Math.max(0, table.size() - 1);
     }

@@ -16,12 +16,12 @@ final class BreakdownRowSampler {
   private final CompiledJob.Term[] terms;
   private final int[][] fields;
   private final BreakdownRow row = new BreakdownRow();
-  private final ExtremeRecorder extremes;
+  private final MinMaxRecorder extremes;
   private long bytes;
 
   BreakdownRowSampler(CompiledJob compiled) {
     this.compiled = compiled;
-    extremes = new ExtremeRecorder(compiled);
+    extremes = new MinMaxRecorder(compiled);
     var divisions = compiled.divisions();
     terms =
         divisions.stream()

@@ -18,7 +18,7 @@ final class StratumCell {
    */
   private static final double CAPACITIES_DECODED_UNPEEKED = 2;
 
-  private static final ExtremeTable[] NO_EXTREMES = {};
+  private static final MinMaxTable[] NO_EXTREMES = {};
 
   final Stratum stratum;
   final int shard;
@@ -26,7 +26,7 @@ final class StratumCell {
   final PpsReservoir[] reservoirs;
   final RatioEstimator[] estimators;
   final BreakdownRowReservoir[] rows;
-  final ExtremeTable[] extremes;
+  final MinMaxTable[] extremes;
   private final List<CompiledJob.Term> terms;
   private final boolean sizesArePeeked;
 
@@ -65,7 +65,7 @@ final class StratumCell {
     sizesArePeeked = compiled.job().peek();
     rows = new BreakdownRowReservoir[compiled.divisions().size()];
     extremes =
-        compiled.extremes().isEmpty() ? NO_EXTREMES : new ExtremeTable[compiled.extremes().size()];
+        compiled.extremes().isEmpty() ? NO_EXTREMES : new MinMaxTable[compiled.extremes().size()];
   }
 
   /**
@@ -160,7 +160,7 @@ final class StratumCell {
     for (BreakdownRowReservoir reservoir : rows) {
       reservoir.write(out);
     }
-    for (ExtremeTable table : extremes) {
+    for (MinMaxTable table : extremes) {
       table.write(out);
     }
     out.number(home).number(eventsAtHome);

@@ -267,7 +267,7 @@ final class StratumTable {
     }
     for (int extreme = 0; extreme < cell.extremes.length; extreme++) {
       cell.extremes[extreme] =
-          new ExtremeTable(
+          new MinMaxTable(
               new BreakdownRowReservoir.Capacity(
                   compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum()));
     }

@@ -5,7 +5,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
-import dev.weir.core.job.SignedPart;
+import dev.weir.core.job.PositiveOrNegativePart;
 import dev.weir.core.merge.Result;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -18,7 +18,7 @@ import java.util.Set;
 
 /**
  * An answer to a query as the job states it, in which each signed sum is put together again from
- * its {@linkplain SignedPart parts}. A difference's bound holds whenever both parts' bounds do.
+ * its {@linkplain PositiveOrNegativePart parts}. A difference's bound holds whenever both parts' bounds do.
  *
  * @param leastUnlisted by signed sum, the least that the groups without a row can add up to
  */
@@ -35,8 +35,8 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
     Map<String, Double> least = new HashMap<>();
     for (Measure sum : query.measures().stream().filter(Measure::isAdditive).toList()) {
       if (job.isSigned(sum)) {
-        double above = split.unlisted().get(SignedPart.nameOf(sum, false)).together();
-        double below = split.unlisted().get(SignedPart.nameOf(sum, true)).together();
+        double above = split.unlisted().get(PositiveOrNegativePart.nameOf(sum, false)).together();
+        double below = split.unlisted().get(PositiveOrNegativePart.nameOf(sum, true)).together();
         double high = scaled(above, 1, sum.factor());
         most.put(sum.name(), new Result.Unlisted(high, high));
         least.put(sum.name(), scaled(-below, 1, sum.factor()));

@@ -3,7 +3,7 @@ package dev.weir.core.compose;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
@@ -37,7 +37,7 @@ public final class CountingJob {
                 List.of(0),
                 Optional.empty(),
                 PANE_MS,
-                List.of(Composition.of(stated, windows).paneQuery()),
+                List.of(ComposedQuery.of(stated, windows).paneQuery()),
                 1,
                 16,
                 16,

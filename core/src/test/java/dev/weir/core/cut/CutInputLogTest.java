@@ -162,9 +162,9 @@ class CutInputLogTest {
     return new MergeDecision.Used(0, false, new PartitionWindowOffsets(from, to, true), false);
   }
 
-  private static final class OnePartition implements OffsetLog {
+  private static final class OnePartition implements UntimedInputLog {
     final List<Runnable> answers = new ArrayList<>();
-    CutTable cuts = Cuts.table(read(0, 0));
+    AcceptedCuts cuts = Cuts.table(read(0, 0));
     long nowMs = window(0);
     long start;
     long end;
@@ -179,8 +179,8 @@ class CutInputLogTest {
       firstEpochEnd = end = keptTo;
     }
 
-    Cut cutAt(int window) {
-      return Cuts.of(window, false, "topic", 1, List.of(new Cut.End(0, end, epoch, false)));
+    WindowBoundaryCut cutAt(int window) {
+      return Cuts.of(window, false, "topic", 1, List.of(new WindowBoundaryCut.End(0, end, epoch, false)));
     }
 
     @Override
@@ -217,7 +217,7 @@ class CutInputLogTest {
     }
 
     @Override
-    public CutTable cuts() {
+    public AcceptedCuts cuts() {
       return cuts;
     }
 

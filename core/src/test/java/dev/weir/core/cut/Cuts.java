@@ -10,23 +10,23 @@ final class Cuts {
   private Cuts() {}
 
   /** The ends of all partitions, read at a window's start. */
-  static Cut read(int window, long... offsets) {
-    List<Cut.End> ends =
+  static WindowBoundaryCut read(int window, long... offsets) {
+    List<WindowBoundaryCut.End> ends =
         IntStream.range(0, offsets.length)
-            .mapToObj(partition -> new Cut.End(partition, offsets[partition], 0, false))
+            .mapToObj(partition -> new WindowBoundaryCut.End(partition, offsets[partition], 0, false))
             .toList();
     return of(window, false, "topic", offsets.length, ends);
   }
 
-  static Cut of(
-      int window, boolean byTimestamps, String topicId, int partitions, List<Cut.End> ends) {
+  static WindowBoundaryCut of(
+      int window, boolean byTimestamps, String topicId, int partitions, List<WindowBoundaryCut.End> ends) {
     long atMs = window(window);
-    return new Cut(window(window - 1), atMs, atMs, byTimestamps, "node", topicId, partitions, ends);
+    return new WindowBoundaryCut(window(window - 1), atMs, atMs, byTimestamps, "node", topicId, partitions, ends);
   }
 
-  static CutTable table(Cut... cuts) {
-    CutTable table = CutTable.empty(1000);
-    for (Cut cut : cuts) {
+  static AcceptedCuts table(WindowBoundaryCut... cuts) {
+    AcceptedCuts table = AcceptedCuts.empty(1000);
+    for (WindowBoundaryCut cut : cuts) {
       table = table.plus(cut);
     }
     return table;

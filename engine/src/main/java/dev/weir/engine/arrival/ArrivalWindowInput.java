@@ -1,6 +1,6 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.CutTable;
+import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceConfig;
@@ -19,7 +19,7 @@ public final class ArrivalWindowInput implements InputSource {
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final InputSourceConfig setup;
-  private InputOffsets offsets;
+  private InputOffsetLookups offsets;
   private CutsTopic cuts;
 
   private ArrivalWindowInput(InputSourceConfig setup) {
@@ -45,7 +45,7 @@ public final class ArrivalWindowInput implements InputSource {
   private void start() {
     Admin admin = setup.kafka().promptAdmin();
     closers.push(() -> admin.close(Duration.ZERO));
-    offsets = new InputOffsets(admin, setup.job().topic());
+    offsets = new InputOffsetLookups(admin, setup.job().topic());
     cuts = new CutsTopic(setup);
     try {
       cuts.catchUp(offsets.description().partitions());
@@ -73,7 +73,7 @@ public final class ArrivalWindowInput implements InputSource {
   public boolean isCutByTimestamps(long windowMs, long windowEndMs) {
     long dueMs = cuts.schedule().missedMs(windowEndMs) + CUT_PROPAGATION_MS;
     long waitMs = Math.min(CUT_PROPAGATION_MS, dueMs - setup.clock().nowMs());
-    CutTable table = cuts.await(now -> now.reaches(windowEndMs), waitMs);
+    AcceptedCuts table = cuts.await(now -> now.reaches(windowEndMs), waitMs);
     return !table.wasReadAt(windowMs) || !table.wasReadAt(windowEndMs);
   }
 

@@ -1,15 +1,15 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.Cut;
+import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.core.cut.CutSchedule;
-import dev.weir.core.cut.CutTable;
+import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.PartitionCuts;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.arrival.InputOffsets.Description;
-import dev.weir.kafka.log.LeaderEpochWatch;
+import dev.weir.engine.arrival.InputOffsetLookups.Description;
+import dev.weir.kafka.log.LeaderEpochLookup;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -37,18 +37,18 @@ final class BoundaryCutter implements WorkerThread.Task {
 
   private final CutSchedule schedule;
   private final LogClock clock;
-  private final InputOffsets offsets;
+  private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
-  private final LeaderEpochWatch leaders;
+  private final LeaderEpochLookup leaders;
 
   private long boundaryMs;
 
-  BoundaryCutter(InputSourceConfig setup, InputOffsets offsets, CutsTopic cuts) {
+  BoundaryCutter(InputSourceConfig setup, InputOffsetLookups offsets, CutsTopic cuts) {
     node = setup.node();
     clock = setup.clock();
     this.offsets = offsets;
     this.cuts = cuts;
-    leaders = new LeaderEpochWatch(setup.kafka(), offsets.topic(), offsets::heardOfLeader);
+    leaders = new LeaderEpochLookup(setup.kafka(), offsets.topic(), offsets::heardOfLeader);
     schedule = cuts.schedule();
     boundaryMs = schedule.boundaryBy(clock.nowMs());
   }
@@ -82,7 +82,7 @@ final class BoundaryCutter implements WorkerThread.Task {
   /** The table is read first, so an end that lies before its last cut shows a loss. */
   private void cut() {
     Description topic = offsets.description();
-    CutTable table = cuts.table().ofTopic(topic.topicId());
+    AcceptedCuts table = cuts.table().ofTopic(topic.topicId());
     List<Integer> uncut =
         IntStream.range(0, topic.partitions())
             .filter(partition -> schedule.nextBoundaryMs(table.of(partition)) == boundaryMs)
@@ -95,7 +95,7 @@ final class BoundaryCutter implements WorkerThread.Task {
       while (clock.nowMs() < gatheredMs && !asked.values().stream().allMatch(f -> f.isDone())) {
         WorkerThread.rest(1);
       }
-      List<Cut.End> ends = takeAnswers(asked, table);
+      List<WindowBoundaryCut.End> ends = takeAnswers(asked, table);
       long nowMs = clock.nowMs();
       if (nowMs > schedule.missedMs(boundaryMs)) {
         return;
@@ -104,14 +104,14 @@ final class BoundaryCutter implements WorkerThread.Task {
         int count = topic.partitions();
         var unused =
             cuts.propose(
-                new Cut(afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends));
+                new WindowBoundaryCut(afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends));
       }
     }
   }
 
-  private static List<Cut.End> takeAnswers(
-      Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked, CutTable table) {
-    List<Cut.End> ends = new ArrayList<>();
+  private static List<WindowBoundaryCut.End> takeAnswers(
+      Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked, AcceptedCuts table) {
+    List<WindowBoundaryCut.End> ends = new ArrayList<>();
     for (int partition : List.copyOf(asked.keySet())) {
       if (asked.get(partition).isDone()) {
         var answer = asked.remove(partition);
@@ -124,9 +124,9 @@ final class BoundaryCutter implements WorkerThread.Task {
   }
 
   /** A partition's end, which was asked for when it had these cuts. */
-  static Cut.End endOf(int partition, ListOffsetsResultInfo latest, PartitionCuts before) {
+  static WindowBoundaryCut.End endOf(int partition, ListOffsetsResultInfo latest, PartitionCuts before) {
     int epoch = latest.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH);
-    return new Cut.End(partition, latest.offset(), epoch, latest.offset() < before.lastOffset());
+    return new WindowBoundaryCut.End(partition, latest.offset(), epoch, latest.offset() < before.lastOffset());
   }
 
   @Override

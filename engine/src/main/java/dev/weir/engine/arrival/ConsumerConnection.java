@@ -1,8 +1,8 @@
 package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.CutInputLog;
-import dev.weir.core.cut.CutTable;
-import dev.weir.core.cut.OffsetLog;
+import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.UntimedInputLog;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Want;
@@ -19,10 +19,10 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InterruptException;
 
 /** One thread's way to a topic with windows by arrival: a consumer, and the node's admin client. */
-final class ConsumerConnection implements InputConnection, OffsetLog {
+final class ConsumerConnection implements InputConnection, UntimedInputLog {
 
   private final InputSourceConfig setup;
-  private final InputOffsets offsets;
+  private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
   private final CutInputLog log;
 
@@ -32,7 +32,7 @@ final class ConsumerConnection implements InputConnection, OffsetLog {
   private final Map<Integer, Extent> lastExtents = new HashMap<>();
   private ConsumerFetcher fetcher;
 
-  ConsumerConnection(InputSourceConfig setup, InputOffsets offsets, CutsTopic cuts) {
+  ConsumerConnection(InputSourceConfig setup, InputOffsetLookups offsets, CutsTopic cuts) {
     this.setup = setup;
     this.offsets = offsets;
     this.cuts = cuts;
@@ -76,7 +76,7 @@ final class ConsumerConnection implements InputConnection, OffsetLog {
   }
 
   @Override
-  public CutTable cuts() {
+  public AcceptedCuts cuts() {
     return cuts.table();
   }
 

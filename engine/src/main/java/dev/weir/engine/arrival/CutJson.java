@@ -1,6 +1,6 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.Cut;
+import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.kafka.JsonRecords;
 import java.util.List;
 import java.util.Objects;
@@ -9,7 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A {@link Cut} as it is in the cuts topic, where anybody may read what a window holds. The lists
+ * A {@link WindowBoundaryCut} as it is in the cuts topic, where anybody may read what a window holds. The lists
  * {@code partitions}, {@code offsets} and {@code leaderEpochs} run in parallel.
  *
  * @param truncated the partitions that were found to have lost records
@@ -30,8 +30,8 @@ record CutJson(
   private static final int VERSION = 1;
   private static final int MOST_PARTITIONS = 1_000_000;
 
-  static byte[] write(Cut cut) {
-    List<Cut.End> ends = cut.ends();
+  static byte[] write(WindowBoundaryCut cut) {
+    List<WindowBoundaryCut.End> ends = cut.ends();
     return JsonRecords.write(
         new CutJson(
             VERSION,
@@ -42,14 +42,14 @@ record CutJson(
             cut.node(),
             cut.topicId(),
             cut.partitionCount(),
-            ends.stream().map(Cut.End::partition).toList(),
-            ends.stream().map(Cut.End::offset).toList(),
-            ends.stream().map(Cut.End::leaderEpoch).toList(),
-            ends.stream().filter(Cut.End::truncated).map(Cut.End::partition).toList()));
+            ends.stream().map(WindowBoundaryCut.End::partition).toList(),
+            ends.stream().map(WindowBoundaryCut.End::offset).toList(),
+            ends.stream().map(WindowBoundaryCut.End::leaderEpoch).toList(),
+            ends.stream().filter(WindowBoundaryCut.End::truncated).map(WindowBoundaryCut.End::partition).toList()));
   }
 
   /** Empty for anything else that somebody has written to the topic. */
-  static Optional<Cut> parse(byte[] json) {
+  static Optional<WindowBoundaryCut> parse(byte[] json) {
     return JsonRecords.parse(json, CutJson.class).filter(CutJson::isWellFormed).map(CutJson::toCut);
   }
 
@@ -67,14 +67,14 @@ record CutJson(
         && offsets.stream().allMatch(offset -> offset >= 0);
   }
 
-  private Cut toCut() {
-    List<Cut.End> ends = IntStream.range(0, partitions.size()).mapToObj(this::endAt).toList();
-    return new Cut(after, boundary, takenAt, byTimestamps, node, topicId, partitionCount, ends);
+  private WindowBoundaryCut toCut() {
+    List<WindowBoundaryCut.End> ends = IntStream.range(0, partitions.size()).mapToObj(this::endAt).toList();
+    return new WindowBoundaryCut(after, boundary, takenAt, byTimestamps, node, topicId, partitionCount, ends);
   }
 
-  private Cut.End endAt(int index) {
+  private WindowBoundaryCut.End endAt(int index) {
     int partition = partitions.get(index);
-    return new Cut.End(
+    return new WindowBoundaryCut.End(
         partition, offsets.get(index), leaderEpochs.get(index), truncated.contains(partition));
   }
 }

@@ -1,8 +1,8 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.Cut;
+import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.core.cut.CutSchedule;
-import dev.weir.core.cut.CutTable;
+import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
@@ -35,7 +35,7 @@ final class CutsTopic implements WorkerThread.Task {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Producer<byte[], byte[]> producer;
   private final CutSchedule schedule;
-  private volatile CutTable table = CutTable.empty(mostEntries());
+  private volatile AcceptedCuts table = AcceptedCuts.empty(mostEntries());
 
   /** Whether it began part of the way into the topic, and has seen only one boundary so far. */
   private boolean mayHaveMissedWinner;
@@ -94,9 +94,9 @@ final class CutsTopic implements WorkerThread.Task {
 
   @Override
   public void step() {
-    CutTable next = table;
+    AcceptedCuts next = table;
     for (var record : consumer.poll(POLL)) {
-      Cut cut = CutJson.parse(record.value()).orElse(null);
+      WindowBoundaryCut cut = CutJson.parse(record.value()).orElse(null);
       if (cut != null) {
         firstBoundaryMs = Math.min(firstBoundaryMs, cut.boundaryMs());
         mayHaveMissedWinner &= cut.boundaryMs() == firstBoundaryMs;
@@ -106,7 +106,7 @@ final class CutsTopic implements WorkerThread.Task {
     publish(next);
   }
 
-  private synchronized void publish(CutTable next) {
+  private synchronized void publish(AcceptedCuts next) {
     table = next;
     notifyAll();
   }
@@ -117,12 +117,12 @@ final class CutsTopic implements WorkerThread.Task {
   }
 
   /** The cuts that have won so far. For any thread. */
-  CutTable table() {
+  AcceptedCuts table() {
     return table;
   }
 
   /** The same, once it passes a test or a time is up. */
-  synchronized CutTable await(Predicate<CutTable> isEnough, long timeoutMs) {
+  synchronized AcceptedCuts await(Predicate<AcceptedCuts> isEnough, long timeoutMs) {
     long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     try {
       while (!isEnough.test(table) && System.nanoTime() < untilNs) {
@@ -135,7 +135,7 @@ final class CutsTopic implements WorkerThread.Task {
   }
 
   /** For any thread. */
-  Future<RecordMetadata> propose(Cut cut) {
+  Future<RecordMetadata> propose(WindowBoundaryCut cut) {
     return producer.send(new ProducerRecord<>(partition.topic(), 0, null, CutJson.write(cut)));
   }
 

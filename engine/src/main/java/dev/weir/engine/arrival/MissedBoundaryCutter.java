@@ -1,15 +1,15 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.Cut;
+import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.core.cut.CutSchedule;
-import dev.weir.core.cut.CutTable;
-import dev.weir.core.cut.TimestampSearch;
-import dev.weir.core.cut.TimestampSearch.Stamp;
+import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.BoundaryOffsetSearch;
+import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.arrival.InputOffsets.Description;
+import dev.weir.engine.arrival.InputOffsetLookups.Description;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Instant;
@@ -40,7 +40,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
 
   /** A partition that is being cut: its extent now, and how far its cuts have got. */
   private final class Behind {
-    final Cut.End end;
+    final WindowBoundaryCut.End end;
     final long start;
     long nextMs;
     boolean isFirstCut;
@@ -48,7 +48,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     /** Where the last cut was, and a time up to which later boundaries are there too. */
     Stamp at;
 
-    Behind(Cut.End end, long start, CutTable table) {
+    Behind(WindowBoundaryCut.End end, long start, AcceptedCuts table) {
       this.end = end;
       this.start = start;
       nextMs = schedule.nextBoundaryMs(table.of(end.partition()));
@@ -59,7 +59,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     void search(ListOffsetsResultInfo found) {
       Stamp hint = found.offset() < 0 ? null : new Stamp(found.offset(), found.timestamp());
       at =
-          new TimestampSearch(o -> probe().read(end.partition(), o, end.offset()), end.offset())
+          new BoundaryOffsetSearch(o -> probe().read(end.partition(), o, end.offset()), end.offset())
               .find(Math.max(start, at.offset()), nextMs, hint);
     }
 
@@ -67,13 +67,13 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
      * What came before the log's start is gone, and may have been in the job's first window. So a
      * first cut there is made one offset earlier, where readers will meet the loss and flag it.
      */
-    Cut.End cut(long boundaryMs) {
+    WindowBoundaryCut.End cut(long boundaryMs) {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
       boolean followsLoss = isFirstCut && at.offset() == start && start > 0;
       isFirstCut = false;
       nextMs = schedule.boundaryAfter(boundaryMs);
       long offset = followsLoss ? start - 1 : at.offset();
-      return new Cut.End(end.partition(), offset, end.leaderEpoch(), end.truncated());
+      return new WindowBoundaryCut.End(end.partition(), offset, end.leaderEpoch(), end.truncated());
     }
   }
 
@@ -84,12 +84,12 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private final CutSchedule schedule;
   private final JobHistoryFollower history;
   private final LogClock clock;
-  private final InputOffsets offsets;
+  private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
 
   private TimestampProbe probe;
 
-  MissedBoundaryCutter(InputSourceConfig setup, InputOffsets offsets, CutsTopic cuts) {
+  MissedBoundaryCutter(InputSourceConfig setup, InputOffsetLookups offsets, CutsTopic cuts) {
     node = setup.node();
     kafka = setup.kafka();
     clock = setup.clock();
@@ -125,14 +125,14 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private boolean cutSome() {
 
     Description topic = offsets.description();
-    CutTable table = cuts.table().ofTopic(topic.topicId());
+    AcceptedCuts table = cuts.table().ofTopic(topic.topicId());
     long lastMs = schedule.lastMissedMs(clock.nowMs());
     List<Behind> behind = partitionsBehind(topic, table, lastMs);
     long firstMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(0);
     Future<?> saved = null;
     long reachedMs = 0;
     for (int made = 0; made < CUTS_AT_A_TIME; made++) {
-      Cut cut = nextCut(topic, behind, lastMs);
+      WindowBoundaryCut cut = nextCut(topic, behind, lastMs);
       if (cut == null) {
         break;
       }
@@ -155,11 +155,11 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     return true;
   }
 
-  private boolean hasReached(CutTable table, Behind partition) {
+  private boolean hasReached(AcceptedCuts table, Behind partition) {
     return schedule.nextBoundaryMs(table.of(partition.end.partition())) >= partition.nextMs;
   }
 
-  private List<Behind> partitionsBehind(Description topic, CutTable table, long lastMs) {
+  private List<Behind> partitionsBehind(Description topic, AcceptedCuts table, long lastMs) {
     List<Integer> partitions =
         IntStream.range(0, topic.partitions())
             .filter(p -> schedule.nextBoundaryMs(table.of(p)) <= lastMs)
@@ -183,7 +183,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   }
 
   /** Cuts the oldest missed boundary, and all that follow it with the same offsets; or null. */
-  private Cut nextCut(Description topic, List<Behind> behind, long lastMs) {
+  private WindowBoundaryCut nextCut(Description topic, List<Behind> behind, long lastMs) {
     long nextMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(Long.MAX_VALUE);
     if (nextMs > lastMs) {
       return null;
@@ -203,7 +203,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       untilMs = Math.min(untilMs, each.isFirstCut ? nextMs : each.at.timestampMs());
     }
     long boundaryMs = schedule.boundaryBy(untilMs);
-    return new Cut(
+    return new WindowBoundaryCut(
         schedule.boundaryBefore(nextMs),
         boundaryMs,
         clock.nowMs(),

@@ -1,7 +1,7 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.TimestampSearch;
-import dev.weir.core.cut.TimestampSearch.Stamp;
+import dev.weir.core.cut.BoundaryOffsetSearch;
+import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ public final class TimestampProbe implements AutoCloseable {
                 "max.partition.fetch.bytes",
                 16 << 10,
                 "max.poll.records",
-                TimestampSearch.NEIGHBOURS,
+                BoundaryOffsetSearch.NEIGHBOURS,
                 "fetch.min.bytes",
                 1,
                 "fetch.max.wait.ms",
@@ -49,7 +49,7 @@ public final class TimestampProbe implements AutoCloseable {
     Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
     return partitions.stream()
         .map(each -> read(each.partition(), starts.get(each), ends.get(each)))
-        .mapToLong(TimestampSearch::typicalMs)
+        .mapToLong(BoundaryOffsetSearch::typicalMs)
         .filter(timeMs -> timeMs >= sinceMs && timeMs != Long.MAX_VALUE)
         .min();
   }
@@ -61,13 +61,13 @@ public final class TimestampProbe implements AutoCloseable {
     consumer.seek(partition, from);
     List<Stamp> stamps = new ArrayList<>();
     long giveUpNs = System.nanoTime() + PATIENCE.toNanos();
-    while (stamps.size() < TimestampSearch.NEIGHBOURS
+    while (stamps.size() < BoundaryOffsetSearch.NEIGHBOURS
         && consumer.position(partition, PATIENCE) < end) {
       if (System.nanoTime() > giveUpNs) {
         throw new TimeoutException("Cannot read " + partition + " at offset " + from);
       }
       for (var record : consumer.poll(Duration.ofMillis(20))) {
-        if (record.offset() < end && stamps.size() < TimestampSearch.NEIGHBOURS) {
+        if (record.offset() < end && stamps.size() < BoundaryOffsetSearch.NEIGHBOURS) {
           stamps.add(new Stamp(record.offset(), record.timestamp()));
         }
       }

@@ -96,7 +96,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
   private void start() {
     var setup =
         new ComposerReplica.Setup(
-            new CompiledVersions(context.history()),
+            new CompiledJobVersions(context.history()),
             topics.shards(),
             topics.ofRecounts(),
             BUFFER_BYTES);

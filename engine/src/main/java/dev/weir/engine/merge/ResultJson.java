@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
@@ -72,7 +72,7 @@ public final class ResultJson {
         job,
         window.result(),
         window.composition().stated(),
-        window.composition().columns().stream().map(Composition.Column::name).toList(),
+        window.composition().columns().stream().map(ComposedQuery.Column::name).toList(),
         window.endMs(),
         late);
   }

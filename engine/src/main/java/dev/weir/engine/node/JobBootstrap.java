@@ -2,7 +2,7 @@ package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
@@ -259,7 +259,7 @@ final class JobBootstrap {
       JobManifest proposal =
           new JobManifest(
               options.jobFile(),
-              Math.max(0, job.windowOf(startMs) - Composition.leadInMs(job)),
+              Math.max(0, job.windowOf(startMs) - ComposedQuery.leadInMs(job)),
               options.seed(),
               shards,
               inputId());

@@ -9,8 +9,8 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.merge.LedgerSeal;
-import dev.weir.engine.read.InputSources;
+import dev.weir.engine.merge.JobVersionSealer;
+import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
@@ -35,7 +35,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adds a version to a job. One transaction records the version and {@linkplain LedgerSeal seals}
+ * Adds a version to a job. One transaction records the version and {@linkplain JobVersionSealer seals}
  * the ledgers of the one before, so either both happen or neither does. Every changer uses one
  * transactional id, so Kafka lets only the last of them commit. One thread owns an instance.
  */
@@ -79,7 +79,7 @@ public final class JobChanger {
     requireChangeable(known, JobFile.parse(jobFile));
     TopicNames topics = new TopicNames(job.namespace());
     try (Admin admin = kafka.admin()) {
-      LogClock clock = InputSources.clock(kafka, admin, job, known.first().byArrival());
+      LogClock clock = InputSourceFactory.clock(kafka, admin, job, known.first().byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try {
         clock.awaitFirstReading();
@@ -154,7 +154,7 @@ public final class JobChanger {
         throw new TimeoutException("Another change came first.");
       }
 
-      LedgerSeal seal = new LedgerSeal(kafka, admin, last, job, clock.getAsLong());
+      JobVersionSealer seal = new JobVersionSealer(kafka, admin, last, job, clock.getAsLong());
       long earliestMs = Math.max(clock.getAsLong() + NOTICE_MS, seal.publishedUntilMs() + 1);
       long fromMs = boundaryMs(earliestMs, job.windowLengthMs(), nextJob.windowLengthMs());
       JobManifest next = last.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
@@ -196,7 +196,7 @@ public final class JobChanger {
 
   private void requireUpgradedNodes() {
     List<String> old =
-        RecentStatuses.read(kafka, topics, clock.getAsLong()).stream()
+        RunningNodeFinder.read(kafka, topics, clock.getAsLong()).stream()
             .filter(status -> status.format() < JobManifest.FORMAT)
             .map(NodeStatus::node)
             .toList();
@@ -236,7 +236,7 @@ public final class JobChanger {
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
   private void commit(
       Producer<byte[], byte[]> producer,
-      LedgerSeal seal,
+      JobVersionSealer seal,
       JobHistory history,
       JobManifest next,
       Job job) {

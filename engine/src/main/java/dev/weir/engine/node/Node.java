@@ -15,7 +15,7 @@ import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.group.GroupMembership;
-import dev.weir.engine.read.InputSources;
+import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
@@ -73,7 +73,7 @@ public final class Node implements AutoCloseable {
 
   private JobHistoryFollower history;
   private LogClock clock;
-  private NoteSender notes;
+  private NoteAndCloseReportSender notes;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
 
   private Node() {}
@@ -107,7 +107,7 @@ public final class Node implements AutoCloseable {
     JobBootstrap bootstrap = new JobBootstrap(kafka, admin, job, retrier);
     bootstrap.requireJoinable();
     bootstrap.createFirstTopics();
-    clock = InputSources.clock(kafka, admin, job, bootstrap.byArrival());
+    clock = InputSourceFactory.clock(kafka, admin, job, bootstrap.byArrival());
     closers.push(new WorkerThread("clock", clock, failure)::close);
     Producer<byte[], byte[]> producer = RetryingProducers.forControl(kafka);
     closers.push(() -> RetryingProducers.close(producer));
@@ -118,7 +118,7 @@ public final class Node implements AutoCloseable {
     closers.push(new WorkerThread("history", history, failure)::close);
 
     notes =
-        new NoteSender(
+        new NoteAndCloseReportSender(
             options.name(),
             producer,
             topics.status(),
@@ -154,7 +154,7 @@ public final class Node implements AutoCloseable {
     closers.push(new WorkerThread("input", input, failure)::abandon);
     var setup = new InputSourceConfig(kafka, history, clock, input, options.name(), failure);
     InputSource source =
-        retrier.waitFor("Kafka to serve the input", () -> InputSources.open(setup));
+        retrier.waitFor("Kafka to serve the input", () -> InputSourceFactory.open(setup));
     closers.push(source::close);
     return new NodeContext(
         options.name(),
@@ -184,7 +184,7 @@ public final class Node implements AutoCloseable {
             options.roles().contains(Role.READER),
             options.roles().contains(Role.MERGER),
             sessionTimeoutMs);
-    Pipelines pipelines = new Pipelines(context, cpu, offer);
+    JobVersionPipelines pipelines = new JobVersionPipelines(context, cpu, offer);
     closers.push(pipelines::close);
     closers.push(context.start("versions", pipelines)::close);
     available = pipelines.available();

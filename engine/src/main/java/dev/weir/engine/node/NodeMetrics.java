@@ -7,7 +7,7 @@ import dev.weir.engine.NodeStatus;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
-import dev.weir.engine.node.Pipelines.Total;
+import dev.weir.engine.node.JobVersionPipelines.Total;
 import dev.weir.engine.read.ReaderThreads;
 import dev.weir.kafka.JsonRecords;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -41,7 +41,7 @@ final class NodeMetrics implements WorkerThread.Task {
   private final NodeContext context;
   private final List<String> roles;
   private final ReaderCpuBudget cpu;
-  private final Pipelines pipelines;
+  private final JobVersionPipelines pipelines;
   private final IntSupplier asksFor;
 
   private Future<?> lastReport = CompletableFuture.completedFuture(null);
@@ -57,7 +57,7 @@ final class NodeMetrics implements WorkerThread.Task {
       NodeContext context,
       List<String> roles,
       ReaderCpuBudget cpu,
-      Pipelines pipelines,
+      JobVersionPipelines pipelines,
       IntSupplier asksFor) {
     this.context = context;
     this.roles = roles;

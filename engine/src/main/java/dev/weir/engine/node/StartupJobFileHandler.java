@@ -112,7 +112,7 @@ final class StartupJobFileHandler implements WorkerThread.Task {
     if (nowMs - startedMs < LISTEN_MS) {
       return false;
     }
-    Collection<NodeStatus> nodes = RecentStatuses.read(kafka, topics, nowMs);
+    Collection<NodeStatus> nodes = RunningNodeFinder.read(kafka, topics, nowMs);
     return !nodes.isEmpty() && nodes.stream().allMatch(node -> node.asksFor() == asksFor);
   }
 

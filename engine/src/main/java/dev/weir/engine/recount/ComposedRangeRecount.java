@@ -1,7 +1,7 @@
 package dev.weir.engine.recount;
 
 import dev.weir.core.compose.ExactComposedWindows;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
@@ -46,7 +46,7 @@ public final class ComposedRangeRecount {
     List<TimeRangeRecount> parts = new ArrayList<>();
     for (long atMs = fromMs; atMs < windows.closeMs(); atMs = history.endMs(history.at(atMs))) {
       JobManifest version = history.at(atMs);
-      Composition same = sameQueryIn(version);
+      ComposedQuery same = sameQueryIn(version);
       long untilMs = Math.min(windows.closeMs(), history.endMs(version));
       parts.add(
           new TimeRangeRecount(kafka, history, same.stated(), atMs, untilMs)
@@ -55,7 +55,7 @@ public final class ComposedRangeRecount {
     return parts.stream().map(TimeRangeRecount::run).reduce(ExactTotals::absorb).orElseThrow();
   }
 
-  private Composition sameQueryIn(JobManifest version) {
+  private ComposedQuery sameQueryIn(JobManifest version) {
     Job then = history.job(version);
     return then.queries().stream()
         .filter(each -> each.name().equals(query.name()) && each.composition().isPresent())

@@ -103,15 +103,15 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** Shard 0's results, for those of some windows that have one. */
-  NavigableMap<Long, WindowRecord> results(JobHistory history, NavigableSet<Long> windowsMs) {
-    NavigableMap<Long, WindowRecord> found = new TreeMap<>();
+  NavigableMap<Long, PublishedWindowSummary> results(JobHistory history, NavigableSet<Long> windowsMs) {
+    NavigableMap<Long, PublishedWindowSummary> found = new TreeMap<>();
     if (!windowsMs.isEmpty()) {
       Job job = history.jobAt(windowsMs.first());
       readSince(
           new TopicPartition(new TopicNames(job.namespace()).results(), 0),
           windowsMs.first() + job.windowLengthMs(),
           record -> {
-            WindowRecord.of(record, history)
+            PublishedWindowSummary.of(record, history)
                 .filter(result -> windowsMs.contains(result.windowMs()))
                 .ifPresent(result -> found.put(result.windowMs(), result));
             return found.size() < windowsMs.size();

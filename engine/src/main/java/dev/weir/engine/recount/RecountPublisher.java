@@ -191,7 +191,7 @@ final class RecountPublisher implements AutoCloseable {
         backlog.recountsOffset(),
         recountsEndAtClaim,
         record -> {
-          WindowRecord.of(record, context.history().covering(record))
+          PublishedWindowSummary.of(record, context.history().covering(record))
               .ifPresent(window -> backlog.settle(window.windowMs(), record.offset()));
           return true;
         });
@@ -220,9 +220,9 @@ final class RecountPublisher implements AutoCloseable {
 
   private void takeResult(ConsumerRecord<byte[], byte[]> record) {
     int shard = record.partition();
-    Optional<WindowRecord> window = WindowRecord.of(record, context.history().covering(record));
+    Optional<PublishedWindowSummary> window = PublishedWindowSummary.of(record, context.history().covering(record));
     if (window.isEmpty()) {
-      hasEstimatedRows[shard] = hasEstimatedRows[shard] || WindowRecord.isEstimatedRow(record);
+      hasEstimatedRows[shard] = hasEstimatedRows[shard] || PublishedWindowSummary.isEstimatedRow(record);
       return;
     }
     needs[shard] = needs[shard].orWorse(window.get().need(hasEstimatedRows[shard]));

@@ -17,7 +17,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.read.InputSources;
+import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.Decoders;
@@ -116,7 +116,7 @@ public final class TimeRangeRecount {
   public ExactTotals run() {
     try (Admin admin = kafka.admin();
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin)) {
-      LogClock clock = InputSources.clock(kafka, admin, job, manifest.byArrival());
+      LogClock clock = InputSourceFactory.clock(kafka, admin, job, manifest.byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try {
         awaitEnd(clock);
@@ -130,7 +130,7 @@ public final class TimeRangeRecount {
                 settings,
                 "recount",
                 new CompletableFuture<>());
-        try (InputSource source = InputSources.open(setup)) {
+        try (InputSource source = InputSourceFactory.open(setup)) {
           return addUp(reader, source);
         }
       } finally {
@@ -179,12 +179,12 @@ public final class TimeRangeRecount {
         undecided.add(w);
       }
     }
-    NavigableMap<Long, WindowRecord> results = reader.results(history, undecided);
+    NavigableMap<Long, PublishedWindowSummary> results = reader.results(history, undecided);
     // The result cannot say whether what it did not count was lost.
     refuse(
         results.values().stream()
             .filter(result -> !result.isCounted())
-            .map(WindowRecord::windowMs)
+            .map(PublishedWindowSummary::windowMs)
             .toList(),
         UnrecountableReason.NO_DECISION);
     results.forEach((windowMs, result) -> unfound.put(windowMs, result.events()));

@@ -4,11 +4,11 @@ import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.PaneResult;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.engine.JobHistory;
-import dev.weir.engine.compose.CompiledVersions;
+import dev.weir.engine.compose.CompiledJobVersions;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.kafka.KafkaSettings;
@@ -25,7 +25,7 @@ final class ComposedReplay {
   private final long fromMs;
   private final long toMs;
   private final Replay.Listener listener;
-  private final List<Composition> compositions;
+  private final List<ComposedQuery> compositions;
   private final Composer composer;
 
   /** They say which windows were published, and which of those were marked late. */
@@ -42,7 +42,7 @@ final class ComposedReplay {
             .flatMap(version -> history.job(version).queries().stream())
             .flatMap(query -> query.composition().stream())
             .toList();
-    composer = new Composer(new CompiledVersions(() -> history), history.first().shards());
+    composer = new Composer(new CompiledJobVersions(() -> history), history.first().shards());
     if (!compositions.isEmpty()) {
       composer.skipTo(panesFromMs());
       TopicNames topics = new TopicNames(history.jobAt(fromMs).namespace());

@@ -3,7 +3,7 @@ package dev.weir.engine.arrival;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.cut.Cut;
+import dev.weir.core.cut.WindowBoundaryCut;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -16,8 +16,8 @@ class CutJsonTest {
 
   @Test
   void theStoredFormIsWrittenAndRead() {
-    List<Cut.End> ends = List.of(new Cut.End(0, 17, 0, false), new Cut.End(2, 5, 4, true));
-    Cut cut = new Cut(10_000, 20_000, 20_004, false, "a", "id", 3, ends);
+    List<WindowBoundaryCut.End> ends = List.of(new WindowBoundaryCut.End(0, 17, 0, false), new WindowBoundaryCut.End(2, 5, 4, true));
+    WindowBoundaryCut cut = new WindowBoundaryCut(10_000, 20_000, 20_004, false, "a", "id", 3, ends);
 
     assertThat(new String(CutJson.write(cut), UTF_8)).isEqualTo(STORED);
     assertThat(CutJson.parse(STORED.getBytes(UTF_8))).contains(cut);

@@ -6,7 +6,7 @@ import dev.weir.core.compose.ExactComposedWindows;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.Merger;
@@ -100,7 +100,7 @@ final class OrderStream {
     return new Merger(compiled, settings, PublicationLedger.startingAt(FIRST_PANE_MS), 1, 0);
   }
 
-  Composition composition() {
+  ComposedQuery composition() {
     return job.queries().get(0).composition().orElseThrow();
   }
 

@@ -55,11 +55,11 @@ public final class BrokerLivenessProbe implements AutoCloseable {
   private long lastStuckMs;
 
   public BrokerLivenessProbe(
-      KafkaSettings kafka, TopicNames own, Optional<WatchedInput> inputTopic, LongSupplier clock) {
+      KafkaSettings kafka, TopicNames own, Optional<InputProbeConfig> inputTopic, LongSupplier clock) {
     this.clock = clock;
     // Not the clock topic, which keeps a partition for each broker that the cluster has ever had.
     topics.addAll(List.of(own.results(), own.partials(), own.ledger(), own.status()));
-    inputTopic.map(WatchedInput::topic).ifPresent(topics::add);
+    inputTopic.map(InputProbeConfig::topic).ifPresent(topics::add);
     brokers = new BrokerClient(kafka, own.results());
     admin = kafka.admin();
     input = inputTopic.map(topic -> new InputTopicProbe(kafka, admin, brokers, topic, clock));
@@ -67,8 +67,8 @@ public final class BrokerLivenessProbe implements AutoCloseable {
   }
 
   /** One look, for a command. It takes a moment, or a few seconds if a broker is silent. */
-  public static KafkaState look(
-      KafkaSettings kafka, TopicNames own, Optional<WatchedInput> inputTopic) {
+  public static BrokerLiveness look(
+      KafkaSettings kafka, TopicNames own, Optional<InputProbeConfig> inputTopic) {
     try (BrokerLivenessProbe probe =
         new BrokerLivenessProbe(kafka, own, inputTopic, System::currentTimeMillis)) {
       while (probe.contacts.isEmpty() && probe.rounds < MOST_SILENT_ROUNDS) {
@@ -85,7 +85,7 @@ public final class BrokerLivenessProbe implements AutoCloseable {
    * Runs one round, and returns the state. A round lasts a second, or until the brokers are first
    * known.
    */
-  public KafkaState step() {
+  public BrokerLiveness step() {
     round(() -> contacts.isEmpty() && topics.stream().anyMatch(this::isListed));
     return state();
   }
@@ -152,18 +152,18 @@ public final class BrokerLivenessProbe implements AutoCloseable {
     return partitions.getOrDefault(topic, List.of());
   }
 
-  private KafkaState state() {
+  private BrokerLiveness state() {
     List<String> stuck =
         partitions.keySet().stream()
             .filter(topic -> partitionsOf(topic).stream().anyMatch(this::isStuck))
             .toList();
     lastStuckMs = stuck.isEmpty() ? lastStuckMs : clock.getAsLong();
-    return new KafkaState(
+    return new BrokerLiveness(
         contacts.keySet().stream().map(this::describe).toList(),
         contacts.isEmpty() && rounds >= MOST_SILENT_ROUNDS,
         stuck,
         lastStuckMs,
-        input.map(InputTopicProbe::state).orElse(KafkaState.Input.UNKNOWN));
+        input.map(InputTopicProbe::state).orElse(BrokerLiveness.Input.UNKNOWN));
   }
 
   /** A write waits for every in-sync replica, and of three replicas two usually must be in sync. */
@@ -178,9 +178,9 @@ public final class BrokerLivenessProbe implements AutoCloseable {
     return contacts.containsKey(broker) && contacts.get(broker).isUp();
   }
 
-  private KafkaState.Broker describe(int id) {
+  private BrokerLiveness.Broker describe(int id) {
     Node address = contacts.get(id).address;
-    return new KafkaState.Broker(
+    return new BrokerLiveness.Broker(
         id,
         address == null ? "" : address.host() + ":" + address.port(),
         isUp(id),

@@ -82,7 +82,7 @@ public final class ClusterState {
   private final DistinctMessageLog<NodeNote> notes = new DistinctMessageLog<>();
   private final DistinctMessageLog<DeadLetter> deadLetters = new DistinctMessageLog<>();
   private final RecentWindowCloses closes = new RecentWindowCloses();
-  private volatile KafkaState kafka = KafkaState.UNKNOWN;
+  private volatile BrokerLiveness kafka = BrokerLiveness.UNKNOWN;
 
   /** Takes a record of the status topic, which the log stamped at a time. False if it is junk. */
   public boolean offer(byte[] json, long stampMs) {
@@ -157,11 +157,11 @@ public final class ClusterState {
     return text.replaceAll("[0-9]+", "");
   }
 
-  public void saw(KafkaState state) {
+  public void saw(BrokerLiveness state) {
     kafka = state;
   }
 
-  public KafkaState kafka() {
+  public BrokerLiveness kafka() {
     return kafka;
   }
 

@@ -16,7 +16,7 @@ public record HealthEvidence(
     long nowMs,
     long firstWindowMs,
     boolean current,
-    KafkaState kafka,
+    BrokerLiveness kafka,
     List<ClusterState.Member> nodes,
     List<WindowHealth> windows,
     Map<String, Long> composedEndsMs,

@@ -70,7 +70,7 @@ final class InputTopicProbe {
       KafkaSettings kafka,
       Admin admin,
       BrokerClient brokers,
-      WatchedInput input,
+      InputProbeConfig input,
       LongSupplier clock) {
     this.kafka = kafka;
     this.admin = admin;
@@ -183,11 +183,11 @@ final class InputTopicProbe {
     known.readable = end;
   }
 
-  KafkaState.Input state() {
+  BrokerLiveness.Input state() {
     double growth = ends.values().stream().mapToDouble(each -> each.growth).sum();
     int busiest =
         ends.keySet().stream().max(Comparator.comparingDouble(p -> ends.get(p).growth)).orElse(0);
-    return new KafkaState.Input(
+    return new BrokerLiveness.Input(
         ends.size(),
         lastEventMs.get(),
         busiest,

@@ -4,7 +4,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
-import dev.weir.gateway.store.Bound;
+import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.ShardResult;
@@ -71,7 +71,7 @@ public final class CsvFormat {
   static ChunkedBody totals(TotalsResponse totals) {
     List<String> names = totals.measures().stream().map(Measure::name).toList();
     CsvFormat csv = new CsvFormat(totals.by(), names, false);
-    WindowRange range = totals.range();
+    RequestedWindowRange range = totals.range();
     return csv.body.then(
         totals.rows().size(),
         (out, index) -> {
@@ -103,12 +103,12 @@ public final class CsvFormat {
 
   private void finish(
       StringJoiner line,
-      IntFunction<Bound> bounds,
+      IntFunction<ServedBound> bounds,
       List<String> reasons,
       boolean late,
       Basis basis) {
     for (int measure = 0; measure < measures.size(); measure++) {
-      Bound bound = bounds.apply(measure);
+      ServedBound bound = bounds.apply(measure);
       line.add(number(bound.estimate())).add(number(bound.low())).add(number(bound.high()));
     }
     line.add(String.join(" ", reasons)).add(Boolean.toString(late));

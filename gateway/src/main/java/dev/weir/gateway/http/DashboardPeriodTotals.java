@@ -34,7 +34,7 @@ interface DashboardPeriodTotals {
   static DashboardPeriodTotals of(
       ResultStore store,
       Query query,
-      WindowRange range,
+      RequestedWindowRange range,
       TotalsAccumulator running,
       CoverageAudit audit) {
     return new Ranking(store, query, range, running, audit);
@@ -57,7 +57,7 @@ interface DashboardPeriodTotals {
     private Ranking(
         ResultStore store,
         Query query,
-        WindowRange range,
+        RequestedWindowRange range,
         TotalsAccumulator running,
         CoverageAudit audit) {
       Job job = store.jobOf(query);

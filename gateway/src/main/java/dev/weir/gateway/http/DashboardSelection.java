@@ -19,14 +19,14 @@ import java.util.function.LongFunction;
  * @param pick the value, as a group of one field; of none if the query has no group fields
  */
 record DashboardSelection(
-    AuthorizedGroupFilter covered, GroupKeyValues pick, WindowRange.Asked period) {
+    AuthorizedGroupFilter covered, GroupKeyValues pick, RequestedWindowRange.Asked period) {
 
   private static final long QUARTER_HOUR_MS = 15 * 60_000;
 
   static DashboardSelection take(
       Job job, Query query, QueryParameters params, AccessRights access) {
     Optional<String> pick = params.one("pick");
-    WindowRange.Asked period = WindowRange.Asked.takeLast(params).orToday();
+    RequestedWindowRange.Asked period = RequestedWindowRange.Asked.takeLast(params).orToday();
     params.rejectRest();
     AuthorizedGroupFilter covered = AuthorizedGroupFilter.take(job, query, params, access);
     if (pick.isPresent() == covered.fields().isEmpty()) {
@@ -65,10 +65,10 @@ record DashboardSelection(
    * The period, with its start rounded up to a quarter of an hour, so that the start seldom moves
    * and many tabs share it.
    */
-  WindowRange range(ResultStore store, long toMs) {
+  RequestedWindowRange range(ResultStore store, long toMs) {
     LongFunction<ResultSchedule> scheduleAt = timeMs -> store.scheduleAt(covered.query(), timeMs);
     long firstWindowMs = store.firstPositionMs(covered.query());
-    WindowRange asked = period.within(firstWindowMs, toMs, scheduleAt);
+    RequestedWindowRange asked = period.within(firstWindowMs, toMs, scheduleAt);
     if (asked.clipped()) {
       return asked;
     }
@@ -77,7 +77,7 @@ record DashboardSelection(
         (asked.fromMs() - store.schedule(covered.query()).slideMs()) / QUARTER_HOUR_MS + 1;
     long lastQuarters = (toMs - store.schedule(covered.query()).slideMs()) / QUARTER_HOUR_MS;
     long startMs = Math.min(quarters, lastQuarters) * QUARTER_HOUR_MS;
-    return new WindowRange(
+    return new RequestedWindowRange(
         Math.max(firstWindowMs, scheduleAt.apply(startMs).roundUp(startMs)), toMs, false);
   }
 }

@@ -62,7 +62,7 @@ final class DashboardTotalsCache {
 
   /** Empty if there is no room for another. */
   private Optional<Start> startOf(DashboardSelection view, long toMs) {
-    WindowRange range = view.range(store, toMs);
+    RequestedWindowRange range = view.range(store, toMs);
     Query query = view.covered().query();
     Key key = new Key(store.keyOf(query), view.otherLimits(), range.fromMs(), range.clipped());
     if (!byKey.containsKey(key) && keys.offer(view.covered().access().caller(), key)) {
@@ -103,7 +103,7 @@ final class DashboardTotalsCache {
     final long slideMs;
 
     // Guarded by the outer lock.
-    final Map<WindowRange.Asked, DashboardSelection> views = new HashMap<>();
+    final Map<RequestedWindowRange.Asked, DashboardSelection> views = new HashMap<>();
     long wantedToMs;
     long wantedAtMs = System.currentTimeMillis();
     CompletableFuture<DashboardPeriodTotals> wanted;
@@ -146,7 +146,7 @@ final class DashboardTotalsCache {
         }
         runningToMs = Math.max(runningToMs, toMs);
         refreshLater();
-        WindowRange range = new WindowRange(key.fromMs, runningToMs, key.clipped);
+        RequestedWindowRange range = new RequestedWindowRange(key.fromMs, runningToMs, key.clipped);
         return DashboardPeriodTotals.of(store, query, range, running, audit);
       } catch (RuntimeException failure) {
         running = null;

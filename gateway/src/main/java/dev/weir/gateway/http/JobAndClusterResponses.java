@@ -13,7 +13,7 @@ import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.DistinctMessageLog;
 import dev.weir.gateway.health.HealthEvidence;
 import dev.weir.gateway.health.JobHealth;
-import dev.weir.gateway.health.KafkaState;
+import dev.weir.gateway.health.BrokerLiveness;
 import dev.weir.gateway.health.RecentWindowCloses;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.WindowHealth;
@@ -70,7 +70,7 @@ final class JobAndClusterResponses {
       boolean auditAlarm,
       List<Trouble> troubles,
       List<ClusterState.Member> nodes,
-      List<KafkaState.Broker> brokers,
+      List<BrokerLiveness.Broker> brokers,
       List<ClusterState.Sample> timeline,
       List<WindowHealth> windows,
       RecentWindowCloses.Close close,

@@ -8,7 +8,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
-import dev.weir.gateway.store.Bound;
+import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CumulativeSeries;
 import dev.weir.gateway.store.GroupKeyValues;
@@ -66,7 +66,7 @@ final class JsonFormat {
 
   static ChunkedBody history(
       List<WindowResult> windows,
-      WindowRange range,
+      RequestedWindowRange range,
       long missing,
       AuthorizedGroupFilter selection) {
     ChunkedBody body =
@@ -118,7 +118,7 @@ final class JsonFormat {
   static void summaryHeading(
       JsonGenerator out,
       Query query,
-      WindowRange range,
+      RequestedWindowRange range,
       WindowCountsByCertainty counts,
       CoverageAudit audit,
       Optional<Long> exactByMs)
@@ -136,7 +136,7 @@ final class JsonFormat {
 
   static ChunkedBody cumulative(
       Query query,
-      WindowRange range,
+      RequestedWindowRange range,
       long stepMs,
       List<Measure> measures,
       List<CumulativeSeries.Point> points) {
@@ -161,11 +161,11 @@ final class JsonFormat {
         .then(JsonFormat::endList);
   }
 
-  static ChunkedBody audit(Query query, WindowRange range, CoverageAudit audit) {
+  static ChunkedBody audit(Query query, RequestedWindowRange range, CoverageAudit audit) {
     return ChunkedBody.json(out -> audit(out, query, range, audit));
   }
 
-  private static void audit(JsonGenerator out, Query query, WindowRange range, CoverageAudit audit)
+  private static void audit(JsonGenerator out, Query query, RequestedWindowRange range, CoverageAudit audit)
       throws IOException {
     out.writeStartObject();
     range(out, query, range);
@@ -274,7 +274,7 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  private static void range(JsonGenerator out, Query query, WindowRange range) throws IOException {
+  private static void range(JsonGenerator out, Query query, RequestedWindowRange range) throws IOException {
     out.writeStringField("query", query.name());
     out.writeNumberField("from", range.fromMs());
     out.writeNumberField("to", range.toMs());
@@ -296,11 +296,11 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  private static void measures(JsonGenerator out, List<String> names, IntFunction<Bound> bounds)
+  private static void measures(JsonGenerator out, List<String> names, IntFunction<ServedBound> bounds)
       throws IOException {
     out.writeObjectFieldStart("measures");
     for (int measure = 0; measure < names.size(); measure++) {
-      Bound bound = bounds.apply(measure);
+      ServedBound bound = bounds.apply(measure);
       out.writeObjectFieldStart(names.get(measure));
       String estimate = digits(bound.estimate());
       number(out, ESTIMATE, estimate);

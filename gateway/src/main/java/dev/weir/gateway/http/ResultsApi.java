@@ -59,9 +59,9 @@ final class ResultsApi {
 
   ChunkedBody history(Query query) {
     boolean csv = wantsCsv();
-    WindowRange.Asked asked = WindowRange.Asked.take(params);
+    RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
-    WindowRange range = resolve(asked, query);
+    RequestedWindowRange range = resolve(asked, query);
     if (csv && !isUniform(query, range)) {
       throw ApiError.badRequest(
           "The query's measures were changed within this range, and CSV has one header. Shorten the range, or ask for JSON.");
@@ -129,7 +129,7 @@ final class ResultsApi {
 
   private ChunkedBody totals(Query query, List<String> by) {
     boolean csv = wantsCsv();
-    WindowRange.Asked asked = WindowRange.Asked.take(params);
+    RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
     int top = params.count("top", MOST_TOTALS);
     Optional<String> sort = params.one("sort");
     String search = params.one("search").orElse("").toLowerCase(Locale.ROOT);
@@ -142,7 +142,7 @@ final class ResultsApi {
     int[] positions = by.stream().mapToInt(names::indexOf).toArray();
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
     Comparator<GroupTotal> order = sort.map(key -> order(key, by, measures)).orElse(LARGEST_FIRST);
-    WindowRange range = resolve(asked, query);
+    RequestedWindowRange range = resolve(asked, query);
     Sum sum = add(selection, range, positions);
     List<GroupTotal> all =
         sum.totals.stream()
@@ -163,7 +163,7 @@ final class ResultsApi {
   }
 
   /** How long ago the first window that was asked for, but is not in the range, was due. */
-  private long staleMs(WindowRange.Asked asked, WindowRange range, Query query) {
+  private long staleMs(RequestedWindowRange.Asked asked, RequestedWindowRange range, Query query) {
     boolean whole = asked.toMs().filter(toMs -> toMs <= range.toMs()).isPresent();
     ResultSchedule schedule = store.schedule(query);
     return whole ? 0 : Math.max(0, nowMs - schedule.dueMs(range.toMs() + schedule.slideMs()));
@@ -179,11 +179,11 @@ final class ResultsApi {
 
   /** A total as it grew over a range. */
   ChunkedBody cumulative(Query query) {
-    WindowRange.Asked asked = WindowRange.Asked.take(params);
-    Optional<Long> step = params.one("step").map(text -> WindowRange.durationMs("step", text));
+    RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
+    Optional<Long> step = params.one("step").map(text -> RequestedWindowRange.durationMs("step", text));
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     List<Measure> measures = totalled(query);
-    WindowRange range = resolve(asked, query);
+    RequestedWindowRange range = resolve(asked, query);
     long lengthMs = range.toMs() - range.fromMs();
     long stepMs =
         Math.max(
@@ -200,16 +200,16 @@ final class ResultsApi {
 
   /** It is about all of the query's groups together, and any of its readers may see it. */
   ChunkedBody audit(Query query) {
-    WindowRange.Asked asked = WindowRange.Asked.take(params).orToday();
+    RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params).orToday();
     params.rejectRest();
     AuthorizedGroupFilter.take(job, query, params, access);
-    WindowRange range = resolve(asked, query);
+    RequestedWindowRange range = resolve(asked, query);
     return JsonFormat.audit(query, range, store.audit(query, range.fromMs(), range.toMs()));
   }
 
   private record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts) {}
 
-  private Sum add(AuthorizedGroupFilter selection, WindowRange range, int[] by) {
+  private Sum add(AuthorizedGroupFilter selection, RequestedWindowRange range, int[] by) {
     Query query = selection.query();
     for (Query whole : job.queries()) {
       Optional<BreakdownTotals> breakdown = BreakdownTotals.of(job, whole, query);
@@ -232,7 +232,7 @@ final class ResultsApi {
     return new Sum(sums.totals(), sums.counts());
   }
 
-  private boolean isUniform(Query query, WindowRange range) {
+  private boolean isUniform(Query query, RequestedWindowRange range) {
     return store.isUniform(query, range.fromMs(), range.toMs());
   }
 
@@ -286,14 +286,14 @@ final class ResultsApi {
     };
   }
 
-  private WindowRange resolve(WindowRange.Asked asked, Query query) {
+  private RequestedWindowRange resolve(RequestedWindowRange.Asked asked, Query query) {
     return asked.within(
         store.firstPositionMs(query),
         latestWindow(query).endMs(),
         timeMs -> store.scheduleAt(query, timeMs));
   }
 
-  private long windowsIn(WindowRange range, Query query) {
+  private long windowsIn(RequestedWindowRange range, Query query) {
     return store.windowsIn(query, range.fromMs(), range.toMs());
   }
 

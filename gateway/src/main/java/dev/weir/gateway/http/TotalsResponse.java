@@ -15,7 +15,7 @@ import java.util.List;
  */
 record TotalsResponse(
     Query query,
-    WindowRange range,
+    RequestedWindowRange range,
     long staleMs,
     WindowCountsByCertainty counts,
     List<Field> by,

@@ -5,7 +5,7 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
-import dev.weir.gateway.health.WatchedInput;
+import dev.weir.gateway.health.InputProbeConfig;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.FetchedBatch;
@@ -21,7 +21,7 @@ import org.apache.kafka.clients.admin.Admin;
 public final class BrokerAndDeadLetterWatcher implements AutoCloseable {
 
   private final KafkaSettings kafka;
-  private final WatchedInput input;
+  private final InputProbeConfig input;
   private final TopicNames topics;
   private final ClusterState cluster;
   private final LongSupplier clock;
@@ -32,7 +32,7 @@ public final class BrokerAndDeadLetterWatcher implements AutoCloseable {
   public BrokerAndDeadLetterWatcher(
       KafkaSettings kafka, Job job, boolean byArrival, ClusterState cluster, LongSupplier clock) {
     this.kafka = kafka;
-    this.input = new WatchedInput(job.topic(), byArrival);
+    this.input = new InputProbeConfig(job.topic(), byArrival);
     this.topics = new TopicNames(job.namespace());
     this.cluster = cluster;
     this.clock = clock;

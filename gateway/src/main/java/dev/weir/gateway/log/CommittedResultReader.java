@@ -33,7 +33,7 @@ final class CommittedResultReader {
   private final Consumer<List<ShardResult>> onCommit;
 
   /** For each shard, its open transactions by producer. */
-  private final List<Map<Long, ResultParser>> open = new ArrayList<>();
+  private final List<Map<Long, ShardResultParser>> open = new ArrayList<>();
 
   private final long[] wholeAfter;
   private long warnAtMs;
@@ -57,7 +57,7 @@ final class CommittedResultReader {
 
   void take(FetchedBatch batch, int shard, LongPredicate wanted) {
     if (batch.isMarker()) {
-      ResultParser parser = open.get(shard).remove(batch.producerId());
+      ShardResultParser parser = open.get(shard).remove(batch.producerId());
       if (parser != null && !batch.isAbortMarker()) {
         wholeAfter[shard] = Math.max(wholeAfter[shard], parser.lastTornOffset());
         onCommit.accept(parser.commit(batch.timestampMs()));
@@ -70,7 +70,7 @@ final class CommittedResultReader {
   }
 
   private void read(FetchedBatch batch, int shard, LongPredicate wanted) {
-    ResultParser parser =
+    ShardResultParser parser =
         open.get(shard)
             .computeIfAbsent(
                 batch.producerId(), id -> readers.parserFor(batch, recounts, shard).orElse(null));
@@ -105,7 +105,7 @@ final class CommittedResultReader {
 
   /** Whether every record read from a shard has been given out in a result, or dropped. */
   boolean isIdle(int shard) {
-    return open.get(shard).values().stream().allMatch(ResultParser::isIdle);
+    return open.get(shard).values().stream().allMatch(ShardResultParser::isIdle);
   }
 
   /**

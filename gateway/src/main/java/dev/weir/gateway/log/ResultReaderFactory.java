@@ -32,13 +32,13 @@ final class ResultReaderFactory {
   }
 
   /** For the transaction that begins with a batch; empty if it names no version of the job. */
-  Optional<ResultParser> parserFor(FetchedBatch batch, boolean recounts, int shard) {
+  Optional<ShardResultParser> parserFor(FetchedBatch batch, boolean recounts, int shard) {
     int version = batch.jobVersion();
     if (version > store.jobVersions()) {
       history.covering(version);
       catchUp();
     }
-    return store.job(version).map(job -> new ResultParser(job, version, recounts, shard, groups));
+    return store.job(version).map(job -> new ShardResultParser(job, version, recounts, shard, groups));
   }
 
   /** Tells the store of the versions that the node has heard of. */

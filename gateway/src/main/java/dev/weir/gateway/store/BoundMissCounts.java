@@ -70,7 +70,7 @@ final class BoundMissCounts {
       } else if (order < 0 && query.isSelective()) {
         claim++; // The recount ruled this group out, and does not give its values.
       } else {
-        Bound actual = order == 0 ? truths.bound(truth++, index) : Bound.UNDEFINED;
+        ServedBound actual = order == 0 ? truths.bound(truth++, index) : ServedBound.UNDEFINED;
         checkRow(result, claim++, index, isRatio ? actual : actual.orZero(), isRatio);
       }
     }
@@ -81,8 +81,8 @@ final class BoundMissCounts {
     }
   }
 
-  private void checkRow(ShardResult result, int row, int measure, Bound actual, boolean isRatio) {
-    Bound claim = result.rows().bound(row, measure);
+  private void checkRow(ShardResult result, int row, int measure, ServedBound actual, boolean isRatio) {
+    ServedBound claim = result.rows().bound(row, measure);
     if (claim.isExact()) {
       count(cell(Basis.EXACT), 1, actual.isNull() ? claim.isNull() : holds(claim, actual));
       return;
@@ -106,8 +106,8 @@ final class BoundMissCounts {
   }
 
   /** A recount is an interval too, where a sum is too large for a double. */
-  private static boolean holds(Bound claim, Bound actual) {
-    Bound promised = claim.orZero();
+  private static boolean holds(ServedBound claim, ServedBound actual) {
+    ServedBound promised = claim.orZero();
     return promised.low() <= actual.high() && actual.low() <= promised.high();
   }
 

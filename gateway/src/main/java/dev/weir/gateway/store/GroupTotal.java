@@ -13,7 +13,7 @@ import java.util.Map;
  */
 public record GroupTotal(
     GroupKeyValues group,
-    List<Bound> bounds,
+    List<ServedBound> bounds,
     Basis basis,
     List<String> reasons,
     Map<String, Double> pace) {

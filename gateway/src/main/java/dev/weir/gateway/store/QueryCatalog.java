@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * The versions of a job, and a {@link QueryHistory} for each query of each. A {@link Query} object
+ * The versions of a job, and a {@link QueryResultHistory} for each query of each. A {@link Query} object
  * belongs to one version, and so says which history is meant. Guarded by the {@link ResultStore}.
  */
 final class QueryCatalog {
@@ -23,9 +23,9 @@ final class QueryCatalog {
 
   private final int shards;
   private final List<Version> versions = new ArrayList<>();
-  private final Map<String, QueryHistory> byKey = new LinkedHashMap<>();
+  private final Map<String, QueryResultHistory> byKey = new LinkedHashMap<>();
   private final IdentityHashMap<Query, String> keys = new IdentityHashMap<>();
-  private final Map<String, QueryLineage> lineages = new HashMap<>();
+  private final Map<String, QueryAcrossVersions> lineages = new HashMap<>();
 
   /** The number of the version that holds now. */
   private int current = 1;
@@ -68,16 +68,16 @@ final class QueryCatalog {
               ? ResultSchedule.of(version.job, query).firstEndMs(version.firstWindowMs)
               : ResultSchedule.firstEndAfterChangeMs(
                   job(number - 1), version.job, query, version.firstWindowMs);
-      var history = new QueryHistory(version.job, query, shards, number, firstEndMs);
+      var history = new QueryResultHistory(version.job, query, shards, number, firstEndMs);
       String key = key(query.name(), number);
-      QueryLineage earlier = number == 1 ? null : lineages.get(key(query.name(), number - 1));
+      QueryAcrossVersions earlier = number == 1 ? null : lineages.get(key(query.name(), number - 1));
       byKey.put(key, history);
       keys.put(query, key);
       lineages.put(
           key,
           earlier != null && earlier.extend(history)
               ? earlier
-              : new QueryLineage(history, earlier));
+              : new QueryAcrossVersions(history, earlier));
     }
   }
 
@@ -111,23 +111,23 @@ final class QueryCatalog {
     return key != null ? key : key(query.name(), current);
   }
 
-  QueryHistory history(Query query) {
+  QueryResultHistory history(Query query) {
     return byKey.get(key(query));
   }
 
-  QueryHistory history(ShardResult result) {
+  QueryResultHistory history(ShardResult result) {
     return byKey.get(key(result.summary().query(), result.jobVersion()));
   }
 
-  Optional<QueryHistory> history(String key) {
+  Optional<QueryResultHistory> history(String key) {
     return Optional.ofNullable(byKey.get(key));
   }
 
-  QueryLineage lineage(Query query) {
+  QueryAcrossVersions lineage(Query query) {
     return lineages.get(key(query));
   }
 
-  Collection<QueryHistory> all() {
+  Collection<QueryResultHistory> all() {
     return byKey.values();
   }
 }

@@ -123,7 +123,7 @@ public final class ResultStore {
 
   /** The rules for saved sums with a key, or null if no version has such a query. */
   public synchronized TotalsRules rulesOfSaved(String key) {
-    return catalog.history(key).map(QueryHistory::rules).orElse(null);
+    return catalog.history(key).map(QueryResultHistory::rules).orElse(null);
   }
 
   /** The start of the first window of the version that holds now. */
@@ -208,7 +208,7 @@ public final class ResultStore {
    * @throws UnanswerableException if old rows must be read first
    */
   public void addRecount(ShardResult... shardsOfWindow) {
-    QueryHistory history = historyOf(shardsOfWindow[0]);
+    QueryResultHistory history = historyOf(shardsOfWindow[0]);
     Map<ShardResult, ShardQuarterHourSums> changes = new HashMap<>();
     do {
       changes.clear();
@@ -223,7 +223,7 @@ public final class ResultStore {
     } while (!finishRecount(shardsOfWindow, changes));
   }
 
-  private synchronized QueryHistory historyOf(ShardResult result) {
+  private synchronized QueryResultHistory historyOf(ShardResult result) {
     return catalog.history(result);
   }
 
@@ -253,7 +253,7 @@ public final class ResultStore {
   }
 
   /** The rows at some places in the log, in order. */
-  private synchronized List<ShardResult> rows(QueryHistory history, List<ResultLocation> wanted) {
+  private synchronized List<ShardResult> rows(QueryResultHistory history, List<ResultLocation> wanted) {
     Iterator<ShardResult> others =
         cache.get(wanted.stream().filter(each -> history.rows(each).isEmpty()).toList()).iterator();
     return wanted.stream().map(each -> history.rows(each).orElseGet(others::next)).toList();
@@ -299,7 +299,7 @@ public final class ResultStore {
   public synchronized long[] firstOffsets(long fromMs) {
     long[] offsets = new long[shards];
     Arrays.setAll(offsets, shard -> (summed ? head : restored).offset(shard) + 1);
-    for (QueryHistory history : catalog.all()) {
+    for (QueryResultHistory history : catalog.all()) {
       for (List<WindowIndexEntry> window : history.periods().windows(fromMs, Long.MAX_VALUE)) {
         for (ResultLocation at : window.stream().map(WindowIndexEntry::result).toList()) {
           offsets[at.shard()] = Math.min(offsets[at.shard()], at.firstOffset());
@@ -323,7 +323,7 @@ public final class ResultStore {
 
   /** Does the work that {@link #add} put off. Call it when nobody is waiting. */
   public synchronized void tidy() {
-    catalog.all().forEach(QueryHistory::periods);
+    catalog.all().forEach(QueryResultHistory::periods);
     fitBudget();
   }
 
@@ -333,11 +333,11 @@ public final class ResultStore {
       shrunk =
           catalog.all().stream()
               .sorted(Comparator.comparingLong(ResultStore::weight).reversed())
-              .anyMatch(QueryHistory::shrink);
+              .anyMatch(QueryResultHistory::shrink);
     }
   }
 
-  private static long weight(QueryHistory history) {
+  private static long weight(QueryResultHistory history) {
     return history.bytes() * (history.job().isBreakdown(history.query()) ? BREAKDOWN_WEIGHT : 1);
   }
 
@@ -356,7 +356,7 @@ public final class ResultStore {
     }
     summed = fromMs == 0 || (restored != null && restored.covers(after));
     if (fromMs == 0) {
-      catalog.all().forEach(QueryHistory::forgetUnread);
+      catalog.all().forEach(QueryResultHistory::forgetUnread);
     }
   }
 
@@ -380,7 +380,7 @@ public final class ResultStore {
   }
 
   public synchronized long bytes() {
-    return catalog.all().stream().mapToLong(QueryHistory::bytes).sum();
+    return catalog.all().stream().mapToLong(QueryResultHistory::bytes).sum();
   }
 
   /** The newest window that every shard has published. */
@@ -459,7 +459,7 @@ public final class ResultStore {
   }
 
   /** A query's lineage, if its sums have all that there is from a time on. */
-  private QueryLineage totalled(Query query, long fromMs) {
+  private QueryAcrossVersions totalled(Query query, long fromMs) {
     if (!summed) {
       requireLoaded(fromMs);
     } else if (expectingRecounts) {
@@ -487,7 +487,7 @@ public final class ResultStore {
   /** Throws unless every window after a cursor can still be sent. */
   public synchronized void requireResumable(Query query, ResultsCursor cursor) {
     if (!catalog.history(query).hasReached(cursor, tail)) {
-      throw rebuilding() ? stillRebuilding() : QueryHistory.cannotResume();
+      throw rebuilding() ? stillRebuilding() : QueryResultHistory.cannotResume();
     }
     catalog.lineage(query).requireResumable(cursor);
     catalog.lineage(query).requirePastReplaced(cursor, shards);

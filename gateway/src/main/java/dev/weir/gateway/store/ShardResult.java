@@ -10,7 +10,7 @@ import dev.weir.core.merge.Result.Basis;
  * @param jobVersion the version of the job under which it was published
  */
 public record ShardResult(
-    WindowRecord summary,
+    ShardWindowRecord summary,
     ShardRows rows,
     ResultLocation location,
     long committedMs,

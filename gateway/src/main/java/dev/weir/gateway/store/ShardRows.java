@@ -81,9 +81,9 @@ public final class ShardRows {
     return IntStream.range(0, measures).allMatch(measure -> bound(row, measure).isExact());
   }
 
-  public Bound bound(int row, int measure) {
+  public ServedBound bound(int row, int measure) {
     int column = FIRST_BOUND + 3 * measure;
-    return new Bound(
+    return new ServedBound(
         table.get(row, column), table.get(row, column + 1), table.get(row, column + 2));
   }
 
@@ -112,7 +112,7 @@ public final class ShardRows {
     /** Adds a row, with any basis, and a bound and any standard error for each measure in order. */
     public Builder add(
         GroupKeyValues group,
-        List<Bound> bounds,
+        List<ServedBound> bounds,
         double[] errors,
         Basis basis,
         boolean isUncertain,
@@ -125,7 +125,7 @@ public final class ShardRows {
       int column = 0;
       cells[column++] = reasons.indexOf(rowReasons);
       cells[column++] = basis == null ? -1 : BASES.indexOf(basis);
-      for (Bound bound : bounds) {
+      for (ServedBound bound : bounds) {
         cells[column++] = bound.estimate();
         cells[column++] = bound.low();
         cells[column++] = bound.high();

@@ -148,7 +148,7 @@ public final class TotalsRules {
       // Neighbouring windows draw on the same panes, so their errors may not cancel at all.
       return BoundAccumulator.Kind.WORST_CASE;
     }
-    WindowRecord window = result.summary();
+    ShardWindowRecord window = result.summary();
     List<String> reasons = result.rows().reasons(row);
     boolean luckAlone = reasons.isEmpty() || reasons.equals(List.of(ACCURACY));
     boolean onTarget = reasons.isEmpty() && window.listsEveryGroup();
@@ -176,7 +176,7 @@ public final class TotalsRules {
   }
 
   /** Takes a window's learned figures where it gives them, and else its worst cases. */
-  UnlistedAllowance unlisted(WindowRecord summary) {
+  UnlistedAllowance unlisted(ShardWindowRecord summary) {
     double[] ceilings = noCeilings();
     double[] allowances = noCeilings();
     boolean drawn = !summary.reasons().contains(MISSING_INPUT);
@@ -228,12 +228,12 @@ public final class TotalsRules {
       addCeilings(sums, bySlot(slot -> Double.POSITIVE_INFINITY));
       reasons.add(MISSING_INPUT);
     }
-    List<Bound> bounds = totalled.stream().map(measure -> bound(sums, measure)).toList();
+    List<ServedBound> bounds = totalled.stream().map(measure -> bound(sums, measure)).toList();
     if (bounds.stream().anyMatch(this::offTarget)) {
       reasons.add(ACCURACY);
     }
     Basis inexact = hasUnseen || missingWindows > 0 ? Basis.EXTRAPOLATED : Basis.SAMPLED;
-    Basis basis = bounds.stream().allMatch(Bound::isExact) ? Basis.EXACT : inexact;
+    Basis basis = bounds.stream().allMatch(ServedBound::isExact) ? Basis.EXACT : inexact;
     return new GroupTotal(key, bounds, basis, List.copyOf(reasons), Map.of());
   }
 
@@ -256,7 +256,7 @@ public final class TotalsRules {
     return new GroupTotal(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
   }
 
-  private boolean offTarget(Bound bound) {
+  private boolean offTarget(ServedBound bound) {
     if (Double.isNaN(bound.estimate())) {
       return !bound.isNull();
     }
@@ -264,27 +264,27 @@ public final class TotalsRules {
   }
 
   /** Scales and divides as a merger does, so that a total of one window is that window. */
-  private Bound bound(double[] sums, Measure measure) {
-    Bound top = sum(sums, slotOf(measure.numerator()));
-    Optional<Bound> bottom = measure.denominator().map(d -> sum(sums, slotOf(d)));
-    if (top.isNull() || bottom.filter(Bound::isNull).isPresent()) {
-      return Bound.UNDEFINED;
+  private ServedBound bound(double[] sums, Measure measure) {
+    ServedBound top = sum(sums, slotOf(measure.numerator()));
+    Optional<ServedBound> bottom = measure.denominator().map(d -> sum(sums, slotOf(d)));
+    if (top.isNull() || bottom.filter(ServedBound::isNull).isPresent()) {
+      return ServedBound.UNDEFINED;
     }
-    return Bound.of(
+    return ServedBound.of(
         bottom.isEmpty()
             ? top.inCore().times(measure.factor())
             : top.inCore().over(bottom.get().inCore(), measure.factor()));
   }
 
   /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */
-  private Bound sum(double[] sums, int slot) {
-    return Bound.of(
+  private ServedBound sum(double[] sums, int slot) {
+    return ServedBound.of(
         BoundAccumulator.bound(sums, slot, measure(slot).scale() == 1 ? 0x1p53 : 0x1p50));
   }
 
-  private Bound term(ShardRows rows, int row, int slot) {
-    Bound bound = rows.bound(row, measureOfSlot[slot]);
-    return new Bound(
+  private ServedBound term(ShardRows rows, int row, int slot) {
+    ServedBound bound = rows.bound(row, measureOfSlot[slot]);
+    return new ServedBound(
         unscaled(bound.estimate(), slot),
         unscaled(bound.low(), slot),
         unscaled(bound.high(), slot));

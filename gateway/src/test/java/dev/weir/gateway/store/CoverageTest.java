@@ -104,7 +104,7 @@ class CoverageTest {
     }
     Score score = scores.computeIfAbsent(name, n -> new Score());
     for (GroupTotal total : totals) {
-      Bound bound = total.bounds().get(0);
+      ServedBound bound = total.bounds().get(0);
       double actual = (double) truth.getOrDefault(total.group(), 0L);
       score.covered += bound.low() <= actual && actual <= bound.high() ? 1 : 0;
       score.widths.add((bound.high() - bound.low()) / actual);

@@ -143,14 +143,14 @@ class RecountTest {
       recount(store, recount);
       int from = random.nextInt(3 * HOUR);
       int to = random.nextInt(from, 3 * HOUR) + 1;
-      Bound spend = total(store, from, to).bounds().get(0);
+      ServedBound spend = total(store, from, to).bounds().get(0);
       assertThat(truth(from, to, 2)).isBetween(spend.low(), spend.high());
     }
 
     for (int from = 0; from < 2 * HOUR; from += 7) {
       double exact = truth(from, from + 301, 2);
       GroupTotal total = total(store, from, from + 301);
-      assertThat(total.bounds().get(0)).isEqualTo(new Bound(exact, exact, exact));
+      assertThat(total.bounds().get(0)).isEqualTo(new ServedBound(exact, exact, exact));
       assertThat(total.reasons()).isEmpty();
     }
     assertThat(span(store, 0, 3 * HOUR).counts())

@@ -28,7 +28,7 @@ class ResultStoreTest {
     return span.totals(GroupFilter.ALL).get(0);
   }
 
-  private static Bound spend(ResultStore store, int from, int to) {
+  private static ServedBound spend(ResultStore store, int from, int to) {
     return total(store, from, to).bounds().get(0);
   }
 
@@ -118,7 +118,7 @@ class ResultStoreTest {
     }
 
     double all = (day + 3) * 1_000_000_007.0;
-    assertThat(spend(store, 2 * HOUR, 2 * HOUR + day + 3)).isEqualTo(new Bound(all, all, all));
+    assertThat(spend(store, 2 * HOUR, 2 * HOUR + day + 3)).isEqualTo(new ServedBound(all, all, all));
     assertThat(store.windows(PACING, START + (day + HOUR + 5) * WINDOW, Long.MAX_VALUE))
         .hasSize(HOUR);
     assertRefused(UnanswerableException.Why.FORGOTTEN, () -> spend(store, 2 * HOUR + 1, day));
@@ -168,7 +168,7 @@ class ResultStoreTest {
 
     assertThat(spend(store, 0, 1).high()).isEqualTo(spend(store, 0, 1).low());
     for (int windows = 3; windows <= 200; windows++) {
-      Bound total = spend(store, 0, windows);
+      ServedBound total = spend(store, 0, windows);
       assertThat(each * windows).isBetween((long) total.low(), (long) total.high());
       assertThat(total.high() - total.low()).isPositive().isLessThan(1e-6 * total.estimate());
     }
@@ -182,9 +182,9 @@ class ResultStoreTest {
     store.add(log.window(1, 0).row("c1", "east", bound(null, 0, 9), 1, 0, "accuracy").commit());
     store.add(log.window(2, 0).row("c1", "east", 5).commit());
 
-    assertThat(spend(store, 0, 1)).isEqualTo(Bound.UNDEFINED);
-    assertThat(spend(store, 0, 2)).isEqualTo(new Bound(Double.NaN, 0, 9));
-    assertThat(spend(store, 0, 3)).isEqualTo(new Bound(5, 5, 14));
+    assertThat(spend(store, 0, 1)).isEqualTo(ServedBound.UNDEFINED);
+    assertThat(spend(store, 0, 2)).isEqualTo(new ServedBound(Double.NaN, 0, 9));
+    assertThat(spend(store, 0, 3)).isEqualTo(new ServedBound(5, 5, 14));
   }
 
   @Test
@@ -197,9 +197,9 @@ class ResultStoreTest {
       store.add(log.window(100 + nth, 0).row("c1", "east", spend, 1, 0, "missing_input").commit());
     }
 
-    assertThat(spend(store, 0, 1)).isEqualTo(new Bound(1000, 990, 1010));
+    assertThat(spend(store, 0, 1)).isEqualTo(new ServedBound(1000, 990, 1010));
     assertThat(spend(store, 0, 100).high()).isBetween(100_100.0, 100_500.0);
-    assertThat(spend(store, 100, 200)).isEqualTo(new Bound(100_000, 99_000, 101_000));
+    assertThat(spend(store, 100, 200)).isEqualTo(new ServedBound(100_000, 99_000, 101_000));
   }
 
   @Test
@@ -216,7 +216,7 @@ class ResultStoreTest {
       }
     }
 
-    assertThat(spend(store, 0, 1)).isEqualTo(new Bound(100_000, 99_000, 101_000));
+    assertThat(spend(store, 0, 1)).isEqualTo(new ServedBound(100_000, 99_000, 101_000));
     assertThat(spend(store, 0, 100).high() - 10_000_000).isBetween(10_000.0, 70_000.0);
   }
 

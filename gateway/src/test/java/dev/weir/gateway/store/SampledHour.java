@@ -15,7 +15,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.gateway.Log;
 import dev.weir.gateway.log.GroupInterner;
-import dev.weir.gateway.log.ResultParser;
+import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -150,7 +150,7 @@ final class SampledHour {
       var sums = new WindowSums(compiled, PartialSelection.of(partials), 1, 1000);
       var priorEvidence = PriorWindowEvidence.none(compiled);
       var result = ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence);
-      ResultParser parser = new ResultParser(job, false, shard, groups);
+      ShardResultParser parser = new ShardResultParser(job, false, shard, groups);
       for (byte[] json : ResultJson.records(job, SHARDS, result, List.of(false, false))) {
         parser.read(json, 0, json.length, resultOffset++);
       }

@@ -24,7 +24,7 @@ class UnlistedTotalsTest {
     return store.span(PACING, START, START + windows * WINDOW).totals(filter, by).get(0);
   }
 
-  private Bound spend(int windows, GroupFilter filter, int... by) {
+  private ServedBound spend(int windows, GroupFilter filter, int... by) {
     return total(windows, filter, by).bounds().get(0);
   }
 
@@ -46,7 +46,7 @@ class UnlistedTotalsTest {
               assertThat(total.reasons()).containsExactly("accuracy");
             });
     assertThat(List.of(spend(1, GROUP), spend(1, CAMPAIGN, 1), spend(1, GroupFilter.ALL, 0, 1)))
-        .containsOnly(new Bound(125, 125, 125.14));
+        .containsOnly(new ServedBound(125, 125, 125.14));
   }
 
   @Test
@@ -57,8 +57,8 @@ class UnlistedTotalsTest {
       store.add(log.window(nth, 1).skipping(1e9, 40).commit());
     }
 
-    assertThat(spend(5, GROUP)).isEqualTo(new Bound(40, 40, 90));
-    assertThat(spend(100, GROUP)).isEqualTo(new Bound(800, 800, 870));
+    assertThat(spend(5, GROUP)).isEqualTo(new ServedBound(40, 40, 90));
+    assertThat(spend(100, GROUP)).isEqualTo(new ServedBound(800, 800, 870));
   }
 
   @Test
@@ -72,10 +72,10 @@ class UnlistedTotalsTest {
       store.add(log.window(nth, 1).unlisted(7).commit());
     }
 
-    assertThat(spend(100, GROUP)).isEqualTo(new Bound(800, 800, 80 * 12 + 20 * 7));
-    assertThat(spend(100, CAMPAIGN)).isEqualTo(new Bound(800, 800, 80 * 12 + 100 * 7));
+    assertThat(spend(100, GROUP)).isEqualTo(new ServedBound(800, 800, 80 * 12 + 20 * 7));
+    assertThat(spend(100, CAMPAIGN)).isEqualTo(new ServedBound(800, 800, 80 * 12 + 100 * 7));
     assertThat(spend(100, GroupFilter.ALL.and(0, List.of("never"))))
-        .isEqualTo(new Bound(0, 0, 700));
+        .isEqualTo(new ServedBound(0, 0, 700));
   }
 
   @Test
@@ -98,7 +98,7 @@ class UnlistedTotalsTest {
       store.add(log.window(nth, 1).commit());
     }
 
-    assertThat(spend(10, GROUP)).isEqualTo(new Bound(0, 0, 500));
+    assertThat(spend(10, GROUP)).isEqualTo(new ServedBound(0, 0, 500));
   }
 
   @Test

@@ -2,7 +2,7 @@ package dev.weir.lab.alternatives;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.EventWriter;
@@ -46,7 +46,7 @@ record PeekBenchEvents(byte[] buffer, int[] starts, long totalCost) {
     long totalCost = 0;
     Traffic traffic = new Traffic(BaseLoad.reference(0.05), BurstSchedule.NONE, Set.of(), seed);
     EventWriter writer = new EventWriter(traffic);
-    AdEvent event = new AdEvent();
+    GeneratedAdEvent event = new GeneratedAdEvent();
     for (int i = 0; i < count; i++) {
       traffic.describe(i, 0, event);
       bytes.writeBytes(

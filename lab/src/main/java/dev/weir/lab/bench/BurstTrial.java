@@ -173,11 +173,11 @@ final class BurstTrial {
     return generate(cores.pin(measured), "generate.log");
   }
 
-  private ReplayOutcome rerun(ContenderProcesses entrant, KafkaSettings kafka) {
+  private ReplayComparison rerun(ContenderProcesses entrant, KafkaSettings kafka) {
     TopicNames topics = entrant.topics();
     return options.replay && entrant.contender().engine() == EngineKind.WEIR
-        ? ReplayOutcome.of(kafka, topics, folder.resolve(topics.namespace()).resolve("replay.log"))
-        : ReplayOutcome.NOT_TRIED;
+        ? ReplayComparison.of(kafka, topics, folder.resolve(topics.namespace()).resolve("replay.log"))
+        : ReplayComparison.NOT_TRIED;
   }
 
   private ChildProcess generate(List<String> command, String log) throws IOException {

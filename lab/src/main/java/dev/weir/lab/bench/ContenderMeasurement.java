@@ -40,7 +40,7 @@ record ContenderMeasurement(
     List<Long> delaysMs,
     long absent,
     List<String> violations,
-    ReplayOutcome rerun) {
+    ReplayComparison rerun) {
 
   /**
    * How wide one window's bounds are, as shares of their estimates. An open one counts as infinite.

@@ -60,7 +60,7 @@ final class TrialScorer {
   List<ContenderMeasurement> measure(
       List<ContenderProcesses> contenders,
       Auditor auditor,
-      Function<ContenderProcesses, ReplayOutcome> rerun)
+      Function<ContenderProcesses, ReplayComparison> rerun)
       throws InterruptedException {
     long burstEvents =
         workload.topic().eventsBetween(kafka, schedule.burstStartMs(), schedule.burstEndMs());
@@ -85,7 +85,7 @@ final class TrialScorer {
   }
 
   private ContenderMeasurement score(
-      ContenderProcesses processes, AuditedResults audited, long burstEvents, ReplayOutcome rerun) {
+      ContenderProcesses processes, AuditedResults audited, long burstEvents, ReplayComparison rerun) {
     List<AuditedResults.Window> burst =
         audited.windows().stream()
             .filter(w -> w.startMs() >= schedule.firstBurstWindowMs())

@@ -6,7 +6,7 @@ import dev.weir.core.job.Job;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.tools.generate.TrafficOptions;
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.EventWriter;
 import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.traffic.Traffic;
@@ -74,7 +74,7 @@ final class AckRecordingLoadSource implements LoadSource {
   private final Lock sending = new ReentrantLock(true);
   private final EventWriter writer;
   private final EventParser parser;
-  private final AdEvent event = new AdEvent();
+  private final GeneratedAdEvent event = new GeneratedAdEvent();
   private Producer<byte[], byte[]> producer;
   private long scheduleMs;
 

@@ -8,7 +8,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.judge.GatewayResponses;
 import dev.weir.lab.faults.judge.InjectedFault;
-import dev.weir.lab.faults.judge.RunLog;
+import dev.weir.lab.faults.judge.FaultRunObservations;
 import dev.weir.lab.faults.judge.WindowOutcome;
 import dev.weir.lab.faults.rig.CurrentRoles;
 import dev.weir.lab.faults.rig.FaultableHost;
@@ -76,7 +76,7 @@ final class FaultTrial implements AutoCloseable {
   private final TopicNames topics;
   private final ScheduledExecutorService chores = Executors.newScheduledThreadPool(11);
   private final List<InjectedFault> injectedFaults = new CopyOnWriteArrayList<>();
-  private final List<RunLog.Vitals> vitals = new CopyOnWriteArrayList<>();
+  private final List<FaultRunObservations.Vitals> vitals = new CopyOnWriteArrayList<>();
 
   FaultTrial(Plan plan, Consumer<String> news) {
     this.plan = plan;
@@ -86,7 +86,7 @@ final class FaultTrial implements AutoCloseable {
     topics = new TopicNames(plan.job().namespace());
   }
 
-  RunLog run() throws InterruptedException {
+  FaultRunObservations run() throws InterruptedException {
     Optional<AckRecordingLoadSource> recording = Optional.empty();
     if (plan.profile() == FaultProfile.OPERATORS) {
       recording =
@@ -109,7 +109,7 @@ final class FaultTrial implements AutoCloseable {
   }
 
   /** With a producer that keeps the truth itself, the log is left to an operator. */
-  private RunLog run(JobManifest manifest, Optional<AckRecordingLoadSource> recording)
+  private FaultRunObservations run(JobManifest manifest, Optional<AckRecordingLoadSource> recording)
       throws InterruptedException {
     LoadSource load =
         recording.isPresent() ? recording.get() : new GeneratorProcess(rig.kafka(), plan);
@@ -237,7 +237,7 @@ final class FaultTrial implements AutoCloseable {
     Wait.untilTime(plan.job().windowOf(System.currentTimeMillis() - 2500) + WINDOW_MS + 2500);
     for (FaultableHost node : rig.nodes()) {
       vitals.add(
-          new RunLog.Vitals(
+          new FaultRunObservations.Vitals(
               node.name(),
               System.currentTimeMillis(),
               roles.assignments(node),
@@ -282,16 +282,16 @@ final class FaultTrial implements AutoCloseable {
         .toList();
   }
 
-  private RunLog logbook(
+  private FaultRunObservations logbook(
       long warmMs,
       List<WindowOutcome> windows,
       AuditReport report,
       List<AuditReport.Violation> violations,
       List<String> crashes,
-      List<RunLog.FirstAnswer> firstAnswers,
+      List<FaultRunObservations.FirstAnswer> firstAnswers,
       GatewayResponses served) {
-    return new RunLog(
-        new RunLog.Setup(
+    return new FaultRunObservations(
+        new FaultRunObservations.Setup(
             plan.profile().name(),
             plan.seed(),
             plan.scale(),

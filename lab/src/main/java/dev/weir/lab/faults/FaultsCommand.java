@@ -3,7 +3,7 @@ package dev.weir.lab.faults;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JsonRecords;
-import dev.weir.lab.faults.judge.RunLog;
+import dev.weir.lab.faults.judge.FaultRunObservations;
 import dev.weir.lab.faults.judge.Verdict;
 import dev.weir.lab.faults.model.Fault;
 import dev.weir.lab.faults.rig.NetworkLink;
@@ -136,9 +136,9 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<RunLog> runLogs = new ArrayList<>();
+    List<FaultRunObservations> runLogs = new ArrayList<>();
     for (Path file : logbookFiles) {
-      runLogs.add(JsonRecords.read(Files.readAllBytes(file), RunLog.class));
+      runLogs.add(JsonRecords.read(Files.readAllBytes(file), FaultRunObservations.class));
     }
     if (runLogs.isEmpty()) {
       if (!inNamespace && needs(Fault.Need.LINKS) && NetworkLink.isPossible()) {
@@ -157,7 +157,7 @@ public final class FaultsCommand implements Callable<Integer> {
         .anyMatch(card -> card.fault().need == need);
   }
 
-  private RunLog run() throws IOException, InterruptedException {
+  private FaultRunObservations run() throws IOException, InterruptedException {
     Path folder = (dir == null ? Files.createTempDirectory("weir-faults") : dir).toAbsolutePath();
     if (Files.exists(folder.resolve("job.yaml"))) {
       throw new SetupException(folder + " holds an earlier run. Give --dir a new folder.");
@@ -165,7 +165,7 @@ public final class FaultsCommand implements Callable<Integer> {
     Files.createDirectories(folder);
     say("Logs and the logbook go to " + folder);
     try (FaultTrial trial = new FaultTrial(plan(folder), this::say)) {
-      RunLog runLog = trial.run();
+      FaultRunObservations runLog = trial.run();
       Files.write(folder.resolve("logbook.json"), JsonRecords.write(runLog));
       return runLog;
     }
@@ -175,7 +175,7 @@ public final class FaultsCommand implements Callable<Integer> {
     String jobText = jobFile == null ? profile.usualJob() : Files.readString(jobFile);
     jobText += "\nshards: " + shards + "\n";
     Job job = JobFile.parse(jobText);
-    if (job.windowLengthMs() != FaultSequence.WINDOW_MS || job.deadlineMs() != RunLog.DEADLINE_MS) {
+    if (job.windowLengthMs() != FaultSequence.WINDOW_MS || job.deadlineMs() != FaultRunObservations.DEADLINE_MS) {
       throw new SetupException(
           "Faults are aimed for a 10 s window and a 2 s deadline. Give a --job that has those.");
     }

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Query;
 import dev.weir.lab.faults.judge.GatewayResponses;
-import dev.weir.tools.verify.audit.Bound;
+import dev.weir.tools.verify.audit.PublishedBound;
 import dev.weir.tools.verify.truth.ExactGroupTotals;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.ArrayList;
@@ -86,7 +86,7 @@ final class GatewayTotalsCheck {
 
   private void check(JsonNode row, int measure, double sum) {
     String name = query.measures().get(measure).name();
-    Bound bound = ResultsClient.bound(row.path("measures").path(name));
+    PublishedBound bound = ResultsClient.bound(row.path("measures").path(name));
     boolean misses = sum < bound.low() || sum > bound.high();
     if (bound.isExact()) {
       exact++;

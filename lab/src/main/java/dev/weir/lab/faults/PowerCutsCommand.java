@@ -1,6 +1,6 @@
 package dev.weir.lab.faults;
 
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
@@ -190,7 +190,7 @@ final class PowerCutsCommand implements Callable<Integer> {
   }
 
   private void hear(ConsumerRecord<byte[], byte[]> record) {
-    ResultRecord result = ResultRecord.parse(record.value(), record.timestamp()).orElseThrow();
+    RawResultRecord result = RawResultRecord.parse(record.value(), record.timestamp()).orElseThrow();
     if (!result.isRow()) {
       long events = result.json().path("events").asLong();
       boolean isExact =

@@ -8,7 +8,7 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.judge.WindowArrival;
 import dev.weir.lab.faults.rig.TopicSubscription;
 import dev.weir.tools.generate.AckedRange;
-import dev.weir.tools.verify.audit.Bound;
+import dev.weir.tools.verify.audit.PublishedBound;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -68,13 +68,13 @@ final class ResultsClient implements AutoCloseable {
    * else a sum of hashes would not change if two groups swapped their bounds.
    */
   static long hashOfRow(JsonNode row) {
-    List<Bound> bounds = row.path("measures").valueStream().map(ResultsClient::bound).toList();
+    List<PublishedBound> bounds = row.path("measures").valueStream().map(ResultsClient::bound).toList();
     return new SplittableRandom(Objects.hash(row.path("group"), bounds, row.path("reasons")))
         .nextLong();
   }
 
-  static Bound bound(JsonNode measure) {
-    return new Bound(
+  static PublishedBound bound(JsonNode measure) {
+    return new PublishedBound(
         measure.path("estimate").asDouble(Double.NaN),
         measure.path("low").asDouble(Double.NaN),
         measure.path("high").asDouble(Double.NaN));

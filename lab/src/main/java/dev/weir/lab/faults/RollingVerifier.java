@@ -7,7 +7,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.replay.Replay;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.lab.faults.judge.ReplayOutcome;
+import dev.weir.lab.faults.judge.WindowReplayOutcome;
 import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.tools.verify.Verifier;
 import dev.weir.tools.verify.audit.Audit;
@@ -48,7 +48,7 @@ final class RollingVerifier {
   private final ResultsClient client;
   private final LoadSource load;
   private final NavigableMap<Long, WindowTruth> truth = new TreeMap<>();
-  private final Map<Long, ReplayOutcome> replays = new HashMap<>();
+  private final Map<Long, WindowReplayOutcome> replays = new HashMap<>();
 
   /** A replay that waits for dead brokers must not fill the common pool, which restarts need. */
   private final ForkJoinPool replayers = new ForkJoinPool(3);
@@ -90,11 +90,11 @@ final class RollingVerifier {
   /** Replays every window once more: a log that has changed since must not give other rows. */
   synchronized void replayAgain() {
     Comparison comparison = compare(manifest.firstWindowMs(), replayedToMs);
-    comparison.outcomes.values().removeIf(outcome -> outcome == ReplayOutcome.INPUT_DELETED);
+    comparison.outcomes.values().removeIf(outcome -> outcome == WindowReplayOutcome.INPUT_DELETED);
     comparison
         .outcomes
         .keySet()
-        .removeIf(windowMs -> replayed(windowMs) == ReplayOutcome.DIFFERENT);
+        .removeIf(windowMs -> replayed(windowMs) == WindowReplayOutcome.DIFFERENT);
     replays.putAll(comparison.outcomes);
   }
 
@@ -131,8 +131,8 @@ final class RollingVerifier {
     return new TreeMap<>(truth);
   }
 
-  synchronized ReplayOutcome replayed(long windowMs) {
-    return replays.getOrDefault(windowMs, ReplayOutcome.ABSENT);
+  synchronized WindowReplayOutcome replayed(long windowMs) {
+    return replays.getOrDefault(windowMs, WindowReplayOutcome.ABSENT);
   }
 
   private void count(long toMs, boolean isLast) {
@@ -192,15 +192,15 @@ final class RollingVerifier {
 
   /** Compares what a replay makes with what the client got. */
   private final class Comparison implements Replay.Listener {
-    final Map<Long, ReplayOutcome> outcomes = new HashMap<>();
+    final Map<Long, WindowReplayOutcome> outcomes = new HashMap<>();
     final Map<Long, Integer> shards = new HashMap<>();
 
     @Override
     public void replayed(long windowMs, int shard, List<byte[]> records) {
       shards.merge(windowMs, 1, Integer::sum);
-      outcomes.putIfAbsent(windowMs, ReplayOutcome.SAME);
+      outcomes.putIfAbsent(windowMs, WindowReplayOutcome.SAME);
       if (!client.got(windowMs, shard, records)) {
-        outcomes.put(windowMs, ReplayOutcome.DIFFERENT);
+        outcomes.put(windowMs, WindowReplayOutcome.DIFFERENT);
       }
     }
 
@@ -209,7 +209,7 @@ final class RollingVerifier {
       shards.put(windowMs, manifest.shards());
       outcomes.put(
           windowMs,
-          windowMs < deletedByFaultBeforeMs ? ReplayOutcome.INPUT_DELETED : ReplayOutcome.ABSENT);
+          windowMs < deletedByFaultBeforeMs ? WindowReplayOutcome.INPUT_DELETED : WindowReplayOutcome.ABSENT);
     }
 
     boolean isDone(long windowMs) {

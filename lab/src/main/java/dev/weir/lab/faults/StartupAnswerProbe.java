@@ -1,7 +1,7 @@
 package dev.weir.lab.faults;
 
 import dev.weir.core.job.Job;
-import dev.weir.lab.faults.judge.RunLog.FirstAnswer;
+import dev.weir.lab.faults.judge.FaultRunObservations.FirstAnswer;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.Wait;

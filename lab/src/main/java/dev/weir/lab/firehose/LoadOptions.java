@@ -2,7 +2,7 @@ package dev.weir.lab.firehose;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.tools.generate.InputTopicSpec;
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
@@ -143,7 +143,7 @@ final class LoadOptions {
     long[] loads = new long[partitions];
     Arrays.fill(loads, 1);
     Traffic traffic = traffic();
-    AdEvent event = new AdEvent();
+    GeneratedAdEvent event = new GeneratedAdEvent();
     for (long number = 0; keys == KeyPartitioning.HASHED && number < 1_000_000; number++) {
       traffic.describe(number, number, 0, event);
       loads[event.partition()]++;

@@ -1,7 +1,7 @@
 package dev.weir.lab.firehose;
 
 import dev.weir.kafka.produce.ProduceConnection;
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.EventWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -19,13 +19,13 @@ final class PrebuiltBatch {
 
   private final int[] costs;
 
-  PrebuiltBatch(List<AdEvent> events, EventWriter writer) {
+  PrebuiltBatch(List<GeneratedAdEvent> events, EventWriter writer) {
     List<byte[]> keys = new ArrayList<>();
     List<byte[]> values = new ArrayList<>();
     counts = new int[events.size()];
     costs = new int[events.size()];
     for (int i = 0; i < events.size(); i++) {
-      AdEvent event = events.get(i);
+      GeneratedAdEvent event = events.get(i);
       keys.add(writer.key(event));
       values.add(writer.value(event));
       int count =

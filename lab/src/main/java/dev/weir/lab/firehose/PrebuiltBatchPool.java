@@ -1,6 +1,6 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.EventWriter;
 import dev.weir.tools.traffic.Traffic;
 import java.util.ArrayList;
@@ -37,7 +37,7 @@ record PrebuiltBatchPool(List<PrebuiltBatch> batches, double share, int runBatch
     }
     Map<Integer, LongStream.Builder> numbers = new TreeMap<>();
     partitions.forEach(partition -> numbers.put(partition, LongStream.builder()));
-    AdEvent event = new AdEvent();
+    GeneratedAdEvent event = new GeneratedAdEvent();
     long seen = 0;
     for (long taken = 0; taken < events && seen < events * load.partitions; seen++) {
       traffic.describe(seen, seen / load.run, 0, event);
@@ -61,10 +61,10 @@ record PrebuiltBatchPool(List<PrebuiltBatch> batches, double share, int runBatch
         .parallel()
         .mapToObj(
             index -> {
-              List<AdEvent> events = new ArrayList<>();
+              List<GeneratedAdEvent> events = new ArrayList<>();
               int end = Math.min(numbers.length, (index + 1) * load.batch);
               for (int i = index * load.batch; i < end; i++) {
-                AdEvent event = new AdEvent();
+                GeneratedAdEvent event = new GeneratedAdEvent();
                 traffic.describe(numbers[i], numbers[i] / load.run, 0, event);
                 events.add(event);
               }

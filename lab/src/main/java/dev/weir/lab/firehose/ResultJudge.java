@@ -3,8 +3,8 @@ package dev.weir.lab.firehose;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
-import dev.weir.tools.verify.audit.ResultParser;
-import dev.weir.tools.verify.audit.ResultRecord;
+import dev.weir.tools.verify.audit.StrictResultParser;
+import dev.weir.tools.verify.audit.ParsedResultRecord;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,7 +31,7 @@ public final class ResultJudge implements AutoCloseable {
   private static final class Results {
     final String job;
     final TopicFollower follower;
-    final Map<Long, PublishedWindow> pending = new HashMap<>();
+    final Map<Long, ReceivedWindowRecords> pending = new HashMap<>();
     final Set<Long> judgedWhole = new HashSet<>();
     final Set<String> strays = new LinkedHashSet<>();
 
@@ -40,13 +40,13 @@ public final class ResultJudge implements AutoCloseable {
       this.follower = follower;
     }
 
-    PublishedWindow answer(long windowMs) {
-      return pending.computeIfAbsent(windowMs, start -> new PublishedWindow());
+    ReceivedWindowRecords answer(long windowMs) {
+      return pending.computeIfAbsent(windowMs, start -> new ReceivedWindowRecords());
     }
   }
 
   private final int pumps;
-  private final ResultParser parser = new ResultParser(JobFile.parse(JobFile.defaultText()));
+  private final StrictResultParser parser = new StrictResultParser(JobFile.parse(JobFile.defaultText()));
   private final TopicFollower truthFollower;
   private final List<Results> jobs = new ArrayList<>();
   private final NavigableMap<Long, AckedWindowSums> truths = new TreeMap<>();
@@ -106,10 +106,10 @@ public final class ResultJudge implements AutoCloseable {
   }
 
   private void hear(Results results, TopicFollower.Arrival arrival) {
-    ResultRecord result = parser.parse(arrival.value());
-    if (result instanceof ResultRecord.Malformed malformed) {
+    ParsedResultRecord result = parser.parse(arrival.value());
+    if (result instanceof ParsedResultRecord.Malformed malformed) {
       results.strays.add(results.job + " published a malformed record: " + malformed.problem());
-    } else if (result instanceof ResultRecord.WellFormed record) {
+    } else if (result instanceof ParsedResultRecord.WellFormed record) {
       long windowMs = record.heading().windowStartMs();
       if (results.judgedWhole.contains(windowMs)) {
         results.strays.add(
@@ -128,7 +128,7 @@ public final class ResultJudge implements AutoCloseable {
   }
 
   private WindowReport judge(Results results, AckedWindowSums truth) {
-    PublishedWindow answer = results.answer(truth.windowMs());
+    ReceivedWindowRecords answer = results.answer(truth.windowMs());
     results.pending.keySet().removeIf(windowMs -> windowMs < nextWindowMs);
     if (answer.isWhole()) {
       results.judgedWhole.add(truth.windowMs());

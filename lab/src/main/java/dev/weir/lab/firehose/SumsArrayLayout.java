@@ -1,6 +1,6 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import java.util.List;
 
 /**
@@ -20,17 +20,17 @@ final class SumsArrayLayout {
   private SumsArrayLayout() {}
 
   static int groups(int campaigns) {
-    return campaigns * AdEvent.REGIONS.size();
+    return campaigns * GeneratedAdEvent.REGIONS.size();
   }
 
-  static int groupOf(AdEvent event) {
-    return (int) event.campaign() * AdEvent.REGIONS.size() + event.region();
+  static int groupOf(GeneratedAdEvent event) {
+    return (int) event.campaign() * GeneratedAdEvent.REGIONS.size() + event.region();
   }
 
   /** A group's campaign and region, as results spell them. */
   static List<String> nameOf(int group) {
-    int regions = AdEvent.REGIONS.size();
-    return List.of(AdEvent.campaignId(group / regions), AdEvent.REGIONS.get(group % regions));
+    int regions = GeneratedAdEvent.REGIONS.size();
+    return List.of(GeneratedAdEvent.campaignId(group / regions), GeneratedAdEvent.REGIONS.get(group % regions));
   }
 
   static int at(int group, int measure) {

@@ -2,9 +2,9 @@ package dev.weir.lab.firehose;
 
 import static dev.weir.lab.firehose.WindowReport.quantile;
 
-import dev.weir.tools.verify.audit.Bound;
-import dev.weir.tools.verify.audit.ResultRecord.Closing;
-import dev.weir.tools.verify.audit.ResultRecord.Row;
+import dev.weir.tools.verify.audit.PublishedBound;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -49,9 +49,9 @@ final class TruthComparison {
       Map<List<String>, Row> rows,
       Collection<Closing> closings) {
     this.compares = compares;
-    List<Bound> unlisted =
+    List<PublishedBound> unlisted =
         SumsArrayLayout.NAMES.stream().map(name -> widest(closings, name)).toList();
-    open = unlisted.stream().anyMatch(Bound::isOpen);
+    open = unlisted.stream().anyMatch(PublishedBound::isOpen);
     Map<List<String>, Row> left = new HashMap<>(rows);
     for (int group = 0; group < truth.groups(); group++) {
       long[] sums =
@@ -73,16 +73,16 @@ final class TruthComparison {
   }
 
   /** The judge does not know which shard a group belongs to, so it takes the widest bound. */
-  private static Bound widest(Collection<Closing> closings, String measure) {
+  private static PublishedBound widest(Collection<Closing> closings, String measure) {
     double high = closings.isEmpty() ? Double.NaN : 0;
     for (Closing closing : closings) {
       high = Math.max(high, closing.unlisted().get(measure).high());
     }
-    return new Bound(0, 0, high);
+    return new PublishedBound(0, 0, high);
   }
 
   private void checkRow(Row row, long[] sums, boolean exists) {
-    List<Bound> measures = row.measures();
+    List<PublishedBound> measures = row.measures();
     for (int measure = 0; measure < SumsArrayLayout.PER_GROUP; measure++) {
       check(
           row.group(),
@@ -100,7 +100,7 @@ final class TruthComparison {
     if (!exists) {
       return;
     }
-    Bound spendBound = measures.get(SumsArrayLayout.SPEND);
+    PublishedBound spendBound = measures.get(SumsArrayLayout.SPEND);
     double trueSpend = (double) sums[SumsArrayLayout.SPEND];
     spendWidths.add(spendBound.arm());
     ctrWidths.add(measures.get(CTR).arm());
@@ -111,7 +111,7 @@ final class TruthComparison {
       armsNeeded.add(error == 0 ? 0 : Math.abs(error / arm));
     }
     spendWithinTarget += spendBound.arm() <= TARGET ? trueSpend : 0;
-    double widest = measures.stream().mapToDouble(Bound::arm).max().orElseThrow();
+    double widest = measures.stream().mapToDouble(PublishedBound::arm).max().orElseThrow();
     widestWidths.add(widest);
     if (widest <= TARGET) {
       tightGroups++;
@@ -120,7 +120,7 @@ final class TruthComparison {
   }
 
   /** With no estimate, a group is taken to be known to ±100% at best. */
-  private void checkUnlisted(List<String> name, List<Bound> unlisted, long[] sums) {
+  private void checkUnlisted(List<String> name, List<PublishedBound> unlisted, long[] sums) {
     unlistedGroups++;
     for (int measure = 0; measure < SumsArrayLayout.PER_GROUP; measure++) {
       String what = "unlisted " + SumsArrayLayout.NAMES.get(measure);
@@ -135,7 +135,7 @@ final class TruthComparison {
     spendErrors.add(1.0);
   }
 
-  private void check(List<String> group, String measure, Bound bound, double truth, double slack) {
+  private void check(List<String> group, String measure, PublishedBound bound, double truth, double slack) {
     if (!compares) {
       return;
     }

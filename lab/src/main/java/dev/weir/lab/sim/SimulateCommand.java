@@ -4,7 +4,7 @@ import dev.weir.lab.sim.study.AllocationStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
 import dev.weir.lab.sim.study.FaultStudy;
 import dev.weir.lab.sim.study.FeedbackLoopsStudy;
-import dev.weir.lab.sim.study.FlatThresholdStudy;
+import dev.weir.lab.sim.study.ClimbingVsFlatThresholdStudy;
 import dev.weir.lab.sim.study.FullScaleStudy;
 import dev.weir.lab.sim.study.HeavyTailsStudy;
 import dev.weir.lab.sim.study.LoadShedderStudy;
@@ -16,7 +16,7 @@ import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.SmallGroupStarvationStudy;
 import dev.weir.lab.sim.study.SparseTotalsStudy;
 import dev.weir.lab.sim.study.StragglerStudy;
-import dev.weir.lab.sim.study.TotalsStudy;
+import dev.weir.lab.sim.study.GatewayTotalsStudy;
 import dev.weir.lab.sim.study.UnreadInputStudy;
 import picocli.CommandLine.Command;
 
@@ -33,7 +33,7 @@ import picocli.CommandLine.Command;
       SkippingStudy.class,
       HeavyTailsStudy.class,
       UnreadInputStudy.class,
-      TotalsStudy.class,
+      GatewayTotalsStudy.class,
       SparseTotalsStudy.class,
       MutationStudy.class,
       LoadShedderStudy.class,
@@ -41,7 +41,7 @@ import picocli.CommandLine.Command;
       SmallGroupStarvationStudy.class,
       FeedbackLoopsStudy.class,
       AllocationStudy.class,
-      FlatThresholdStudy.class,
+      ClimbingVsFlatThresholdStudy.class,
       FullScaleStudy.class
     })
 public final class SimulateCommand {}

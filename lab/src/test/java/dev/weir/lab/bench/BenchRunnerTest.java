@@ -73,6 +73,6 @@ class BenchRunnerTest {
         List.of(100L),
         0,
         violations,
-        ReplayOutcome.NOT_TRIED);
+        ReplayComparison.NOT_TRIED);
   }
 }

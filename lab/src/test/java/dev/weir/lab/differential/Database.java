@@ -39,8 +39,8 @@ public final class Database implements AutoCloseable {
 
   private final Connection duck = DriverManager.getConnection("jdbc:duckdb:");
 
-  public Database(List<Sale> sales, Path folder) throws SQLException, IOException {
-    Path csv = Files.write(folder.resolve("sales.csv"), sales.stream().map(Sale::csv).toList());
+  public Database(List<RandomSale> sales, Path folder) throws SQLException, IOException {
+    Path csv = Files.write(folder.resolve("sales.csv"), sales.stream().map(RandomSale::csv).toList());
     execute("SET threads = 2");
     execute(
         "CREATE TABLE sales (shop TEXT, region TEXT, paid BOOLEAN, qty BIGINT, price DECIMAL(12, 2), delta BIGINT, tip BIGINT, sold BIGINT, log_time BIGINT)");

@@ -3,7 +3,7 @@ package dev.weir.lab.differential;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.differential.InProcessCluster.Reading;
@@ -137,7 +137,7 @@ class DifferentialTest {
                       database,
                       new Database.Panes(
                           SaleLog.SPAN.fromMs(), SaleLog.SPAN.toMs(), job.windowLengthMs()),
-                      SaleLog.SPAN.fromMs() + Composition.leadInMs(job),
+                      SaleLog.SPAN.fromMs() + ComposedQuery.leadInMs(job),
                       readings.equals(List.of(Reading.EXACT)));
                   assertThat(log.verify(job, records).violations()).isEmpty();
                 })

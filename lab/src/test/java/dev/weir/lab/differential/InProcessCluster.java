@@ -91,7 +91,7 @@ final class InProcessCluster {
   }
 
   /** Takes the next pane's sales by partition, and gives what that adds to the results topic. */
-  List<byte[]> run(long paneMs, List<List<Sale>> partitions, Reading reading) {
+  List<byte[]> run(long paneMs, List<List<RandomSale>> partitions, Reading reading) {
     long nowMs = paneMs + compiled.job().windowLengthMs();
     Map<Integer, LeaderWindowOffsets> edges = new HashMap<>();
     for (int partition = 0; partition < PARTITIONS; partition++) {
@@ -139,7 +139,7 @@ final class InProcessCluster {
     return result;
   }
 
-  private List<Partial> read(long paneMs, int partition, List<Sale> sales, Reading reading) {
+  private List<Partial> read(long paneMs, int partition, List<RandomSale> sales, Reading reading) {
     BatchScanner reader = readers.get(partition);
     boolean starved = reading != Reading.SKIPPING_RANGES;
     reader.begin(

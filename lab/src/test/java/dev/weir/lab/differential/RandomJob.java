@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 
-/** A job of random queries over {@link Sale}s, with or without keys. */
+/** A job of random queries over {@link RandomSale}s, with or without keys. */
 public final class RandomJob {
 
   /** One shop has no row, and one has no tax. */

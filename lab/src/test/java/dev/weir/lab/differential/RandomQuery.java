@@ -10,7 +10,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /**
- * A random windowed query over {@link Sale}s, as pieces of SQL that Weir and DuckDB both read. Only
+ * A random windowed query over {@link RandomSale}s, as pieces of SQL that Weir and DuckDB both read. Only
  * the windows are not shared: DuckDB has no window functions of Flink's kind.
  *
  * @param groupBy fields of a sale, or the column {@code city} of the lookup table

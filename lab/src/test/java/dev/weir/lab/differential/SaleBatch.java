@@ -9,12 +9,12 @@ import java.util.List;
 final class SaleBatch implements EventBatch, EventBatch.Events {
 
   private final long baseOffset;
-  private final List<Sale> sales;
+  private final List<RandomSale> sales;
   private int index;
   private byte[] buffer;
   private int keyLength;
 
-  SaleBatch(long baseOffset, List<Sale> sales) {
+  SaleBatch(long baseOffset, List<RandomSale> sales) {
     this.baseOffset = baseOffset;
     this.sales = sales;
   }

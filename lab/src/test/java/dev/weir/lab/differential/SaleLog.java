@@ -5,9 +5,9 @@ import dev.weir.lab.differential.InProcessCluster.Reading;
 import dev.weir.tools.verify.InProcessGatewayTotals;
 import dev.weir.tools.verify.audit.Audit;
 import dev.weir.tools.verify.audit.AuditReport;
-import dev.weir.tools.verify.audit.ResultDelivery;
-import dev.weir.tools.verify.audit.ResultParser;
-import dev.weir.tools.verify.audit.ResultRecord;
+import dev.weir.tools.verify.audit.ResultWithCommitTime;
+import dev.weir.tools.verify.audit.StrictResultParser;
+import dev.weir.tools.verify.audit.ParsedResultRecord;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.PartitionCensus;
 import dev.weir.tools.verify.truth.WindowRange;
@@ -27,14 +27,14 @@ final class SaleLog {
   private static final WindowRange SILENCE =
       new WindowRange(SPAN.fromMs() + 70_000, SPAN.fromMs() + 73_000);
 
-  final List<Sale> sales = new ArrayList<>();
+  final List<RandomSale> sales = new ArrayList<>();
 
   SaleLog(Random random, int eventsPerSecond) {
     random
         .longs(eventsPerSecond * (SPAN.toMs() - SPAN.fromMs()) / 1000, SPAN.fromMs(), SPAN.toMs())
         .filter(timeMs -> !SILENCE.contains(timeMs))
         .sorted()
-        .forEach(timeMs -> sales.add(Sale.random(random, timeMs)));
+        .forEach(timeMs -> sales.add(RandomSale.random(random, timeMs)));
   }
 
   /** Every record that a job publishes. */
@@ -43,9 +43,9 @@ final class SaleLog {
     List<byte[]> records = new ArrayList<>();
     int next = 0;
     for (long paneMs : SPAN.windows(job.windowLengthMs())) {
-      List<List<Sale>> partitions =
+      List<List<RandomSale>> partitions =
           IntStream.range(0, InProcessCluster.PARTITIONS)
-              .<List<Sale>>mapToObj(p -> new ArrayList<>())
+              .<List<RandomSale>>mapToObj(p -> new ArrayList<>())
               .toList();
       for (;
           next < sales.size() && sales.get(next).arrivedMs() < paneMs + job.windowLengthMs();
@@ -63,18 +63,18 @@ final class SaleLog {
   AuditReport verify(Job job, List<byte[]> records) {
     PartitionCensus partition = new PartitionCensus(job, 0, SPAN, 0, List.of());
     for (int offset = 0; offset < sales.size(); offset++) {
-      Sale sale = sales.get(offset);
+      RandomSale sale = sales.get(offset);
       partition.accept(offset, sale.arrivedMs(), sale.key(), sale.value());
     }
     InputCensus census = partition.finish(sales.size());
     Audit audit = new Audit(job, OptionalInt.of(job.shards()), Audit.Scope.EVERYTHING);
     InProcessGatewayTotals totals = new InProcessGatewayTotals(job, job.shards());
     audit.judgeTotals(totals::sources);
-    ResultParser parser = new ResultParser(job);
+    StrictResultParser parser = new StrictResultParser(job);
     for (int offset = 0; offset < records.size(); offset++) {
-      ResultRecord record = parser.parse(records.get(offset));
-      audit.add(new ResultDelivery(record, 0, SPAN.fromMs(), SPAN.fromMs()));
-      if (record instanceof ResultRecord.WellFormed result) {
+      ParsedResultRecord record = parser.parse(records.get(offset));
+      audit.add(new ResultWithCommitTime(record, 0, SPAN.fromMs(), SPAN.fromMs()));
+      if (record instanceof ParsedResultRecord.WellFormed result) {
         totals.add(false, result.heading().shard(), offset, records.get(offset));
       }
     }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
@@ -150,7 +150,7 @@ class BillsIT {
     return firstMs;
   }
 
-  private static List<ResultRecord> recounts(Site site, long fromMs, long toMs) {
+  private static List<RawResultRecord> recounts(Site site, long fromMs, long toMs) {
     return site.results(site.topics().recounts()).stream()
         .filter(r -> r.windowStart() > fromMs - Site.WINDOW_MS && r.windowStart() <= toMs)
         .toList();

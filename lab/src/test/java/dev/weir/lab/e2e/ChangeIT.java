@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.engine.JobManifest;
 import java.nio.file.Path;
 import java.util.List;
@@ -102,7 +102,7 @@ class ChangeIT {
   private static List<String> records(Site site, String topic, long lastStartMs) {
     return site.results(topic).stream()
         .filter(result -> result.windowStart() <= lastStartMs)
-        .map(ResultRecord::text)
+        .map(RawResultRecord::text)
         .sorted()
         .toList();
   }

@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.kafka.KafkaFutures;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -125,7 +125,7 @@ class ComposedWindowsIT {
       producer.commitTransaction();
 
       for (String query : List.of("hopping", "timed")) {
-        ResultRecord open = missingInput(windows(site, results, query)).get(0);
+        RawResultRecord open = missingInput(windows(site, results, query)).get(0);
         String recounts = site.topics().recounts();
         await()
             .atMost(Site.PATIENCE)
@@ -185,7 +185,7 @@ class ComposedWindowsIT {
     }
   }
 
-  private List<ResultRecord> missingInput(List<ResultRecord> windows) {
+  private List<RawResultRecord> missingInput(List<RawResultRecord> windows) {
     return windows.stream()
         .filter(window -> window.reasons().contains("missing_input") && !truth(window).isEmpty())
         .toList();
@@ -239,7 +239,7 @@ class ComposedWindowsIT {
     sales.add(new Sale(saved.timestamp(), soldMs, shop, price));
   }
 
-  private Map<String, Long> truth(ResultRecord window) {
+  private Map<String, Long> truth(RawResultRecord window) {
     boolean isTimed = window.query().equals("timed");
     return sales.stream()
         .filter(sale -> sale.arrivedMs < window.windowEnd() + LATENESS_MS)
@@ -252,17 +252,17 @@ class ComposedWindowsIT {
   }
 
   private void assertEveryWindowIsThereOnceAndExact(Site site, String query, long slideMs) {
-    List<ResultRecord> all = site.results(site.topics().results());
-    List<ResultRecord> windows = windows(site, site.topics().results(), query);
+    List<RawResultRecord> all = site.results(site.topics().results());
+    List<RawResultRecord> windows = windows(site, site.topics().results(), query);
     for (int i = 0; i < windows.size(); i++) {
-      ResultRecord window = windows.get(i);
+      RawResultRecord window = windows.get(i);
       assertThat(window.windowEnd()).isEqualTo(windows.get(0).windowEnd() + i * slideMs);
       assertThat(window.reasons()).as(window.text()).isEmpty();
       assertThat(revenues(all, window)).as(window.text()).isEqualTo(truth(window));
     }
   }
 
-  private static Map<String, Long> revenues(List<ResultRecord> all, ResultRecord window) {
+  private static Map<String, Long> revenues(List<RawResultRecord> all, RawResultRecord window) {
     return all.stream()
         .filter(row -> row.isRow() && row.query().equals(window.query()))
         .filter(row -> row.windowEnd() == window.windowEnd())
@@ -272,11 +272,11 @@ class ComposedWindowsIT {
                 row -> row.json().at("/measures/revenue/high").asLong()));
   }
 
-  private static List<ResultRecord> windows(Site site, String topic, String query) {
+  private static List<RawResultRecord> windows(Site site, String topic, String query) {
     return site.results(topic).stream().filter(r -> !r.isRow() && r.query().equals(query)).toList();
   }
 
   private static List<String> texts(Site site, String topic) {
-    return site.results(topic).stream().map(ResultRecord::text).sorted().toList();
+    return site.results(topic).stream().map(RawResultRecord::text).sorted().toList();
   }
 }

@@ -5,9 +5,9 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.FreePorts;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
@@ -16,7 +16,7 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.differential.Comparison;
 import dev.weir.lab.differential.Database;
 import dev.weir.lab.differential.RandomJob;
-import dev.weir.lab.differential.Sale;
+import dev.weir.lab.differential.RandomSale;
 import dev.weir.query.JobFile;
 import java.net.URI;
 import java.nio.file.Path;
@@ -48,7 +48,7 @@ class DifferentialIT {
 
   private final Random random = new Random(Long.getLong("weir.seed", 1));
   private final RandomJob drawn = new RandomJob(random, 8, 1, 10 * SALES_PER_SEND);
-  private final List<Sale> sales = Collections.synchronizedList(new ArrayList<>());
+  private final List<RandomSale> sales = Collections.synchronizedList(new ArrayList<>());
 
   @Test
   void resultsOnKafkaAgreeWithDuckDb() throws Exception {
@@ -70,12 +70,12 @@ class DifferentialIT {
               job.queries().stream().allMatch(query -> hasReached(job, query, windows, toMs)));
 
       List<JsonNode> records =
-          site.results(site.topics().results()).stream().map(ResultRecord::json).toList();
+          site.results(site.topics().results()).stream().map(RawResultRecord::json).toList();
       long fromMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
       compare(
           records,
           new Database.Panes(fromMs, toMs, job.windowLengthMs()),
-          fromMs + Composition.leadInMs(job));
+          fromMs + ComposedQuery.leadInMs(job));
       System.out.println(CPUS == null ? site.verify("--no-bill") : site.verify());
       for (Query query : job.queries()) {
         assertServed(port, query, records);
@@ -87,10 +87,10 @@ class DifferentialIT {
 
   /** Gives the log's time for the last of some sales. */
   private long send(Producer<byte[], byte[]> producer, String topic) throws Exception {
-    List<Sale> sent = new ArrayList<>();
+    List<RandomSale> sent = new ArrayList<>();
     List<Future<RecordMetadata>> receipts = new ArrayList<>();
     for (int i = 0; i < SALES_PER_SEND; i++) {
-      Sale sale = Sale.random(random, System.currentTimeMillis());
+      RandomSale sale = RandomSale.random(random, System.currentTimeMillis());
       sent.add(sale);
       receipts.add(producer.send(new ProducerRecord<>(topic, i % 3, sale.key(), sale.value())));
     }

@@ -1,6 +1,6 @@
 package dev.weir.lab.e2e;
 
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +54,9 @@ final class Impressions {
   }
 
   /** The sum of one measure's estimates over all rows. */
-  static long total(List<ResultRecord> results, String measure) {
+  static long total(List<RawResultRecord> results, String measure) {
     return results.stream()
-        .filter(ResultRecord::isRow)
+        .filter(RawResultRecord::isRow)
         .mapToLong(row -> row.json().path("measures").path(measure).path("estimate").asLong())
         .sum();
   }

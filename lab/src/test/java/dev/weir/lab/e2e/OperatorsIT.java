@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.KafkaFutures;
@@ -146,7 +146,7 @@ class OperatorsIT {
                     .isEqualTo(acknowledged.getOrDefault(window.windowStart(), 0L)));
     assertThat(site.results(topics.results()))
         .filteredOn(result -> !result.isRow())
-        .extracting(ResultRecord::windowStart)
+        .extracting(RawResultRecord::windowStart)
         .doesNotHaveDuplicates();
     return windows;
   }

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.kafka.JsonRecords;
 import java.nio.file.Path;
@@ -81,7 +81,7 @@ class OrdinaryClientsIT {
       }
       List<WindowSummary> windows = site.awaitWindowsPast(System.currentTimeMillis());
 
-      List<ResultRecord> results = site.results(site.topics().results());
+      List<RawResultRecord> results = site.results(site.topics().results());
       assertThat(Impressions.total(results, "impressions")).isEqualTo(counted.count());
       assertThat(Impressions.total(results, "spend")).isEqualTo(counted.spend());
       assertThat(windows).allMatch(window -> window.reasons().isEmpty());
@@ -100,11 +100,11 @@ class OrdinaryClientsIT {
     assertThat(site.run("doctor")).contains("1 broker(s)").doesNotContain("TIME");
   }
 
-  private static List<ResultRecord> parse(String output) {
+  private static List<RawResultRecord> parse(String output) {
     return output
         .lines()
         .filter(line -> line.startsWith("{"))
-        .map(line -> ResultRecord.parse(line.getBytes(UTF_8), 0).orElseThrow())
+        .map(line -> RawResultRecord.parse(line.getBytes(UTF_8), 0).orElseThrow())
         .toList();
   }
 }

@@ -6,7 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.CommittedRecordReader;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import java.math.BigDecimal;
 import java.nio.file.Path;
@@ -82,13 +82,13 @@ class OtherTopicsIT {
 
       BigDecimal total =
           site.results(site.topics().results()).stream()
-              .filter(ResultRecord::isRow)
+              .filter(RawResultRecord::isRow)
               .map(row -> row.json().at("/measures/total_price/estimate").decimalValue())
               .reduce(BigDecimal.ZERO, BigDecimal::add);
       assertThat(total).isEqualByComparingTo(BigDecimal.valueOf(cents, 2));
       long toMs =
           site.results(site.topics().results()).stream()
-              .mapToLong(ResultRecord::windowEnd)
+              .mapToLong(RawResultRecord::windowEnd)
               .max()
               .orElseThrow();
       assertThat(site.run("recount", "--from", fromMs - 10_000, "--to", toMs).lines()).hasSize(4);
@@ -177,6 +177,6 @@ class OtherTopicsIT {
   }
 
   private static List<String> records(Site site, String topic) {
-    return site.results(topic).stream().map(ResultRecord::text).sorted().toList();
+    return site.results(topic).stream().map(RawResultRecord::text).sorted().toList();
   }
 }

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -253,7 +253,7 @@ class PostgresCheck {
   private static List<String> published(Site site) {
     List<String> all = new ArrayList<>();
     for (String source : List.of("result", "recount")) {
-      for (ResultRecord record : site.results(site.topics().namespace() + "." + source + "s")) {
+      for (RawResultRecord record : site.results(site.topics().namespace() + "." + source + "s")) {
         JsonNode json = record.json();
         if (json.has("unrecountable")) {
           continue;

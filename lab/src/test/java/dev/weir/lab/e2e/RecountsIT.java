@@ -7,7 +7,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.core.merge.LargestEvents;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
@@ -137,7 +137,7 @@ class RecountsIT {
                   site.results(site.topics().recounts()).stream()
                       .anyMatch(r -> r.text().contains("\"unrecountable\":\"input_deleted\"")));
       assertThat(node.output()).contains("cannot be recounted");
-      List<ResultRecord> recounts = site.results(site.topics().recounts());
+      List<RawResultRecord> recounts = site.results(site.topics().recounts());
       Set<JsonNode> givenUp =
           recounts.stream()
               .filter(record -> record.json().has("unrecountable"))

@@ -3,7 +3,7 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -54,6 +54,6 @@ class ReplayIT {
   }
 
   private static List<String> records(Site site, String topic) {
-    return site.results(topic).stream().map(ResultRecord::text).sorted().toList();
+    return site.results(topic).stream().map(RawResultRecord::text).sorted().toList();
   }
 }

@@ -3,7 +3,7 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.lab.faults.rig.Wait;
 import java.nio.file.Path;
@@ -119,7 +119,7 @@ class RescueIT {
   private static List<Long> counts(Site site, long windowMs) {
     return site.results(site.topics().results()).stream()
         .filter(result -> !result.isRow())
-        .map(ResultRecord::json)
+        .map(RawResultRecord::json)
         .filter(json -> json.path("window_start").asLong() == windowMs)
         .map(json -> List.of(json.path("events").asLong(), json.path("events_missing").asLong(-1)))
         .findFirst()

@@ -4,7 +4,7 @@ import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.lab.formats.Events;
 import dev.weir.lab.formats.LocalRegistry;
@@ -106,6 +106,6 @@ class SchemaRegistryIT {
   }
 
   private static List<String> records(Site site, String topic) {
-    return site.results(topic).stream().map(ResultRecord::text).sorted().toList();
+    return site.results(topic).stream().map(RawResultRecord::text).sorted().toList();
   }
 }

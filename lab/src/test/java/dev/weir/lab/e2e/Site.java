@@ -7,7 +7,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.cli.watch.JobStatusSnapshot;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummarizer;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.engine.JobManifest;
@@ -167,10 +167,10 @@ final class Site implements AutoCloseable {
   }
 
   /** Every committed record of a topic of results. */
-  List<ResultRecord> results(String topic) {
-    List<ResultRecord> results = new ArrayList<>();
-    try (CommittedRecordReader<ResultRecord> feed =
-        new CommittedRecordReader<>(kafka, topic, 0, ResultRecord::parse)) {
+  List<RawResultRecord> results(String topic) {
+    List<RawResultRecord> results = new ArrayList<>();
+    try (CommittedRecordReader<RawResultRecord> feed =
+        new CommittedRecordReader<>(kafka, topic, 0, RawResultRecord::parse)) {
       while (!feed.isCaughtUp()) {
         results.addAll(feed.poll());
       }

@@ -11,7 +11,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.CommittedRecordReader;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -62,9 +62,9 @@ class StockKafka3IT {
       Site.succeed(weir("verify", "--job", job));
       Site.succeed(weir("replay", "--into", "weir.again"));
 
-      assertThat(records("weir.again").stream().map(ResultRecord::text))
+      assertThat(records("weir.again").stream().map(RawResultRecord::text))
           .containsExactlyInAnyOrderElementsOf(
-              records("weir.results").stream().map(ResultRecord::text).toList());
+              records("weir.results").stream().map(RawResultRecord::text).toList());
       assertThat(admin.listTopics().names().get()).doesNotContain("weir.clock");
     }
   }
@@ -109,10 +109,10 @@ class StockKafka3IT {
                     .isEqualTo(orders));
   }
 
-  private List<ResultRecord> records(String topic) {
-    List<ResultRecord> records = new ArrayList<>();
+  private List<RawResultRecord> records(String topic) {
+    List<RawResultRecord> records = new ArrayList<>();
     try (var reader =
-        new CommittedRecordReader<>(broker.asAdministrator(), topic, 0, ResultRecord::parse)) {
+        new CommittedRecordReader<>(broker.asAdministrator(), topic, 0, RawResultRecord::parse)) {
       while (!reader.isCaughtUp()) {
         records.addAll(reader.poll());
       }

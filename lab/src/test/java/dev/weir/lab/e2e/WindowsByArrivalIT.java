@@ -3,7 +3,7 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
@@ -58,7 +58,7 @@ class WindowsByArrivalIT {
       site.startNode("--exact");
       List<WindowSummary> windows = site.awaitWindowsPast(System.currentTimeMillis());
 
-      List<ResultRecord> results = site.results(site.topics().results());
+      List<RawResultRecord> results = site.results(site.topics().results());
       assertThat(Impressions.total(results, "spend")).isEqualTo(counted.spend());
       assertThat(windows).allMatch(window -> window.reasons().isEmpty());
       assertThat(windows.stream().filter(WindowSummary::cutByTimestamps))
@@ -112,8 +112,8 @@ class WindowsByArrivalIT {
       site.startNode("--exact", "--start", "earliest");
       site.awaitWindowsPast(firstMs + 20_000);
 
-      List<ResultRecord> results = site.results(site.topics().results());
-      assertThat(results.stream().filter(ResultRecord::isRow))
+      List<RawResultRecord> results = site.results(site.topics().results());
+      assertThat(results.stream().filter(RawResultRecord::isRow))
           .extracting(row -> row.json().at("/measures/impressions/high").asLong())
           .containsExactly(201L, 200L);
       assertThat(total(results, "events_late")).isOne();
@@ -121,7 +121,7 @@ class WindowsByArrivalIT {
     }
   }
 
-  private static long total(List<ResultRecord> results, String count) {
+  private static long total(List<RawResultRecord> results, String count) {
     return results.stream().mapToLong(record -> record.json().path(count).asLong()).sum();
   }
 

@@ -6,7 +6,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.faults.judge.InjectedFault;
-import dev.weir.lab.faults.judge.RunLog;
+import dev.weir.lab.faults.judge.FaultRunObservations;
 import dev.weir.lab.faults.model.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -35,8 +35,8 @@ class FaultsIT {
       assertThat(run.awaitExit(Duration.ofMinutes(12))).as(run.output()).isZero();
     }
 
-    RunLog runLog =
-        JsonRecords.read(Files.readAllBytes(folder.resolve("logbook.json")), RunLog.class);
+    FaultRunObservations runLog =
+        JsonRecords.read(Files.readAllBytes(folder.resolve("logbook.json")), FaultRunObservations.class);
     assertThat(runLog.strikes())
         .extracting(InjectedFault::fault)
         .containsExactlyInAnyOrder(

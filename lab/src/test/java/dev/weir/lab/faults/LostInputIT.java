@@ -8,7 +8,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
-import dev.weir.cli.watch.ResultRecord;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
@@ -229,7 +229,7 @@ class LostInputIT {
             topic,
             1,
             record ->
-                ResultRecord.parse(record.value(), record.timestamp())
+                RawResultRecord.parse(record.value(), record.timestamp())
                     .filter(each -> !each.isRow())
                     .ifPresent(window -> into.put(window.windowStart(), window.json()))));
   }

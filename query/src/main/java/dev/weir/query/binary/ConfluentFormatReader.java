@@ -4,7 +4,7 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import dev.weir.core.job.Encoding;
-import dev.weir.query.message.InvalidReasons;
+import dev.weir.query.message.InvalidEventMessages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -74,7 +74,7 @@ final class ConfluentFormatReader implements RecordReader {
       return (buffer, start, length, into) -> readMessage(file, buffer, start, length, into);
     } catch (RuntimeException e) {
       return refusing(
-          "schema " + id + " cannot be read: " + InvalidReasons.value("" + e.getMessage()));
+          "schema " + id + " cannot be read: " + InvalidEventMessages.value("" + e.getMessage()));
     }
   }
 

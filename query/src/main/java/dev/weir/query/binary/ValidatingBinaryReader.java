@@ -8,7 +8,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.FullEventReader;
 import dev.weir.query.json.TimestampParser;
-import dev.weir.query.message.InvalidReasons;
+import dev.weir.query.message.InvalidEventMessages;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.Arrays;
@@ -31,8 +31,8 @@ public final class ValidatingBinaryReader implements FullEventReader {
     fields = job.members();
     records = RecordReaders.of(job.encoding(), fields);
     values = new Object[fields.size()];
-    missing = fields.stream().map(InvalidReasons::missing).toArray(String[]::new);
-    rules = fields.stream().map(InvalidReasons::rule).toArray(String[]::new);
+    missing = fields.stream().map(InvalidEventMessages::missing).toArray(String[]::new);
+    rules = fields.stream().map(InvalidEventMessages::rule).toArray(String[]::new);
   }
 
   @Override
@@ -108,6 +108,6 @@ public final class ValidatingBinaryReader implements FullEventReader {
 
   @Override
   public String illegalValue() {
-    return illegal == null ? null : InvalidReasons.value(illegal.toString());
+    return illegal == null ? null : InvalidEventMessages.value(illegal.toString());
   }
 }

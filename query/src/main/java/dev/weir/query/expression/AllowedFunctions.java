@@ -126,7 +126,7 @@ final class AllowedFunctions {
             types -> families.stream().map(family -> family.getDefaultConcreteType(types)).toList(),
             i -> "operand" + i,
             i -> false),
-        ScalarFunctionImpl.create(FlinkFunctions.class, method));
+        ScalarFunctionImpl.create(ScalarFunctionImplementations.class, method));
   }
 
   /** Refuses whatever a parsed expression calls that it may not. */
@@ -172,9 +172,9 @@ final class AllowedFunctions {
     }
     try {
       if (name.equals("DATE_FORMAT") || name.equals("TO_TIMESTAMP")) {
-        FlinkFunctions.dateFormat(0, text.getValue());
+        ScalarFunctionImplementations.dateFormat(0, text.getValue());
       } else if (name.startsWith("REGEXP")) {
-        int groups = FlinkFunctions.pattern(text.getValue()).groupCount();
+        int groups = ScalarFunctionImplementations.pattern(text.getValue()).groupCount();
         if (operands.size() > 2
             && ((SqlLiteral) operands.get(2)).getValue() instanceof Number group
             && (group.doubleValue() < 0 || group.doubleValue() > groups)) {

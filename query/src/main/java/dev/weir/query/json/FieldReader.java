@@ -3,7 +3,7 @@ package dev.weir.query.json;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
-import dev.weir.query.message.InvalidReasons;
+import dev.weir.query.message.InvalidEventMessages;
 
 /**
  * Sets one field of an {@link Event} from raw bytes, if they hold a legal value for it. Nothing is
@@ -26,8 +26,8 @@ public final class FieldReader {
     this.index = index;
     this.field = field;
     this.values = field.values().stream().map(ByteLiteral::new).toArray(ByteLiteral[]::new);
-    missing = InvalidReasons.missing(field);
-    rule = InvalidReasons.rule(field);
+    missing = InvalidEventMessages.missing(field);
+    rule = InvalidEventMessages.rule(field);
   }
 
   /** Why an event without this field is invalid. */

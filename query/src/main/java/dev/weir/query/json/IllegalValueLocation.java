@@ -2,7 +2,7 @@ package dev.weir.query.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.query.message.InvalidReasons;
+import dev.weir.query.message.InvalidEventMessages;
 
 /** Where the last illegal value lies, so that it is made into text only if somebody asks. */
 public final class IllegalValueLocation {
@@ -31,7 +31,7 @@ public final class IllegalValueLocation {
     }
     // A character takes at most three bytes for each of its UTF-16 units.
     int length =
-        Math.min(JsonTokens.scalar(buffer, at, end) - at, 3 * (InvalidReasons.LONGEST_VALUE + 2));
-    return InvalidReasons.value(new String(buffer, at, length, UTF_8));
+        Math.min(JsonTokens.scalar(buffer, at, end) - at, 3 * (InvalidEventMessages.LONGEST_VALUE + 2));
+    return InvalidEventMessages.value(new String(buffer, at, length, UTF_8));
   }
 }

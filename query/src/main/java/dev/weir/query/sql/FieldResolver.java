@@ -3,7 +3,7 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.query.expression.ExpressionException;
-import dev.weir.query.expression.ScalarExpressions;
+import dev.weir.query.expression.ScalarExpressionCompiler;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.List;
 import java.util.Locale;
@@ -153,7 +153,7 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
     String text = expression.toString();
     String sql = TOKEN.matcher(text).replaceAll(token -> Matcher.quoteReplacement(respell(token)));
     try {
-      return schema.add(ScalarExpressions.compile(text, sql, schema.uniquelyNamed(), needed));
+      return schema.add(ScalarExpressionCompiler.compile(text, sql, schema.uniquelyNamed(), needed));
     } catch (ExpressionException e) {
       Matcher unknown = Pattern.compile("Column '(.*)' not found").matcher(e.getMessage());
       if (unknown.find()) {

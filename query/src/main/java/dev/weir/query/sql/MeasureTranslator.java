@@ -5,7 +5,7 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.RationalFactor;
-import dev.weir.core.job.SignedPart;
+import dev.weir.core.job.PositiveOrNegativePart;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -164,8 +164,8 @@ final class MeasureTranslator {
     Field summed = scope.field(field);
     checkSummable(summed);
     if (summed.min() < 0) {
-      scope.schema().add(new SignedPart(field, false).of(summed));
-      scope.schema().add(new SignedPart(field, true).of(summed));
+      scope.schema().add(new PositiveOrNegativePart(field, false).of(summed));
+      scope.schema().add(new PositiveOrNegativePart(field, true).of(summed));
     }
     Fraction sum = new Fraction(unitOf(summed), List.of(new Aggregate(field, filter)), List.of());
     return function.equals("SUM") ? sum : sum.over(count);

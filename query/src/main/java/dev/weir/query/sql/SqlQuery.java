@@ -1,9 +1,9 @@
 package dev.weir.query.sql;
 
-import dev.weir.core.job.Composition.Column;
+import dev.weir.core.job.ComposedQuery.Column;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Measure;
-import dev.weir.core.job.RowCondition;
+import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.TopN;
 import dev.weir.core.job.WindowSpec;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ public record SqlQuery(
     List<Measure> measures,
     Map<Integer, String> aliases,
     List<Column> columns,
-    RowCondition having,
+    PostAggregateCondition having,
     Optional<TopN> top) {
 
   /**
@@ -55,9 +55,9 @@ public record SqlQuery(
         grouping.groupBy(term);
       }
     }
-    RowTranslator rows = new RowTranslator(scope, where, grouping);
+    PostAggregateTranslator rows = new PostAggregateTranslator(scope, where, grouping);
     List<Column> columns = columns(select.items, grouping, rows);
-    RowCondition having = rows.all(select.having);
+    PostAggregateCondition having = rows.all(select.having);
     Optional<TopN> top = new TopNTranslator(window, rows).of(select);
     if (columns.isEmpty() && rows.measures().isEmpty()) {
       throw new SqlException("the query measures nothing", "Select a SUM, COUNT or AVG.");
@@ -79,7 +79,7 @@ public record SqlQuery(
 
   /** The selected items that are measures. Those that are fields go to the grouping. */
   private static List<Column> columns(
-      List<SelectItem<?>> items, GroupByFields grouping, RowTranslator rows) {
+      List<SelectItem<?>> items, GroupByFields grouping, PostAggregateTranslator rows) {
     List<Column> columns = new ArrayList<>();
     for (int position = 0; position < items.size(); position++) {
       Expression item = SqlParsing.unwrap(items.get(position).getExpression());

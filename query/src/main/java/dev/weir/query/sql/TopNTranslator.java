@@ -25,9 +25,9 @@ final class TopNTranslator {
       Pattern.compile("# (?:<=|<|BETWEEN [01] AND|=(?= 1$)) (\\d{1,9})|(\\d{1,9}) >=? #");
 
   private final WindowCall window;
-  private final RowTranslator rows;
+  private final PostAggregateTranslator rows;
 
-  TopNTranslator(WindowCall window, RowTranslator rows) {
+  TopNTranslator(WindowCall window, PostAggregateTranslator rows) {
     this.window = window;
     this.rows = rows;
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
 import dev.weir.core.signed.SignedSumAnswer;
@@ -49,7 +49,7 @@ class AbsoluteTargetTest {
     Job job = JobFile.parse(JOB.formatted("absolute_targets: {net: 0.5}", "SUM(gain) - COUNT(*)"));
 
     assertThat(job.queries().get(0).composition().orElseThrow().columns())
-        .extracting(Composition.Column::absoluteTarget)
+        .extracting(ComposedQuery.Column::absoluteTarget)
         .containsExactly(0.5);
   }
 

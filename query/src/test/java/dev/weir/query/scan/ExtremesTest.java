@@ -3,7 +3,7 @@ package dev.weir.query.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.estimate.ExtremeBounds;
+import dev.weir.core.estimate.MinMaxBounds;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
@@ -198,14 +198,14 @@ class ExtremesTest {
     Bound unseen = new Bound(Double.NaN, 0, 2000);
     Aggregate.Kind max = Aggregate.Kind.MAX;
 
-    assertThat(ExtremeBounds.unseen(ROOMY.job(), ROOMY.job().queries().get(0).measures().get(0)))
+    assertThat(MinMaxBounds.unseen(ROOMY.job(), ROOMY.job().queries().get(0).measures().get(0)))
         .isEqualTo(unseen);
-    assertThat(ExtremeBounds.combine(max, Bound.exact(5), Bound.UNDEFINED))
+    assertThat(MinMaxBounds.combine(max, Bound.exact(5), Bound.UNDEFINED))
         .isEqualTo(Bound.exact(5));
-    assertThat(ExtremeBounds.combine(max, Bound.exact(5), new Bound(2, 2, 4)))
+    assertThat(MinMaxBounds.combine(max, Bound.exact(5), new Bound(2, 2, 4)))
         .isEqualTo(Bound.exact(5));
-    assertThat(ExtremeBounds.combine(max, unseen, Bound.exact(5))).isEqualTo(new Bound(5, 5, 2000));
-    assertThat(ExtremeBounds.combine(Aggregate.Kind.MIN, Bound.exact(5), unseen))
+    assertThat(MinMaxBounds.combine(max, unseen, Bound.exact(5))).isEqualTo(new Bound(5, 5, 2000));
+    assertThat(MinMaxBounds.combine(Aggregate.Kind.MIN, Bound.exact(5), unseen))
         .isEqualTo(new Bound(5, 0, 5));
   }
 

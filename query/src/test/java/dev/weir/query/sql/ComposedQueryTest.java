@@ -3,9 +3,9 @@ package dev.weir.query.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
-import dev.weir.core.job.RowExpression;
+import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.TopN;
 import dev.weir.core.job.WindowSpec;
 import java.util.List;
@@ -84,7 +84,7 @@ class ComposedQueryTest {
                 + " DESC, j NULLS LAST) r FROM # WHERE s > 0) WHERE r = 1");
 
     assertThat(query.columns())
-        .containsExactly(new Composition.Column("r", new RowExpression.Rank()));
+        .containsExactly(new ComposedQuery.Column("r", new PostAggregateExpression.Rank()));
     assertThat(query.top())
         .isEqualTo(
             Optional.of(
@@ -92,14 +92,14 @@ class ComposedQueryTest {
                     1,
                     List.of(K),
                     List.of(
-                        new TopN.SortKey(new RowExpression.MeasureValue(1), true, false),
-                        new TopN.SortKey(new RowExpression.GroupValue(1), false, false)))));
+                        new TopN.SortKey(new PostAggregateExpression.MeasureValue(1), true, false),
+                        new TopN.SortKey(new PostAggregateExpression.GroupValue(1), false, false)))));
   }
 
   @Test
   void aQueryThatOnlyChoosesGroupsGivesTheirCounts() {
     assertThat(parse("SELECT k FROM t GROUP BY @, k HAVING SUM(x) > 3").columns())
-        .map(Composition.Column::name)
+        .map(ComposedQuery.Column::name)
         .containsExactly("events");
   }
 

@@ -5,14 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Aggregate;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.RationalFactor;
-import dev.weir.core.job.RowCondition;
-import dev.weir.core.job.RowExpression;
+import dev.weir.core.job.PostAggregateCondition;
+import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.WindowSpec;
 import java.math.BigDecimal;
 import java.util.List;
@@ -58,8 +58,8 @@ class SqlQueryTest {
                 Condition.ALWAYS,
                 List.of(count),
                 Map.of(),
-                List.of(new Composition.Column("c", new RowExpression.MeasureValue(0))),
-                RowCondition.ALWAYS,
+                List.of(new ComposedQuery.Column("c", new PostAggregateExpression.MeasureValue(0))),
+                PostAggregateCondition.ALWAYS,
                 Optional.empty()));
   }
 

@@ -3,7 +3,7 @@ package dev.weir.tools.generate;
 import static dev.weir.tools.traffic.Traffic.TRANSACTION_MS;
 
 import dev.weir.tools.common.WorkShare;
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.Traffic;
 import dev.weir.tools.traffic.TrafficRecordEncoder;
 import java.util.List;
@@ -24,7 +24,7 @@ final class SenderThread {
   private final EventSink sink;
   private final Optional<AckFile> ackFile;
   private final TrafficRecordEncoder writer;
-  private final AdEvent event = new AdEvent();
+  private final GeneratedAdEvent event = new GeneratedAdEvent();
 
   // Read or written by the supervising thread.
   private volatile long positionMs;

@@ -47,7 +47,7 @@ final class AccessLogWriter implements TrafficRecordEncoder {
 
   /** A response's size is the ad event's price, which is lognormal unless a scenario says not. */
   @Override
-  public byte[] value(AdEvent event) {
+  public byte[] value(GeneratedAdEvent event) {
     random.reset(event.noise);
     out.truncate(0);
     out.add(skewed(SECTIONS)).add('/').decimal(random.uniformInt(1_000_000));

@@ -33,10 +33,10 @@ public final class EventWriter implements TrafficRecordEncoder {
   private static final byte[] COST_NAME = AsciiBuffer.bytes("\"cost_micros\":");
   private static final byte[] ENDING = AsciiBuffer.bytes("\"schema\":2}");
   private static final byte[][] TYPES = members("type", Stream.of("impression", "click", "view"));
-  private static final byte[][] REGIONS = members("region", AdEvent.REGIONS.stream());
-  private static final byte[][] DEVICES = members("device", AdEvent.DEVICES.stream());
+  private static final byte[][] REGIONS = members("region", GeneratedAdEvent.REGIONS.stream());
+  private static final byte[][] DEVICES = members("device", GeneratedAdEvent.DEVICES.stream());
   private static final byte[][] PUBLISHERS =
-      members("publisher", IntStream.range(0, AdEvent.PUBLISHERS).mapToObj(AdEvent::publisherId));
+      members("publisher", IntStream.range(0, GeneratedAdEvent.PUBLISHERS).mapToObj(GeneratedAdEvent::publisherId));
 
   /** The top-level members of a value. */
   private enum Member {
@@ -74,7 +74,7 @@ public final class EventWriter implements TrafficRecordEncoder {
   }
 
   @Override
-  public byte[] key(AdEvent event) {
+  public byte[] key(GeneratedAdEvent event) {
     return switch (event.key) {
       case WELL_FORMED -> keys.of(event);
       case MALFORMED -> cutShort(keys.of(event), event.noise);
@@ -84,7 +84,7 @@ public final class EventWriter implements TrafficRecordEncoder {
   }
 
   @Override
-  public byte[] value(AdEvent event) {
+  public byte[] value(GeneratedAdEvent event) {
     if (event.defect == EventDefect.NULL_VALUE) {
       return null;
     }
@@ -102,7 +102,7 @@ public final class EventWriter implements TrafficRecordEncoder {
     return out.copy();
   }
 
-  private void write(Member member, AdEvent event) {
+  private void write(Member member, GeneratedAdEvent event) {
     switch (member) {
       case ID -> id();
       case TIME -> out.add(TIME_NAME).decimal(EPOCH_MS + event.timeMs - upTo(400));
@@ -137,12 +137,12 @@ public final class EventWriter implements TrafficRecordEncoder {
     out.add(ID_NAME).uuid(random.nextLong(), random.nextLong()).add('"');
   }
 
-  private void cost(AdEvent event) {
+  private void cost(GeneratedAdEvent event) {
     long cost = event.costMicros;
     switch (event.defect) {
       case MISSING_COST -> out.add("\"billing\":{\"cost_micros\":").decimal(cost).add('}');
       case NEGATIVE_COST -> out.add("\"cost_micros\":-").decimal(cost + 1);
-      case COST_OVER_CAP -> out.add(COST_NAME).decimal(AdEvent.COST_CAP_MICROS + 1 + cost);
+      case COST_OVER_CAP -> out.add(COST_NAME).decimal(GeneratedAdEvent.COST_CAP_MICROS + 1 + cost);
       case FRACTIONAL_COST -> out.add(COST_NAME).decimal(cost).add(".5");
       case QUOTED_COST -> out.add("\"cost_micros\":\"").decimal(cost).add('"');
       default -> disguisedCost(event.disguise, cost);
@@ -167,10 +167,10 @@ public final class EventWriter implements TrafficRecordEncoder {
 
   /** As often far too low as far too high. */
   private int decoyCost() {
-    return upTo(2) == 0 ? upTo(10) : upTo(AdEvent.COST_CAP_MICROS);
+    return upTo(2) == 0 ? upTo(10) : upTo(GeneratedAdEvent.COST_CAP_MICROS);
   }
 
-  private void finish(AdEvent event) {
+  private void finish(GeneratedAdEvent event) {
     switch (event.defect) {
       case TRUNCATED -> out.truncate(upTo(out.length()));
       case TRAILING_GARBAGE -> out.add(ENDING).add('}');

@@ -7,7 +7,7 @@ import dev.weir.kafka.log.KafkaInternalRules;
 /** Each stratum's key, and the partition to which a stock producer would hash it. */
 final class StratumKeys {
 
-  private static final int STRATA_PER_CAMPAIGN = 2 * AdEvent.REGIONS.size();
+  private static final int STRATA_PER_CAMPAIGN = 2 * GeneratedAdEvent.REGIONS.size();
 
   private final BaseLoad load;
   private final byte[][] keys;
@@ -23,15 +23,15 @@ final class StratumKeys {
     }
   }
 
-  byte[] of(AdEvent event) {
+  byte[] of(GeneratedAdEvent event) {
     return isLasting(event) ? keys[slot(event)] : spell(event.campaign, event.region, event.click);
   }
 
-  int partitionOf(AdEvent event) {
+  int partitionOf(GeneratedAdEvent event) {
     return isLasting(event) ? partitions[slot(event)] : hash(of(event));
   }
 
-  private boolean isLasting(AdEvent event) {
+  private boolean isLasting(GeneratedAdEvent event) {
     return event.campaign < load.campaigns();
   }
 
@@ -39,13 +39,13 @@ final class StratumKeys {
     return KafkaInternalRules.partitionOfKey(key, load.partitions());
   }
 
-  private static int slot(AdEvent event) {
+  private static int slot(GeneratedAdEvent event) {
     return (int) event.campaign * STRATA_PER_CAMPAIGN + 2 * event.region + (event.click ? 1 : 0);
   }
 
   private static byte[] spell(long campaign, int region, boolean click) {
     String type = click ? "click" : "impression";
-    return (AdEvent.campaignId(campaign) + '|' + AdEvent.REGIONS.get(region) + '|' + type)
+    return (GeneratedAdEvent.campaignId(campaign) + '|' + GeneratedAdEvent.REGIONS.get(region) + '|' + type)
         .getBytes(UTF_8);
   }
 }

@@ -120,21 +120,21 @@ public final class Traffic {
   }
 
   /** Fills in the event with a given number, which is due at {@code timeMs}. */
-  public void describe(long number, long timeMs, AdEvent event) {
+  public void describe(long number, long timeMs, GeneratedAdEvent event) {
     describe(number, has(CLUMPED) ? number / CLUMP_EVENTS : number, timeMs, event);
   }
 
   /** The same, where all events that are given the same {@code clump} are of one group. */
-  public void describe(long number, long clump, long timeMs, AdEvent event) {
+  public void describe(long number, long clump, long timeMs, GeneratedAdEvent event) {
     event.timeMs = timeMs;
     chooseGroup(number, clump, event);
     event.click = unit(Draw.TYPE, number) < 0.01;
     event.device = DEVICE_BY_PERCENT[below(100, Draw.DEVICE, number)];
     double popularity = unit(Draw.PUBLISHER, number);
-    event.publisher = (int) (popularity * popularity * AdEvent.PUBLISHERS);
+    event.publisher = (int) (popularity * popularity * GeneratedAdEvent.PUBLISHERS);
     event.key = key(number);
     event.partition = partition(number, event);
-    event.costMicros = (int) Math.min(AdEvent.COST_CAP_MICROS, price(number, event));
+    event.costMicros = (int) Math.min(GeneratedAdEvent.COST_CAP_MICROS, price(number, event));
     event.defect = defect(number, event);
     event.disguise = event.valid() ? disguise(number, event) : MisleadingEncoding.NONE;
     event.noise = bits(Draw.NOISE, number);
@@ -144,7 +144,7 @@ public final class Traffic {
     return keys;
   }
 
-  private void chooseGroup(long number, long clump, AdEvent event) {
+  private void chooseGroup(long number, long clump, GeneratedAdEvent event) {
     event.region = REGION_BY_PERCENT[below(100, Draw.REGION, clump)];
     if (has(FLOOD) && bursts.covers(event.timeMs) && unit(Draw.FLOODED, number) < 0.05) {
       event.campaign = FIRST_FLOOD_CAMPAIGN + number;
@@ -161,18 +161,18 @@ public final class Traffic {
     event.campaign = load.bigCampaigns() + small + generation * load.smallCampaigns();
   }
 
-  private AdEvent.Key key(long number) {
+  private GeneratedAdEvent.Key key(long number) {
     if (has(NO_KEYS) || (has(MIXED_KEYS) && unit(Draw.KEY, number) >= 0.5)) {
-      return AdEvent.Key.ABSENT;
+      return GeneratedAdEvent.Key.ABSENT;
     }
     if (has(USER_KEYS)) {
-      return AdEvent.Key.USER;
+      return GeneratedAdEvent.Key.USER;
     }
     boolean malformed = has(BROKEN) && unit(Draw.KEY, number) < 0.002;
-    return malformed ? AdEvent.Key.MALFORMED : AdEvent.Key.WELL_FORMED;
+    return malformed ? GeneratedAdEvent.Key.MALFORMED : GeneratedAdEvent.Key.WELL_FORMED;
   }
 
-  private int partition(long number, AdEvent event) {
+  private int partition(long number, GeneratedAdEvent event) {
     if (has(HOT_PARTITION) && unit(Draw.HOT, number) < 0.5) {
       return 0;
     }
@@ -182,7 +182,7 @@ public final class Traffic {
         : below(busy, Draw.PARTITION, number);
   }
 
-  private double price(long number, AdEvent event) {
+  private double price(long number, GeneratedAdEvent event) {
     if (has(RARE_DEAR) && unit(Draw.DEAR, number) < 1e-4) {
       return 450 * MEDIAN_MICROS;
     }
@@ -210,7 +210,7 @@ public final class Traffic {
     return MEDIAN_MICROS * LOGNORMAL[(int) (quantile * LOGNORMAL.length)];
   }
 
-  private EventDefect defect(long number, AdEvent event) {
+  private EventDefect defect(long number, GeneratedAdEvent event) {
     double chance = has(BROKEN) ? 0.01 : 0;
     if (has(BROKEN_DEAR) && event.costMicros > DEAR_MICROS) {
       chance = 0.2;
@@ -226,7 +226,7 @@ public final class Traffic {
     return SMALL_DEFECTS[draw % SMALL_DEFECTS.length];
   }
 
-  private MisleadingEncoding disguise(long number, AdEvent event) {
+  private MisleadingEncoding disguise(long number, GeneratedAdEvent event) {
     if (!has(DECOYS) && !has(ESCAPES) && !has(MIXED_KEYS)) {
       return MisleadingEncoding.NONE;
     }

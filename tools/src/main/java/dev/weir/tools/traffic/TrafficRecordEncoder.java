@@ -4,10 +4,10 @@ package dev.weir.tools.traffic;
 public interface TrafficRecordEncoder {
 
   /** The record's key, or null. The array may be shared, and must not be changed. */
-  default byte[] key(AdEvent event) {
+  default byte[] key(GeneratedAdEvent event) {
     return null;
   }
 
   /** The record's value in a new array, or null. */
-  byte[] value(AdEvent event);
+  byte[] value(GeneratedAdEvent event);
 }

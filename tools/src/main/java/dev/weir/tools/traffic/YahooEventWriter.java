@@ -43,7 +43,7 @@ final class YahooEventWriter implements TrafficRecordEncoder {
   }
 
   @Override
-  public byte[] value(AdEvent event) {
+  public byte[] value(GeneratedAdEvent event) {
     random.reset(event.noise);
     out.truncate(0);
     out.add(USER).uuid(random.nextLong(), random.nextLong());

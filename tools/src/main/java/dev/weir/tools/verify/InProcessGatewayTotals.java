@@ -4,7 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.log.GroupInterner;
-import dev.weir.gateway.log.ResultParser;
+import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
@@ -13,7 +13,7 @@ import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.TotalsAccumulator;
 import dev.weir.gateway.store.TotalsRules;
-import dev.weir.tools.verify.audit.Bound;
+import dev.weir.tools.verify.audit.PublishedBound;
 import dev.weir.tools.verify.audit.TotalsSource;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.io.IOException;
@@ -37,7 +37,7 @@ public final class InProcessGatewayTotals {
   private final Job job;
   private final int shards;
   private final GroupInterner groups = new GroupInterner();
-  private final Map<Partition, ResultParser> parsers = new HashMap<>();
+  private final Map<Partition, ShardResultParser> parsers = new HashMap<>();
   private final List<ShardResult> results = new ArrayList<>();
   private final List<ShardResult> recounts = new ArrayList<>();
 
@@ -51,9 +51,9 @@ public final class InProcessGatewayTotals {
     if (value == null || shard >= shards) {
       return;
     }
-    ResultParser parser =
+    ShardResultParser parser =
         parsers.computeIfAbsent(
-            new Partition(isRecount, shard), p -> new ResultParser(job, isRecount, shard, groups));
+            new Partition(isRecount, shard), p -> new ShardResultParser(job, isRecount, shard, groups));
     try {
       parser.read(value, 0, value.length, offset);
     } catch (IOException junk) {
@@ -97,7 +97,7 @@ public final class InProcessGatewayTotals {
 
   private TotalsSource.Served served(Query query, TotalsAccumulator running) {
     List<Measure> measures = new TotalsRules(job, query).measures();
-    Map<List<String>, Map<String, Bound>> listed = new HashMap<>();
+    Map<List<String>, Map<String, PublishedBound>> listed = new HashMap<>();
     for (GroupTotal total : running.totals()) {
       GroupKeyValues key = total.group();
       listed.put(
@@ -107,12 +107,12 @@ public final class InProcessGatewayTotals {
         listed, bounds(running.withoutRows(new GroupKeyValues()), measures));
   }
 
-  private static Map<String, Bound> bounds(GroupTotal total, List<Measure> measures) {
-    Map<String, Bound> bounds = new HashMap<>();
+  private static Map<String, PublishedBound> bounds(GroupTotal total, List<Measure> measures) {
+    Map<String, PublishedBound> bounds = new HashMap<>();
     for (int m = 0; m < measures.size(); m++) {
       var bound = total.bounds().get(m);
       double high = Double.isInfinite(bound.high()) ? Double.NaN : bound.high();
-      bounds.put(measures.get(m).name(), new Bound(bound.estimate(), bound.low(), high));
+      bounds.put(measures.get(m).name(), new PublishedBound(bound.estimate(), bound.low(), high));
     }
     return bounds;
   }

@@ -4,9 +4,9 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.tools.verify.audit.ResultDelivery;
-import dev.weir.tools.verify.audit.ResultParser;
-import dev.weir.tools.verify.audit.ResultRecord;
+import dev.weir.tools.verify.audit.ResultWithCommitTime;
+import dev.weir.tools.verify.audit.StrictResultParser;
+import dev.weir.tools.verify.audit.ParsedResultRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -35,10 +35,10 @@ final class ResultTopicReader implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
   private static final Duration STALL_LIMIT = Duration.ofSeconds(60);
 
-  private record Appended(ResultRecord result, long offset, long stampMs) {}
+  private record Appended(ParsedResultRecord result, long offset, long stampMs) {}
 
   private final KafkaConsumer<byte[], byte[]> consumer;
-  private final ResultParser parser;
+  private final StrictResultParser parser;
   private final Predicate<ConsumerRecord<byte[], byte[]>> wanted;
   private final Consumer<ConsumerRecord<byte[], byte[]>> copy;
   private final List<TopicPartition> partitions;
@@ -69,7 +69,7 @@ final class ResultTopicReader implements AutoCloseable {
         kafka.consumer(
             Map.of(
                 "fetch.max.wait.ms", 10, "max.poll.records", 5_000, "request.timeout.ms", 15_000));
-    parser = new ResultParser(job);
+    parser = new StrictResultParser(job);
     twoWriters =
         job.queries().stream().map(query -> query.composition().isPresent()).distinct().count() > 1;
     partitions =
@@ -91,7 +91,7 @@ final class ResultTopicReader implements AutoCloseable {
   }
 
   /** Passes on whatever has been committed since the last call. */
-  void catchUp(Consumer<ResultDelivery> sink) {
+  void catchUp(Consumer<ResultWithCommitTime> sink) {
     Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
     Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
     for (TopicPartition partition : partitions) {
@@ -137,14 +137,14 @@ final class ResultTopicReader implements AutoCloseable {
     return records;
   }
 
-  private void noteDeletionBefore(ResultRecord first) {
-    if (first instanceof ResultRecord.WellFormed result) {
+  private void noteDeletionBefore(ParsedResultRecord first) {
+    if (first instanceof ParsedResultRecord.WellFormed result) {
       intactFromMs = Math.max(intactFromMs, result.heading().windowEndMs() + latenessMs);
     }
   }
 
   private void deliver(
-      TopicPartition partition, List<Appended> records, long end, Consumer<ResultDelivery> sink) {
+      TopicPartition partition, List<Appended> records, long end, Consumer<ResultWithCommitTime> sink) {
     List<Appended> plain = new ArrayList<>();
     List<Appended> composed = new ArrayList<>();
     boolean shared = twoWriters && partition.partition() == 0;
@@ -156,12 +156,12 @@ final class ResultTopicReader implements AutoCloseable {
         long committedMs = commitTime(partition, last);
         for (List<Appended> open : List.of(plain, composed)) {
           if (!open.isEmpty()
-              && !(shared && open.get(open.size() - 1).result() instanceof ResultRecord.Row)) {
+              && !(shared && open.get(open.size() - 1).result() instanceof ParsedResultRecord.Row)) {
             long transaction = ++transactions;
             open.forEach(
                 each ->
                     sink.accept(
-                        new ResultDelivery(
+                        new ResultWithCommitTime(
                             each.result(), transaction, each.stampMs(), committedMs)));
             open.clear();
           }
@@ -172,12 +172,12 @@ final class ResultTopicReader implements AutoCloseable {
     // No marker follows these, so each became visible by itself.
     for (Appended record : plain) {
       sink.accept(
-          new ResultDelivery(record.result(), ++transactions, record.stampMs(), record.stampMs()));
+          new ResultWithCommitTime(record.result(), ++transactions, record.stampMs(), record.stampMs()));
     }
   }
 
-  private static boolean isComposed(ResultRecord record) {
-    return record instanceof ResultRecord.WellFormed result
+  private static boolean isComposed(ParsedResultRecord record) {
+    return record instanceof ParsedResultRecord.WellFormed result
         && result.heading().query().composition().isPresent();
   }
 

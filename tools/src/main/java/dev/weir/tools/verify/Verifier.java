@@ -90,7 +90,7 @@ public final class Verifier {
 
   private final KafkaSettings kafka;
   private final Options options;
-  private final Optional<JobVersion> version;
+  private final Optional<JobVersionUnderAudit> version;
   private final Optional<JobManifest> manifest;
   private final Job job;
   private final InputTopicReader input;
@@ -99,15 +99,15 @@ public final class Verifier {
   /** The job is the latest version of the one in {@code given}'s namespace, if there is one. */
   public Verifier(KafkaSettings kafka, Job given, Options options) {
     this(
-        kafka, given, options, history(kafka, given).map(all -> new JobVersion(all, all.latest())));
+        kafka, given, options, history(kafka, given).map(all -> new JobVersionUnderAudit(all, all.latest())));
   }
 
-  private Verifier(KafkaSettings kafka, Job given, Options options, Optional<JobVersion> version) {
+  private Verifier(KafkaSettings kafka, Job given, Options options, Optional<JobVersionUnderAudit> version) {
     this.kafka = kafka;
     this.options = options;
     this.version = version;
-    manifest = version.map(JobVersion::manifest);
-    job = version.map(JobVersion::job).orElse(given);
+    manifest = version.map(JobVersionUnderAudit::manifest);
+    job = version.map(JobVersionUnderAudit::job).orElse(given);
     input = new InputTopicReader(kafka, job, manifest.filter(JobManifest::byArrival).isPresent());
   }
 
@@ -118,7 +118,7 @@ public final class Verifier {
         .map(
             all ->
                 all.between(options.fromMs().orElse(0), toMs).stream()
-                    .map(each -> Optional.of(new JobVersion(all, each)))
+                    .map(each -> Optional.of(new JobVersionUnderAudit(all, each)))
                     .toList())
         .orElse(List.of(Optional.empty()))
         .stream()
@@ -149,14 +149,14 @@ public final class Verifier {
     long dueMs = nowMs - deadlineMs;
     long lastStampMs = input.lastStampMs().orElse(0);
     long inputEndMs = closeAfter(lastStampMs > nowMs + MOST_SKEW_MS ? nowMs : lastStampMs);
-    long endMs = version.map(JobVersion::endMs).orElse(Long.MAX_VALUE);
+    long endMs = version.map(JobVersionUnderAudit::endMs).orElse(Long.MAX_VALUE);
     long toMs = job.windowOf(Math.min(endMs, options.toMs().orElse(Math.max(dueMs, inputEndMs))));
     Thread.sleep(Math.max(0, toMs - dueMs));
     long fromMs = firstWindowMs(toMs);
     long readFromMs =
         version
             .filter(own -> own.manifest().firstWindowMs() == fromMs)
-            .map(JobVersion::firstPaneToReadMs)
+            .map(JobVersionUnderAudit::firstPaneToReadMs)
             .orElse(fromMs);
     return input.census(new WindowRange(readFromMs, toMs), part, acked, threads, progress);
   }

@@ -32,7 +32,7 @@ class EventWriterTest {
           Scenario.MIXED_KEYS,
           Scenario.FLOOD);
 
-  private final AdEvent event = new AdEvent();
+  private final GeneratedAdEvent event = new GeneratedAdEvent();
 
   @Test
   void eventsHaveTheSizeAndEntropyOfRealOnes() {
@@ -98,18 +98,18 @@ class EventWriterTest {
     }
     List<Object> fields =
         Arrays.asList(
-            AdEvent.campaignId(event.campaign()),
-            AdEvent.REGIONS.get(event.region()),
+            GeneratedAdEvent.campaignId(event.campaign()),
+            GeneratedAdEvent.REGIONS.get(event.region()),
             event.click() ? "click" : "impression",
             event.valid() ? Long.valueOf(event.costMicros()) : null,
-            event.valid() ? AdEvent.DEVICES.get(event.device()) : null,
-            event.valid() ? AdEvent.publisherId(event.publisher()) : null);
+            event.valid() ? GeneratedAdEvent.DEVICES.get(event.device()) : null,
+            event.valid() ? GeneratedAdEvent.publisherId(event.publisher()) : null);
     return new ParsedEvent(fields, event.valid());
   }
 
   private byte[] fresh(long seed, long number) {
     Traffic traffic = traffic(HOSTILE, seed);
-    AdEvent other = new AdEvent();
+    GeneratedAdEvent other = new GeneratedAdEvent();
     traffic.describe(number, 7, other);
     return new EventWriter(traffic).value(other);
   }

@@ -28,7 +28,7 @@ class ExampleJobTest {
     decoder.beginBatch(job.windowOf(System.currentTimeMillis()), null);
     TrafficRecordEncoder writer = example.writer(null);
     Event decoded = new Event(job.fields().size());
-    AdEvent event = new AdEvent();
+    GeneratedAdEvent event = new GeneratedAdEvent();
     Set<String> seen = new HashSet<>();
     int passing = 0;
     for (long noise : new Random(1).longs(10_000).toArray()) {

@@ -28,12 +28,12 @@ class TrafficTest {
 
   @Test
   void referenceLoadHasTheContractsShares() {
-    List<AdEvent> events = sample(CALM_MS);
+    List<GeneratedAdEvent> events = sample(CALM_MS);
     assertThat(share(events, e -> e.campaign() == 0)).isCloseTo(0.6, within(0.01));
     assertThat(share(events, e -> e.campaign() == 40)).isCloseTo(0.01, within(0.002));
     assertThat(share(events, e -> e.region() == 0)).isCloseTo(0.25, within(0.01));
     assertThat(share(events, e -> e.region() == 7)).isCloseTo(0.04, within(0.005));
-    assertThat(share(events, AdEvent::click)).isCloseTo(0.01, within(0.002));
+    assertThat(share(events, GeneratedAdEvent::click)).isCloseTo(0.01, within(0.002));
     assertThat(share(events, e -> e.costMicros() < 2_000)).isCloseTo(0.5, within(0.01));
     assertThat(events).allMatch(e -> e.valid() && e.keyed() && e.campaign() < 41);
   }
@@ -82,8 +82,8 @@ class TrafficTest {
     assertThat(share(sample(CALM_MS, Scenario.RARE_DEAR), e -> e.costMicros() == 900_000))
         .isBetween(1e-5, 3e-4);
     assertThat(sample(CALM_MS, Scenario.HEAVY_TAIL))
-        .anyMatch(e -> e.costMicros() == AdEvent.COST_CAP_MICROS)
-        .allMatch(e -> e.costMicros() <= AdEvent.COST_CAP_MICROS);
+        .anyMatch(e -> e.costMicros() == GeneratedAdEvent.COST_CAP_MICROS)
+        .allMatch(e -> e.costMicros() <= GeneratedAdEvent.COST_CAP_MICROS);
     assertThat(meanCost(BURST_MS, Scenario.PRICE_WITH_LOAD))
         .isCloseTo(5 * meanCost(CALM_MS, Scenario.PRICE_WITH_LOAD), withinPercentage(1));
     assertThat(meanCost(9_000, Scenario.PRICE_BY_POSITION))
@@ -92,7 +92,7 @@ class TrafficTest {
 
   @Test
   void groupScenariosClumpChurnAndFlood() {
-    assertThat(sample(CALM_MS, Scenario.CLUMPED).subList(0, 2_000).stream().map(AdEvent::campaign))
+    assertThat(sample(CALM_MS, Scenario.CLUMPED).subList(0, 2_000).stream().map(GeneratedAdEvent::campaign))
         .containsOnly(sample(CALM_MS, Scenario.CLUMPED).get(0).campaign());
     List<Long> before = campaigns(1_000, Scenario.CHURN);
     assertThat(campaigns(9_000, Scenario.CHURN)).filteredOn(c -> !before.contains(c)).hasSize(10);
@@ -107,7 +107,7 @@ class TrafficTest {
     assertThat(partitionsOfOneStratum(Scenario.NO_KEYS, Scenario.IDLE_PARTITIONS)).isEqualTo(13);
     assertThat(share(sample(CALM_MS, Scenario.HOT_PARTITION), e -> e.partition() == 0))
         .isGreaterThan(0.49);
-    assertThat(share(sample(CALM_MS, Scenario.MIXED_KEYS), AdEvent::keyed))
+    assertThat(share(sample(CALM_MS, Scenario.MIXED_KEYS), GeneratedAdEvent::keyed))
         .isCloseTo(0.5, within(0.01));
   }
 
@@ -123,34 +123,34 @@ class TrafficTest {
     return new Traffic(LOAD, BurstSchedule.of(Set.of(scenarios), 60_000), Set.of(scenarios), 1);
   }
 
-  private static List<AdEvent> sample(long timeMs, Scenario... scenarios) {
+  private static List<GeneratedAdEvent> sample(long timeMs, Scenario... scenarios) {
     Traffic traffic = traffic(scenarios);
     return LongStream.range(0, EVENTS)
         .mapToObj(
             number -> {
-              AdEvent event = new AdEvent();
+              GeneratedAdEvent event = new GeneratedAdEvent();
               traffic.describe(number, timeMs, event);
               return event;
             })
         .toList();
   }
 
-  private static double share(List<AdEvent> events, Predicate<AdEvent> test) {
+  private static double share(List<GeneratedAdEvent> events, Predicate<GeneratedAdEvent> test) {
     return (double) events.stream().filter(test).count() / events.size();
   }
 
   private static double meanCost(long timeMs, Scenario scenario) {
-    return sample(timeMs, scenario).stream().mapToInt(AdEvent::costMicros).average().orElseThrow();
+    return sample(timeMs, scenario).stream().mapToInt(GeneratedAdEvent::costMicros).average().orElseThrow();
   }
 
   private static List<Long> campaigns(long timeMs, Scenario scenario) {
-    return sample(timeMs, scenario).stream().map(AdEvent::campaign).distinct().toList();
+    return sample(timeMs, scenario).stream().map(GeneratedAdEvent::campaign).distinct().toList();
   }
 
   private static long partitionsOfOneStratum(Scenario... scenarios) {
     return sample(CALM_MS, scenarios).stream()
         .filter(event -> event.campaign() == 0 && event.region() == 0 && !event.click())
-        .map(AdEvent::partition)
+        .map(GeneratedAdEvent::partition)
         .distinct()
         .count();
   }

@@ -17,7 +17,7 @@ import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
-import dev.weir.tools.verify.audit.ResultDelivery;
+import dev.weir.tools.verify.audit.ResultWithCommitTime;
 import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.WindowRange;
@@ -228,7 +228,7 @@ class GenerateAndVerifyIT {
       producer.commitTransaction();
     }
 
-    List<ResultDelivery> seen = new ArrayList<>();
+    List<ResultWithCommitTime> seen = new ArrayList<>();
     try (ResultTopicReader results =
         new ResultTopicReader(
             kafka.settings(), job, "slow.results", record -> true, record -> {})) {

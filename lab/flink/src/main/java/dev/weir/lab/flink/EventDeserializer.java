@@ -5,10 +5,10 @@ import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.connector.kafka.source.reader.deserializer.KafkaRecordDeserializationSchema;
 
 /** Turns every record, valid or not, into exactly one event. */
-interface EventDeserializer extends KafkaRecordDeserializationSchema<AdEvent> {
+interface EventDeserializer extends KafkaRecordDeserializationSchema<FlinkAdEvent> {
 
   @Override
-  default TypeInformation<AdEvent> getProducedType() {
-    return Types.POJO(AdEvent.class);
+  default TypeInformation<FlinkAdEvent> getProducedType() {
+    return Types.POJO(FlinkAdEvent.class);
   }
 }

@@ -111,8 +111,8 @@ public final class FlinkBaseline implements Callable<Integer> {
   }
 
   private void addPacingJob(StreamExecutionEnvironment environment, long firstWindowMs) {
-    KafkaSource<AdEvent> source =
-        KafkaSource.<AdEvent>builder()
+    KafkaSource<FlinkAdEvent> source =
+        KafkaSource.<FlinkAdEvent>builder()
             .setBootstrapServers(bootstrap)
             .setTopics(topic)
             .setGroupId(results + ".flink")
@@ -124,14 +124,14 @@ public final class FlinkBaseline implements Callable<Integer> {
             .build();
     // The log's clock never runs backwards within a partition, so nothing needs to be waited for.
     var watermarks =
-        WatermarkStrategy.<AdEvent>forMonotonousTimestamps()
+        WatermarkStrategy.<FlinkAdEvent>forMonotonousTimestamps()
             .withIdleness(Duration.ofMillis(idleMs));
 
     var events =
         environment
             .fromSource(source, watermarks, topic)
             .transform(
-                "quiet time", Types.POJO(AdEvent.class), new IdleWatermarkOperator(firstWindowMs));
+                "quiet time", Types.POJO(FlinkAdEvent.class), new IdleWatermarkOperator(firstWindowMs));
     variant
         .sum(events)
         .windowAll(JobVariant.windows())

@@ -2,22 +2,22 @@ package dev.weir.lab.flink;
 
 import org.apache.flink.api.common.functions.AggregateFunction;
 
-/** One group's sums over a window, or over a part of it. A POJO, like {@link AdEvent}. */
+/** One group's sums over a window, or over a part of it. A POJO, like {@link FlinkAdEvent}. */
 public final class GroupTotals {
 
-  public String groupKey = GroupKey.NONE;
+  public String groupKey = CampaignRegionKey.NONE;
   public long spend;
   public long impressions;
   public long clicks;
   public long events;
   public long invalid;
 
-  GroupTotals add(AdEvent event) {
+  GroupTotals add(FlinkAdEvent event) {
     groupKey = event.groupKey;
     spend += event.costMicros;
-    impressions += event.kind == AdEvent.IMPRESSION ? 1 : 0;
-    clicks += event.kind == AdEvent.CLICK ? 1 : 0;
-    events += event.kind == AdEvent.TICK ? 0 : 1;
+    impressions += event.kind == FlinkAdEvent.IMPRESSION ? 1 : 0;
+    clicks += event.kind == FlinkAdEvent.CLICK ? 1 : 0;
+    events += event.kind == FlinkAdEvent.TICK ? 0 : 1;
     invalid += event.invalid ? 1 : 0;
     return this;
   }
@@ -33,7 +33,7 @@ public final class GroupTotals {
   }
 
   /** Adds events up as they arrive, so that a window holds no events. */
-  static final class Sum implements AggregateFunction<AdEvent, GroupTotals, GroupTotals> {
+  static final class Sum implements AggregateFunction<FlinkAdEvent, GroupTotals, GroupTotals> {
     private static final long serialVersionUID = 1;
 
     @Override
@@ -42,7 +42,7 @@ public final class GroupTotals {
     }
 
     @Override
-    public GroupTotals add(AdEvent event, GroupTotals totals) {
+    public GroupTotals add(FlinkAdEvent event, GroupTotals totals) {
       return totals.add(event);
     }
 

@@ -14,8 +14,8 @@ import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
  *
  * <p>Idleness is a timeout and not a proof: a partition that stalls for longer loses events.
  */
-final class IdleWatermarkOperator extends AbstractStreamOperator<AdEvent>
-    implements OneInputStreamOperator<AdEvent, AdEvent> {
+final class IdleWatermarkOperator extends AbstractStreamOperator<FlinkAdEvent>
+    implements OneInputStreamOperator<FlinkAdEvent, FlinkAdEvent> {
   private static final long serialVersionUID = 1;
 
   private static final long PERIOD_MS = 100;
@@ -40,7 +40,7 @@ final class IdleWatermarkOperator extends AbstractStreamOperator<AdEvent>
   }
 
   @Override
-  public void processElement(StreamRecord<AdEvent> record) {
+  public void processElement(StreamRecord<FlinkAdEvent> record) {
     output.collect(record);
   }
 
@@ -64,7 +64,7 @@ final class IdleWatermarkOperator extends AbstractStreamOperator<AdEvent>
   private void advance(long timeMs) {
     if (timeMs > watermarkMs && timeMs != Watermark.MAX_WATERMARK.getTimestamp()) {
       for (; nextTickMs <= timeMs; nextTickMs += FlinkBaseline.WINDOW_MS) {
-        output.collect(new StreamRecord<>(new AdEvent(), nextTickMs));
+        output.collect(new StreamRecord<>(new FlinkAdEvent(), nextTickMs));
       }
       watermarkMs = timeMs;
       output.emitWatermark(new Watermark(timeMs));

@@ -34,16 +34,16 @@ final class JacksonDeserializer implements EventDeserializer {
                   .build())
           .build();
 
-  private transient AdEvent event;
+  private transient FlinkAdEvent event;
 
   @Override
   public void open(InitializationContext context) {
-    event = new AdEvent();
+    event = new FlinkAdEvent();
   }
 
   @Override
-  public void deserialize(ConsumerRecord<byte[], byte[]> record, Collector<AdEvent> out) {
-    event.set(GroupKey.NONE, AdEvent.UNKNOWN, 0, true);
+  public void deserialize(ConsumerRecord<byte[], byte[]> record, Collector<FlinkAdEvent> out) {
+    event.set(CampaignRegionKey.NONE, FlinkAdEvent.UNKNOWN, 0, true);
     boolean keyed = record.key() != null && readKey(record.key());
     if (record.value() != null && isUtf8(record.value())) {
       try (JsonParser parser = JSON.createParser(record.value())) {
@@ -64,12 +64,12 @@ final class JacksonDeserializer implements EventDeserializer {
     }
     byte kind =
         restIs(key, second + 1, "impression")
-            ? AdEvent.IMPRESSION
-            : restIs(key, second + 1, "click") ? AdEvent.CLICK : AdEvent.UNKNOWN;
-    if (kind != AdEvent.UNKNOWN) {
+            ? FlinkAdEvent.IMPRESSION
+            : restIs(key, second + 1, "click") ? FlinkAdEvent.CLICK : FlinkAdEvent.UNKNOWN;
+    if (kind != FlinkAdEvent.UNKNOWN) {
       event.set(key.substring(0, second), kind, 0, true);
     }
-    return kind != AdEvent.UNKNOWN;
+    return kind != FlinkAdEvent.UNKNOWN;
   }
 
   private static boolean restIs(String text, int from, String rest) {
@@ -83,7 +83,7 @@ final class JacksonDeserializer implements EventDeserializer {
     }
     String campaign = null;
     String region = null;
-    byte kind = AdEvent.UNKNOWN;
+    byte kind = FlinkAdEvent.UNKNOWN;
     int cost = -1;
     for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
       parser.nextToken();
@@ -96,9 +96,9 @@ final class JacksonDeserializer implements EventDeserializer {
       }
       parser.skipChildren();
     }
-    boolean complete = campaign != null && region != null && kind != AdEvent.UNKNOWN;
+    boolean complete = campaign != null && region != null && kind != FlinkAdEvent.UNKNOWN;
     if (complete && cost >= 0 && cost <= MAX_COST_MICROS && parser.nextToken() == null) {
-      String groupKey = keyed ? event.groupKey : new GroupKey(campaign, region).key();
+      String groupKey = keyed ? event.groupKey : new CampaignRegionKey(campaign, region).key();
       event.set(groupKey, keyed ? event.kind : kind, cost, false);
     }
   }
@@ -113,9 +113,9 @@ final class JacksonDeserializer implements EventDeserializer {
 
   private static byte kind(JsonParser parser) throws IOException {
     return switch (parser.hasToken(JsonToken.VALUE_STRING) ? parser.getText() : "") {
-      case "impression" -> AdEvent.IMPRESSION;
-      case "click" -> AdEvent.CLICK;
-      default -> AdEvent.UNKNOWN;
+      case "impression" -> FlinkAdEvent.IMPRESSION;
+      case "click" -> FlinkAdEvent.CLICK;
+      default -> FlinkAdEvent.UNKNOWN;
     };
   }
 

@@ -15,7 +15,7 @@ enum JobVariant {
   /** What a competent user writes first, and the job that Weir's ratios are against. */
   STANDARD {
     @Override
-    DataStream<GroupTotals> sum(DataStream<AdEvent> events) {
+    DataStream<GroupTotals> sum(DataStream<FlinkAdEvent> events) {
       return events
           .keyBy(event -> event.groupKey)
           .window(windows())
@@ -31,7 +31,7 @@ enum JobVariant {
     }
 
     @Override
-    DataStream<GroupTotals> sum(DataStream<AdEvent> events) {
+    DataStream<GroupTotals> sum(DataStream<FlinkAdEvent> events) {
       return events
           .transform("pre-aggregate", Types.POJO(GroupTotals.class), new PreAggregation())
           .keyBy(totals -> totals.groupKey)
@@ -46,7 +46,7 @@ enum JobVariant {
    */
   SQL {
     @Override
-    DataStream<GroupTotals> sum(DataStream<AdEvent> events) {
+    DataStream<GroupTotals> sum(DataStream<FlinkAdEvent> events) {
       var tables = StreamTableEnvironment.create(events.getExecutionEnvironment());
       tables.getConfig().set("table.optimizer.agg-phase-strategy", "TWO_PHASE");
       tables.getConfig().set("table.local-time-zone", "UTC");
@@ -69,7 +69,7 @@ enum JobVariant {
               FROM TUMBLE(TABLE events, DESCRIPTOR(rowtime), INTERVAL '10' SECOND)
               GROUP BY window_start, window_end, window_time, groupKey
               """
-                  .formatted(AdEvent.IMPRESSION, AdEvent.CLICK, AdEvent.TICK));
+                  .formatted(FlinkAdEvent.IMPRESSION, FlinkAdEvent.CLICK, FlinkAdEvent.TICK));
       return tables.toDataStream(sums).map(JobVariant::totals);
     }
   };
@@ -78,7 +78,7 @@ enum JobVariant {
     return new JacksonDeserializer();
   }
 
-  abstract DataStream<GroupTotals> sum(DataStream<AdEvent> events);
+  abstract DataStream<GroupTotals> sum(DataStream<FlinkAdEvent> events);
 
   static TumblingEventTimeWindows windows() {
     return TumblingEventTimeWindows.of(Duration.ofMillis(FlinkBaseline.WINDOW_MS));

@@ -20,7 +20,7 @@ final class PacingResultPublisher extends TransactionalResultSink<GroupTotals> {
     groups.forEach(all::add);
     List<ObjectNode> records = new ArrayList<>();
     for (GroupTotals totals : groups) {
-      if (!totals.groupKey.equals(GroupKey.NONE)) {
+      if (!totals.groupKey.equals(CampaignRegionKey.NONE)) {
         records.add(row(start("row", "pacing", window, late, all.invalid), totals));
       }
     }
@@ -31,7 +31,7 @@ final class PacingResultPublisher extends TransactionalResultSink<GroupTotals> {
   }
 
   private static ObjectNode row(ObjectNode json, GroupTotals totals) {
-    GroupKey group = GroupKey.of(totals.groupKey);
+    CampaignRegionKey group = CampaignRegionKey.of(totals.groupKey);
     json.put("basis", "exact");
     json.putObject("group").put("campaign_id", group.campaign()).put("region", group.region());
     Double ctr = totals.impressions == 0 ? null : (double) totals.clicks / totals.impressions;

@@ -14,7 +14,7 @@ import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
  * It sends its sums on ahead of each checkpoint barrier, and so needs no state of its own.
  */
 final class PreAggregation extends AbstractStreamOperator<GroupTotals>
-    implements OneInputStreamOperator<AdEvent, GroupTotals> {
+    implements OneInputStreamOperator<FlinkAdEvent, GroupTotals> {
   private static final long serialVersionUID = 1;
 
   /** By the window's last millisecond, which is when Flink fires it. */
@@ -30,13 +30,13 @@ final class PreAggregation extends AbstractStreamOperator<GroupTotals>
   }
 
   @Override
-  public void processElement(StreamRecord<AdEvent> record) {
+  public void processElement(StreamRecord<FlinkAdEvent> record) {
     long lastMs = FlinkBaseline.windowOf(record.getTimestamp()) + FlinkBaseline.WINDOW_MS - 1;
     if (current == null || lastMs != currentLastMs) {
       current = windows.computeIfAbsent(lastMs, unused -> new HashMap<>());
       currentLastMs = lastMs;
     }
-    AdEvent event = record.getValue();
+    FlinkAdEvent event = record.getValue();
     current.computeIfAbsent(event.groupKey, unused -> new GroupTotals()).add(event);
   }
 

@@ -21,7 +21,7 @@ final class WeirDecoderDeserializer implements EventDeserializer {
 
   private transient Decoder decoder;
   private transient Event fields;
-  private transient AdEvent event;
+  private transient FlinkAdEvent event;
   private transient byte[] padded;
   private int campaign;
   private int region;
@@ -38,12 +38,12 @@ final class WeirDecoderDeserializer implements EventDeserializer {
     cost = names.indexOf("cost_micros");
     decoder = new JsonDecoder(job);
     fields = new Event(names.size());
-    event = new AdEvent();
+    event = new FlinkAdEvent();
     padded = new byte[0];
   }
 
   @Override
-  public void deserialize(ConsumerRecord<byte[], byte[]> record, Collector<AdEvent> out) {
+  public void deserialize(ConsumerRecord<byte[], byte[]> record, Collector<FlinkAdEvent> out) {
     byte[] key = record.key();
     byte[] value = record.value();
     boolean keyed = key != null && decoder.readKey(pad(key), 0, key.length, fields);
@@ -51,18 +51,18 @@ final class WeirDecoderDeserializer implements EventDeserializer {
       int groupLength = fields.textLength(campaign) + 1 + fields.textLength(region);
       event.set(new String(key, 0, groupLength, StandardCharsets.UTF_8), kind(), 0, true);
     } else {
-      event.set(GroupKey.NONE, AdEvent.UNKNOWN, 0, true);
+      event.set(CampaignRegionKey.NONE, FlinkAdEvent.UNKNOWN, 0, true);
     }
     if (value != null && decoder.decode(pad(value), 0, value.length, fields) == null) {
       String groupKey =
-          keyed ? event.groupKey : new GroupKey(fields.text(campaign), fields.text(region)).key();
+          keyed ? event.groupKey : new CampaignRegionKey(fields.text(campaign), fields.text(region)).key();
       event.set(groupKey, keyed ? event.kind : kind(), (int) fields.number(cost), false);
     }
     out.collect(event);
   }
 
   private byte kind() {
-    return fields.textLength(type) == "click".length() ? AdEvent.CLICK : AdEvent.IMPRESSION;
+    return fields.textLength(type) == "click".length() ? FlinkAdEvent.CLICK : FlinkAdEvent.IMPRESSION;
   }
 
   private byte[] pad(byte[] bytes) {

@@ -19,7 +19,7 @@ class EventDeserializerTest {
   @EnumSource
   void aWellFormedKeyIsTheAuthority(JobVariant variant) throws Exception {
     assertThat(read(variant, "k|s|impression", VALID))
-        .containsExactly("k|s", AdEvent.IMPRESSION, 7, false);
+        .containsExactly("k|s", FlinkAdEvent.IMPRESSION, 7, false);
   }
 
   @ParameterizedTest
@@ -27,7 +27,7 @@ class EventDeserializerTest {
   void anyOtherKeyIsIgnored(JobVariant variant) throws Exception {
     for (String key :
         List.of("", "k|s", "|s|click", "k||click", "k|s|view", "k|s|t|click", "\u00ff|s|click")) {
-      assertThat(read(variant, key, VALID)).as(key).containsExactly("c|r", AdEvent.CLICK, 7, false);
+      assertThat(read(variant, key, VALID)).as(key).containsExactly("c|r", FlinkAdEvent.CLICK, 7, false);
     }
   }
 
@@ -52,10 +52,10 @@ class EventDeserializerTest {
     for (String value : invalid) {
       assertThat(read(variant, "k|s|click", value))
           .as(value)
-          .containsExactly("k|s", AdEvent.CLICK, 0, true);
+          .containsExactly("k|s", FlinkAdEvent.CLICK, 0, true);
       assertThat(read(variant, "", value))
           .as(value)
-          .containsExactly(GroupKey.NONE, AdEvent.UNKNOWN, 0, true);
+          .containsExactly(CampaignRegionKey.NONE, FlinkAdEvent.UNKNOWN, 0, true);
     }
   }
 
@@ -63,20 +63,20 @@ class EventDeserializerTest {
   @EnumSource
   void aBarInANameSurvivesTheShuffle(JobVariant variant) throws Exception {
     String groupKey = (String) read(variant, "", VALID.replace("'c'", "'|a|b'")).get(0);
-    assertThat(GroupKey.of(groupKey)).isEqualTo(new GroupKey("|a|b", "r"));
+    assertThat(CampaignRegionKey.of(groupKey)).isEqualTo(new CampaignRegionKey("|a|b", "r"));
   }
 
   /** Each character stands for one byte, and a single quote for a double one. */
   private static List<Object> read(JobVariant variant, String key, String value) throws Exception {
     EventDeserializer schema = variant.schema();
     schema.open(null);
-    List<AdEvent> events = new ArrayList<>();
+    List<FlinkAdEvent> events = new ArrayList<>();
     byte[] bytes = value.replace('\'', '"').getBytes(ISO_8859_1);
     schema.deserialize(
         new ConsumerRecord<>("t", 0, 0, key.getBytes(ISO_8859_1), bytes),
         new ListCollector<>(events));
     assertThat(events).hasSize(1);
-    AdEvent event = events.get(0);
+    FlinkAdEvent event = events.get(0);
     return List.of(event.groupKey, event.kind, event.costMicros, event.invalid);
   }
 }

@@ -19,9 +19,9 @@ final class FaultEffectTable {
 
   private FaultEffectTable() {}
 
-  static void print(List<RunLog> runs, PrintWriter out) {
+  static void print(List<FaultRunObservations> runs, PrintWriter out) {
     Map<String, Row> rows = new TreeMap<>();
-    for (RunLog run : runs) {
+    for (FaultRunObservations run : runs) {
       for (InjectedFault injected : run.strikes()) {
         Row row =
             row(

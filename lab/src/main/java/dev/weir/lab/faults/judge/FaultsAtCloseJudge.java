@@ -14,19 +14,19 @@ final class FaultsAtCloseJudge {
 
   private static final double MOST_WIDENING = 1.5;
 
-  private record Struck(RunLog run, InjectedFault strike, WindowOutcome window) {
+  private record Struck(FaultRunObservations run, InjectedFault strike, WindowOutcome window) {
     Stream<WindowOutcome> neighbours(int step) {
-      long endMs = window.endMs() + step * RunLog.WINDOW_MS;
+      long endMs = window.endMs() + step * FaultRunObservations.WINDOW_MS;
       return run.windows().stream().filter(other -> other.endMs() == endMs);
     }
   }
 
-  private final List<RunLog> runs;
+  private final List<FaultRunObservations> runs;
   private final List<Struck> struck = new ArrayList<>();
 
-  FaultsAtCloseJudge(List<RunLog> runs) {
+  FaultsAtCloseJudge(List<FaultRunObservations> runs) {
     this.runs = runs;
-    for (RunLog run : runs) {
+    for (FaultRunObservations run : runs) {
       for (InjectedFault strike : run.strikes()) {
         run.touchedBy(strike).stream()
             .findFirst()
@@ -67,7 +67,7 @@ final class FaultsAtCloseJudge {
     List<String> breaches = new ArrayList<>();
     int windows = 0;
     int missing = 0;
-    for (RunLog run : runs) {
+    for (FaultRunObservations run : runs) {
       for (WindowOutcome window : run.warmWindows()) {
         windows++;
         missing += window.missesInput() ? 1 : 0;

@@ -25,7 +25,7 @@ public record InjectedFault(
 
   /** Whether it was in force at any time from a window's start to its deadline. */
   boolean touches(WindowOutcome window) {
-    return startMs <= window.endMs() + RunLog.DEADLINE_MS && backMs >= window.startMs();
+    return startMs <= window.endMs() + FaultRunObservations.DEADLINE_MS && backMs >= window.startMs();
   }
 
   /** Whether it only writes records, and harms no host. */
@@ -36,7 +36,7 @@ public record InjectedFault(
   }
 
   public String toText() {
-    long phaseMs = Math.floorMod(startMs + 8000, RunLog.WINDOW_MS) - 8000;
+    long phaseMs = Math.floorMod(startMs + 8000, FaultRunObservations.WINDOW_MS) - 8000;
     return "%s of %s at %tT, close %+.2f s, for %.1f s; %s (%s)"
         .formatted(
             words(fault),

@@ -23,7 +23,7 @@ public enum PerformanceGoal {
   /** Memory is flat if the last third of a run has no more than this times the middle third. */
   private static final double FLAT = 1.1;
 
-  List<CheckedClaim> check(List<RunLog> runs) {
+  List<CheckedClaim> check(List<FaultRunObservations> runs) {
     return switch (this) {
       case SHEDS_HALF -> List.of(shedsHalf(runs));
       case NODE_FAULTS_ON_TIME -> List.of(onTime(runs), littleIsMissing(runs));
@@ -36,10 +36,10 @@ public enum PerformanceGoal {
   }
 
   /** Windows that miss input are left out: what was lost was not shed. */
-  private static CheckedClaim shedsHalf(List<RunLog> runs) {
+  private static CheckedClaim shedsHalf(List<FaultRunObservations> runs) {
     List<String> slack = new ArrayList<>();
     List<String> shares = new ArrayList<>();
-    for (RunLog run : runs) {
+    for (FaultRunObservations run : runs) {
       List<WindowOutcome> whole =
           run.burstWindows().stream().filter(w -> !w.missesInput()).toList();
       double decoded =
@@ -61,10 +61,10 @@ public enum PerformanceGoal {
         slack, "At least half of a burst's events are shed", String.join("; ", shares));
   }
 
-  private static CheckedClaim onTime(List<RunLog> runs) {
+  private static CheckedClaim onTime(List<FaultRunObservations> runs) {
     List<String> late = new ArrayList<>();
     int touched = 0;
-    for (RunLog run : runs) {
+    for (FaultRunObservations run : runs) {
       for (InjectedFault injected : run.strikes()) {
         List<WindowOutcome> windows = run.chargedTo(injected);
         touched += windows.size();
@@ -80,10 +80,10 @@ public enum PerformanceGoal {
         late);
   }
 
-  private static CheckedClaim littleIsMissing(List<RunLog> runs) {
+  private static CheckedClaim littleIsMissing(List<FaultRunObservations> runs) {
     List<String> breaches = new ArrayList<>();
     int flagged = 0;
-    for (RunLog run : runs) {
+    for (FaultRunObservations run : runs) {
       for (InjectedFault injected : run.strikes()) {
         List<WindowOutcome> missing =
             run.chargedTo(injected).stream().filter(WindowOutcome::missesInput).toList();
@@ -101,7 +101,7 @@ public enum PerformanceGoal {
             .formatted(faults(runs) - breaches.size(), faults(runs), flagged));
   }
 
-  private static CheckedClaim noWindowSpoiled(List<RunLog> runs) {
+  private static CheckedClaim noWindowSpoiled(List<FaultRunObservations> runs) {
     List<WindowOutcome> touched =
         runs.stream()
             .flatMap(run -> run.strikes().stream().flatMap(s -> run.chargedTo(s).stream()))
@@ -122,9 +122,9 @@ public enum PerformanceGoal {
         spoiled);
   }
 
-  private static CheckedClaim costsOneWindow(List<RunLog> runs) {
+  private static CheckedClaim costsOneWindow(List<FaultRunObservations> runs) {
     List<String> breaches = new ArrayList<>();
-    for (RunLog run : runs) {
+    for (FaultRunObservations run : runs) {
       for (InjectedFault injected : run.strikes()) {
         List<WindowOutcome> hurt =
             run.chargedTo(injected).stream().filter(w -> w.wasLate() || w.wasDegraded()).toList();
@@ -139,20 +139,20 @@ public enum PerformanceGoal {
         "%d of %d faults".formatted(faults(runs) - breaches.size(), faults(runs)));
   }
 
-  private static List<CheckedClaim> steady(RunLog run) {
+  private static List<CheckedClaim> steady(FaultRunObservations run) {
     List<String> rebalanced = new ArrayList<>();
     List<String> grown = new ArrayList<>();
     List<String> memory = new ArrayList<>();
     run.vitals().stream()
-        .collect(groupingBy(RunLog.Vitals::node, TreeMap::new, toList()))
+        .collect(groupingBy(FaultRunObservations.Vitals::node, TreeMap::new, toList()))
         .forEach(
             (node, vitals) -> {
               long more = vitals.get(vitals.size() - 1).assignments() - vitals.get(0).assignments();
               if (more != 0) {
                 rebalanced.add(node + " was given " + more + " new assignments");
               }
-              double[] heap = thirdsMb(vitals, RunLog.Vitals::liveHeapBytes);
-              double[] resident = thirdsMb(vitals, RunLog.Vitals::residentBytes);
+              double[] heap = thirdsMb(vitals, FaultRunObservations.Vitals::liveHeapBytes);
+              double[] resident = thirdsMb(vitals, FaultRunObservations.Vitals::residentBytes);
               String text =
                   "heap %.0f to %.0f MB, resident %.0f to %.0f MB"
                       .formatted(heap[0], heap[1], resident[0], resident[1]);
@@ -176,7 +176,7 @@ public enum PerformanceGoal {
   }
 
   /** The means over the middle third and over the last. The first is for warming up. */
-  private static double[] thirdsMb(List<RunLog.Vitals> all, ToLongFunction<RunLog.Vitals> bytes) {
+  private static double[] thirdsMb(List<FaultRunObservations.Vitals> all, ToLongFunction<FaultRunObservations.Vitals> bytes) {
     int third = all.size() / 3;
     double[] means = new double[2];
     for (int i = 0; i < 2; i++) {
@@ -188,11 +188,11 @@ public enum PerformanceGoal {
     return means;
   }
 
-  private static int faults(List<RunLog> runs) {
+  private static int faults(List<FaultRunObservations> runs) {
     return runs.stream().mapToInt(run -> run.strikes().size()).sum();
   }
 
-  static String blame(RunLog run, InjectedFault injected, List<WindowOutcome> windows) {
+  static String blame(FaultRunObservations run, InjectedFault injected, List<WindowOutcome> windows) {
     return "%s: %s after %s"
         .formatted(
             run.name(), windows.stream().map(WindowOutcome::toText).toList(), injected.toText());

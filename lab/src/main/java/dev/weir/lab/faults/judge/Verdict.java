@@ -19,19 +19,19 @@ public final class Verdict {
   /** The promise about recounts comes after the four about results. */
   private static final int RECOUNTS = 5;
 
-  private final List<RunLog> runs;
+  private final List<FaultRunObservations> runs;
   private final List<CheckedClaim> findings = new ArrayList<>();
 
-  public Verdict(List<RunLog> runs) {
+  public Verdict(List<FaultRunObservations> runs) {
     this.runs = runs;
     findings.addAll(List.of(fired(), bounds()));
-    if (!runs.stream().allMatch(RunLog::hadOperator)) {
+    if (!runs.stream().allMatch(FaultRunObservations::hadOperator)) {
       findings.add(saved());
     }
     findings.addAll(List.of(replayed(), once(), flagged(), recounted(), caughtUp(), survived()));
     findings.addAll(List.of(streamed(), fresh(), totalled()));
     for (PerformanceGoal goal : PerformanceGoal.values()) {
-      List<RunLog> aiming =
+      List<FaultRunObservations> aiming =
           runs.stream().filter(run -> run.setup().goals().contains(goal)).toList();
       if (!aiming.isEmpty()) {
         findings.addAll(goal.check(aiming));
@@ -48,7 +48,7 @@ public final class Verdict {
   }
 
   private CheckedClaim fired() {
-    long faults = all(RunLog::strikes).count();
+    long faults = all(FaultRunObservations::strikes).count();
     return CheckedClaim.unless(
         cases(run -> run.strikes().stream().filter(s -> !s.fired()).map(InjectedFault::toText)),
         "Every fault fired",
@@ -57,7 +57,7 @@ public final class Verdict {
 
   private CheckedClaim bounds() {
     List<AuditReport.Slice> slices =
-        all(RunLog::coverage)
+        all(FaultRunObservations::coverage)
             .filter(s -> s.measure().equals("all") && s.answers().equals("all"))
             .toList();
     long count = slices.stream().mapToLong(AuditReport.Slice::count).sum();
@@ -70,7 +70,7 @@ public final class Verdict {
 
   private CheckedClaim saved() {
     AckOutcomeCounts acks =
-        runs.stream().map(RunLog::acks).reduce(AckOutcomeCounts.NONE, AckOutcomeCounts::plus);
+        runs.stream().map(FaultRunObservations::acks).reduce(AckOutcomeCounts.NONE, AckOutcomeCounts::plus);
     List<String> breaches = new ArrayList<>(breaches(2));
     if (acks.saved() == 0 || acks.expired() > 0) {
       breaches.add("Some acknowledgements went unchecked: " + acks);
@@ -84,12 +84,12 @@ public final class Verdict {
   private CheckedClaim replayed() {
     return CheckedClaim.unless(
         windowCases(
-            w -> w.replayed() == ReplayOutcome.DIFFERENT || w.replayed() == ReplayOutcome.ABSENT),
+            w -> w.replayed() == WindowReplayOutcome.DIFFERENT || w.replayed() == WindowReplayOutcome.ABSENT),
         "2. Replay gives the same bytes",
         "%d windows; %d more had their input deleted"
             .formatted(
-                windows(w -> w.replayed() == ReplayOutcome.SAME),
-                windows(w -> w.replayed() == ReplayOutcome.INPUT_DELETED)));
+                windows(w -> w.replayed() == WindowReplayOutcome.SAME),
+                windows(w -> w.replayed() == WindowReplayOutcome.INPUT_DELETED)));
   }
 
   private CheckedClaim once() {
@@ -112,12 +112,12 @@ public final class Verdict {
                     w ->
                         w.wasLateUnmarked()
                             && w.committedMs() != null
-                            && w.committedMs() > RunLog.DEADLINE_MS),
+                            && w.committedMs() > FaultRunObservations.DEADLINE_MS),
                 windows(
                     w ->
                         w.wasLateUnmarked()
                             && w.committedMs() != null
-                            && w.committedMs() <= RunLog.DEADLINE_MS)));
+                            && w.committedMs() <= FaultRunObservations.DEADLINE_MS)));
   }
 
   private CheckedClaim flagged() {
@@ -145,7 +145,7 @@ public final class Verdict {
                     .filter(a -> a.answeredEndMs() < a.knownEndMs())
                     .map(Object::toString)),
         "A node that returns catches up before it answers",
-        all(RunLog::firstAnswers).count() + " first answers");
+        all(FaultRunObservations::firstAnswers).count() + " first answers");
   }
 
   private CheckedClaim streamed() {
@@ -175,7 +175,7 @@ public final class Verdict {
   }
 
   private long served(ToLongFunction<GatewayResponses> count) {
-    return runs.stream().map(RunLog::served).mapToLong(count).sum();
+    return runs.stream().map(FaultRunObservations::served).mapToLong(count).sum();
   }
 
   private CheckedClaim survived() {
@@ -226,19 +226,19 @@ public final class Verdict {
     };
   }
 
-  private <T> Stream<T> all(Function<RunLog, List<T>> part) {
+  private <T> Stream<T> all(Function<FaultRunObservations, List<T>> part) {
     return runs.stream().flatMap(run -> part.apply(run).stream());
   }
 
   private long windows(Predicate<WindowOutcome> test) {
-    return all(RunLog::windows).filter(test).count();
+    return all(FaultRunObservations::windows).filter(test).count();
   }
 
   private List<String> windowCases(Predicate<WindowOutcome> test) {
     return cases(run -> run.windows().stream().filter(test).map(WindowOutcome::toText));
   }
 
-  private List<String> cases(Function<RunLog, Stream<String>> ofRun) {
+  private List<String> cases(Function<FaultRunObservations, Stream<String>> ofRun) {
     return runs.stream()
         .flatMap(run -> ofRun.apply(run).map(text -> run.name() + ": " + text))
         .toList();
@@ -248,7 +248,7 @@ public final class Verdict {
     out.println();
     FaultEffectTable.print(runs, out);
     out.println();
-    for (RunLog run : runs) {
+    for (FaultRunObservations run : runs) {
       out.printf(
           "%s: a node used %.2f CPUs on average; %.0f%% of the machine's CPU time was stolen%n",
           run.name(), run.cpusUsedIn(run.warmWindows()), 100 * run.stolenShare());

@@ -18,10 +18,10 @@ public record WindowOutcome(
     Double spendArm,
     int recordsOwed,
     List<WindowArrival> arrivals,
-    ReplayOutcome replayed) {
+    WindowReplayOutcome replayed) {
 
   long startMs() {
-    return endMs - RunLog.WINDOW_MS;
+    return endMs - FaultRunObservations.WINDOW_MS;
   }
 
   boolean cameExactlyOnce() {
@@ -36,12 +36,12 @@ public record WindowOutcome(
   /** Marked late, or late at the client whatever it says. */
   boolean wasLate() {
     return arrivals.size() < recordsOwed
-        || delayMs() > RunLog.DEADLINE_MS
+        || delayMs() > FaultRunObservations.DEADLINE_MS
         || arrivals.stream().anyMatch(WindowArrival::late);
   }
 
   boolean wasLateUnmarked() {
-    return arrivals.stream().anyMatch(a -> !a.late() && a.delayMs() > RunLog.DEADLINE_MS);
+    return arrivals.stream().anyMatch(a -> !a.late() && a.delayMs() > FaultRunObservations.DEADLINE_MS);
   }
 
   boolean missesInput() {

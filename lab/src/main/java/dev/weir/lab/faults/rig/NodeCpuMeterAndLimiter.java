@@ -1,7 +1,7 @@
 package dev.weir.lab.faults.rig;
 
 import dev.weir.lab.bench.CpuQuota;
-import dev.weir.lab.faults.judge.RunLog.CpuUse;
+import dev.weir.lab.faults.judge.FaultRunObservations.CpuUse;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -18,7 +18,7 @@ record DisturbanceCost(DisturbanceEpisode episode, List<WindowReport> windows, d
   private static final double NARROW = 0.02;
   private static final double TIMES_USUAL = 1.5;
 
-  static DisturbanceCost of(DisturbanceEpisode episode, RunRecord run) {
+  static DisturbanceCost of(DisturbanceEpisode episode, SlownessRunObservations run) {
     Comparator<WindowReport> byTime = Comparator.comparingLong(WindowReport::endMs);
     // A window that went wrong by itself is no measure of what is usual.
     List<WindowReport> quiet =

@@ -84,9 +84,9 @@ public final class SlownessCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    List<RunRecord> runs = new ArrayList<>();
+    List<SlownessRunObservations> runs = new ArrayList<>();
     for (Path file : runFiles) {
-      runs.add(JsonRecords.read(Files.readAllBytes(file), RunRecord.class));
+      runs.add(JsonRecords.read(Files.readAllBytes(file), SlownessRunObservations.class));
     }
     int fewest = runs.isEmpty() ? (int) Math.ceil(0.9 * disturbances) : POOLED_DISTURBANCES;
     if (runs.isEmpty() && !inNamespace) {
@@ -102,7 +102,7 @@ public final class SlownessCommand implements Callable<Integer> {
     return verdict.passed() ? 0 : 1;
   }
 
-  private RunRecord run() throws IOException, InterruptedException {
+  private SlownessRunObservations run() throws IOException, InterruptedException {
     Path folder = (dir == null ? Files.createTempDirectory("weir-slowness") : dir).toAbsolutePath();
     if (Files.exists(folder.resolve("job.yaml"))) {
       throw new SetupException(folder + " holds an earlier run. Give --dir a new folder.");
@@ -126,8 +126,8 @@ public final class SlownessCommand implements Callable<Integer> {
         ladder.descend(exactCores, this::log);
       }
       cluster.awaitReports(DisturbanceInjector.afterQuietWindow());
-      RunRecord run =
-          new RunRecord(
+      SlownessRunObservations run =
+          new SlownessRunObservations(
               options.seed,
               options.keys,
               options.peakRate,

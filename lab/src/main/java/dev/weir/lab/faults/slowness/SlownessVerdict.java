@@ -36,9 +36,9 @@ final class SlownessVerdict {
    *
    * @param fewestDisturbances how many disturbances of one node it takes, if there are any
    */
-  SlownessVerdict(List<RunRecord> runs, int fewestDisturbances) {
-    Map<KeyPartitioning, List<RunRecord>> byKeys =
-        runs.stream().collect(groupingBy(RunRecord::keys, TreeMap::new, toList()));
+  SlownessVerdict(List<SlownessRunObservations> runs, int fewestDisturbances) {
+    Map<KeyPartitioning, List<SlownessRunObservations>> byKeys =
+        runs.stream().collect(groupingBy(SlownessRunObservations::keys, TreeMap::new, toList()));
     byKeys.forEach(
         (keys, some) -> {
           lines.add("Keys: %s. Runs: %d.".formatted(keys, some.size()));
@@ -60,7 +60,7 @@ final class SlownessVerdict {
   }
 
   /** The promises, and whether the runs were the test that they were meant to be. */
-  private void judgeRig(List<RunRecord> runs) {
+  private void judgeRig(List<SlownessRunObservations> runs) {
     WindowReportSummary all =
         WindowReportSummary.of(
             runs.stream().flatMap(run -> run.windows().stream()).toList(),
@@ -69,14 +69,14 @@ final class SlownessVerdict {
     all.breaches().stream().limit(10).forEach(this::note);
 
     List<Boolean> atPeak = new ArrayList<>();
-    for (RunRecord run : runs) {
+    for (SlownessRunObservations run : runs) {
       double fewest = AT_PEAK * run.peakRate() * WINDOW_MS / 1000;
       run.windows(w -> run.episodes().stream().anyMatch(episode -> episode.touches(w)))
           .forEach(window -> atPeak.add(!window.unsure() && window.events() >= fewest));
     }
     share(0.95, atPeak, held -> held, "windows of the experiments had the full load");
-    noteUse("The readers'", runs.stream().map(RunRecord::readerCores).toList());
-    noteUse("Kafka's", runs.stream().map(RunRecord::kafkaCores).toList());
+    noteUse("The readers'", runs.stream().map(SlownessRunObservations::readerCores).toList());
+    noteUse("Kafka's", runs.stream().map(SlownessRunObservations::kafkaCores).toList());
 
     List<DisturbanceEpisode> episodes =
         runs.stream().flatMap(run -> run.episodes().stream()).toList();
@@ -93,7 +93,7 @@ final class SlownessVerdict {
     }
   }
 
-  private void judgeNodes(List<RunRecord> runs, int fewest) {
+  private void judgeNodes(List<SlownessRunObservations> runs, int fewest) {
     if (runs.stream()
         .flatMap(run -> run.episodes().stream())
         .noneMatch(episode -> episode.kind().experiment == ExperimentKind.NODES)) {
@@ -132,7 +132,7 @@ final class SlownessVerdict {
   }
 
   /** Every window from the first disturbance of a node to the last. */
-  private static List<WindowReport> spanOfNodes(RunRecord run) {
+  private static List<WindowReport> spanOfNodes(SlownessRunObservations run) {
     List<WindowReport> touched =
         run.windows(w -> run.fired(ExperimentKind.NODES).anyMatch(episode -> episode.touches(w)));
     var ends = touched.stream().mapToLong(WindowReport::endMs).summaryStatistics();
@@ -188,7 +188,7 @@ final class SlownessVerdict {
   }
 
   /** A small machine has room for only a part of the ladder, so parts that overlap are joined. */
-  private void judgeSpan(List<RunRecord> runs) {
+  private void judgeSpan(List<SlownessRunObservations> runs) {
     List<DoubleSummaryStatistics> parts =
         runs.stream()
             .map(
@@ -218,7 +218,7 @@ final class SlownessVerdict {
   }
 
   /** Machines differ, so each run's ladder is judged by itself. */
-  private void judgeLadder(RunRecord run) {
+  private void judgeLadder(SlownessRunObservations run) {
     List<DisturbanceEpisode> rungs = run.fired(ExperimentKind.LADDER).toList(); // From the top.
     if (rungs.isEmpty()) {
       return;
@@ -252,7 +252,7 @@ final class SlownessVerdict {
     return window.onTime() && !window.missesInput();
   }
 
-  private static List<DisturbanceCost> blows(List<RunRecord> runs, ExperimentKind experiment) {
+  private static List<DisturbanceCost> blows(List<SlownessRunObservations> runs, ExperimentKind experiment) {
     return runs.stream()
         .flatMap(run -> run.fired(experiment).map(e -> DisturbanceCost.of(e, run)))
         .toList();

@@ -4,7 +4,7 @@
  * <p>A {@link dev.weir.lab.faults.slowness.OverloadedCluster} runs readers and mergers on whole
  * cores, under the firehose's load. Each {@link dev.weir.lab.faults.slowness.ExperimentKind} does
  * something to it and notes {@link dev.weir.lab.faults.slowness.DisturbanceEpisode}s. These and the
- * judge's reports make a {@link dev.weir.lab.faults.slowness.RunRecord}, and a {@link
+ * judge's reports make a {@link dev.weir.lab.faults.slowness.SlownessRunObservations}, and a {@link
  * dev.weir.lab.faults.slowness.SlownessVerdict} is drawn from any number of runs. docs/slowness.md
  * has the method and the targets.
  */

@@ -28,7 +28,7 @@ final class SimulatedNode {
   private final Link link;
   private final SimulatedProducer producer = new SimulatedProducer(this);
   private final SimulatedProducer controlProducer = new SimulatedProducer(this);
-  private final WindowOffsetLookups edgeLookups;
+  private final SimulatedWindowOffsetLookups edgeLookups;
   private final SimulatedReaderThread readerThread;
   private final PartitionHandover membership;
   private final SimulatedRescuer rescuer;
@@ -66,7 +66,7 @@ final class SimulatedNode {
     readerThread = new SimulatedReaderThread(cluster, this, random);
     membership = new PartitionHandover(cluster, this);
     rescuer = new SimulatedRescuer(cluster, this);
-    edgeLookups = new WindowOffsetLookups(cluster, this);
+    edgeLookups = new SimulatedWindowOffsetLookups(cluster, this);
   }
 
   /** The part of a step that is safe to run beside other nodes. */
@@ -196,7 +196,7 @@ final class SimulatedNode {
     return controlProducer;
   }
 
-  WindowOffsetLookups edgeLookups() {
+  SimulatedWindowOffsetLookups edgeLookups() {
     return edgeLookups;
   }
 

@@ -11,8 +11,8 @@ import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.tools.verify.audit.Audit;
 import dev.weir.tools.verify.audit.AuditReport;
-import dev.weir.tools.verify.audit.ResultDelivery;
-import dev.weir.tools.verify.audit.ResultParser;
+import dev.weir.tools.verify.audit.ResultWithCommitTime;
+import dev.weir.tools.verify.audit.StrictResultParser;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.WindowRange;
 import dev.weir.tools.verify.truth.WindowTruth;
@@ -39,7 +39,7 @@ public final class SimulationAuditor {
   private final Job job;
   private final int shards;
   private final Audit audit;
-  private final ResultParser parser;
+  private final StrictResultParser parser;
   private final Map<Long, ExactWindowAnswers> truths = new HashMap<>();
   private final Map<Long, Shuffle> shuffles = new HashMap<>();
   private final Map<Integer, Long> latestOfShard = new HashMap<>();
@@ -52,7 +52,7 @@ public final class SimulationAuditor {
     this.job = job;
     this.shards = shards;
     audit = new Audit(job, OptionalInt.of(shards), Audit.Scope.EVERYTHING);
-    parser = new ResultParser(job);
+    parser = new StrictResultParser(job);
   }
 
   void appended(PackedBatch batch, long windowMs) {
@@ -90,7 +90,7 @@ public final class SimulationAuditor {
   void received(Result result, MergeDecision decision, long appendedMs, long visibleMs) {
     transactions++;
     for (byte[] json : ResultJson.records(job, shards, result, decision.late())) {
-      audit.add(new ResultDelivery(parser.parse(json), transactions, appendedMs, visibleMs));
+      audit.add(new ResultWithCommitTime(parser.parse(json), transactions, appendedMs, visibleMs));
     }
     long latestMs = latestOfShard.merge(result.shard(), result.windowMs(), Math::max);
     markIf(latestMs > result.windowMs(), ExercisedEdgeCase.RESULT_OUT_OF_ORDER);

@@ -1,7 +1,7 @@
 package dev.weir.lab.sim.model;
 
 import dev.weir.core.job.Job;
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.verify.truth.ParsedEvent;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.Arrays;
@@ -51,11 +51,11 @@ public final class ExactWindowAnswers {
     }
     return new ParsedEvent(
         Arrays.asList(
-            AdEvent.campaignId(PackedEvent.campaign(kind)),
-            AdEvent.REGIONS.get(PackedEvent.region(kind)),
+            GeneratedAdEvent.campaignId(PackedEvent.campaign(kind)),
+            GeneratedAdEvent.REGIONS.get(PackedEvent.region(kind)),
             SimulatedJobs.TYPES.get(PackedEvent.type(kind)),
             valid ? cost : null,
-            valid ? AdEvent.DEVICES.get(PackedEvent.device(kind)) : null),
+            valid ? GeneratedAdEvent.DEVICES.get(PackedEvent.device(kind)) : null),
         valid);
   }
 }

@@ -4,7 +4,7 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.query.JsonDecoder;
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.EventWriter;
 import dev.weir.tools.traffic.MisleadingEncoding;
 import dev.weir.tools.traffic.Traffic;
@@ -52,7 +52,7 @@ public final class PackedBatchGenerator {
     (events.length > WORTH_MORE_THREADS ? times.parallel() : times)
         .forEach(
             timeMs -> {
-              AdEvent event = new AdEvent();
+              GeneratedAdEvent event = new GeneratedAdEvent();
               long end = traffic.eventsBefore(timeMs + 1);
               for (long number = traffic.eventsBefore(timeMs); number < end; number++) {
                 traffic.describe(number, timeMs, event);
@@ -77,13 +77,13 @@ public final class PackedBatchGenerator {
     return batches;
   }
 
-  private long pack(AdEvent event) {
+  private long pack(GeneratedAdEvent event) {
     boolean plain = event.valid() && event.disguise() == MisleadingEncoding.NONE;
     return plain ? PackedEvent.of(event) : packAsPeeked(event);
   }
 
   /** What a peek makes of an odd event is not modelled: the real decoder is shown its JSON. */
-  private synchronized long packAsPeeked(AdEvent event) {
+  private synchronized long packAsPeeked(GeneratedAdEvent event) {
     writer = writer == null ? new EventWriter(traffic) : writer;
     byte[] value = writer.value(event);
     int length = value == null ? 0 : value.length;

@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -13,10 +13,10 @@ import java.util.stream.IntStream;
 public final class PackedDecoder implements Decoder {
 
   private static final byte[][] CAMPAIGNS =
-      spell(IntStream.range(0, 1 << 14).mapToObj(AdEvent::campaignId).toList());
-  private static final byte[][] REGIONS = spell(AdEvent.REGIONS);
+      spell(IntStream.range(0, 1 << 14).mapToObj(GeneratedAdEvent::campaignId).toList());
+  private static final byte[][] REGIONS = spell(GeneratedAdEvent.REGIONS);
   private static final byte[][] TYPES = spell(SimulatedJobs.TYPES);
-  private static final byte[][] DEVICES = spell(AdEvent.DEVICES);
+  private static final byte[][] DEVICES = spell(GeneratedAdEvent.DEVICES);
 
   private final boolean peeksSizes;
   private long decodes;
@@ -39,7 +39,7 @@ public final class PackedDecoder implements Decoder {
   public void peekSizes(byte[] buffer, int start, int length, Event into) {
     long event = word(buffer, start);
     boolean known = peeksSizes && !PackedEvent.is(event, PackedEvent.VAGUE);
-    into.setNumber(SimulatedJobs.COST, known ? PackedEvent.cost(event) : AdEvent.COST_CAP_MICROS);
+    into.setNumber(SimulatedJobs.COST, known ? PackedEvent.cost(event) : GeneratedAdEvent.COST_CAP_MICROS);
   }
 
   @Override
@@ -67,7 +67,7 @@ public final class PackedDecoder implements Decoder {
         SimulatedJobs.CAMPAIGN,
         campaign < CAMPAIGNS.length
             ? CAMPAIGNS[campaign]
-            : AdEvent.campaignId(campaign).getBytes(UTF_8));
+            : GeneratedAdEvent.campaignId(campaign).getBytes(UTF_8));
     setText(into, SimulatedJobs.REGION, REGIONS[PackedEvent.region(event)]);
     setText(into, SimulatedJobs.TYPE, TYPES[PackedEvent.type(event)]);
   }

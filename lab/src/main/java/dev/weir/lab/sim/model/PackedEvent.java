@@ -1,6 +1,6 @@
 package dev.weir.lab.sim.model;
 
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 
 /** An event in one word. Its low four bytes are the stratum, and so serve as the key. */
 public final class PackedEvent {
@@ -24,7 +24,7 @@ public final class PackedEvent {
 
   private PackedEvent() {}
 
-  static long of(AdEvent event) {
+  static long of(GeneratedAdEvent event) {
     long stratum =
         (event.campaign() & CAMPAIGN_MASK) << 4
             | (long) event.region() << 1

@@ -11,7 +11,7 @@ import dev.weir.lab.sim.cluster.SimulationConfig;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Traffic;
@@ -78,11 +78,11 @@ public final class FeedbackLoopsStudy extends Study {
   private static long decodes(WindowSums sums, int campaign) {
     double size =
         sums.strata().stream()
-            .filter(stratum -> name(stratum).startsWith(AdEvent.campaignId(campaign)))
+            .filter(stratum -> name(stratum).startsWith(GeneratedAdEvent.campaignId(campaign)))
             .mapToDouble(stratum -> stratum.estimator(1).decodedSize())
             .max()
             .orElseThrow();
-    return Math.round(size / AdEvent.COST_CAP_MICROS);
+    return Math.round(size / GeneratedAdEvent.COST_CAP_MICROS);
   }
 
   private static String name(StratumSums sums) {

@@ -9,7 +9,7 @@ import dev.weir.lab.plot.Series;
 import dev.weir.lab.plot.Series.Point;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.tools.traffic.AdEvent;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.Scenario;
@@ -55,7 +55,7 @@ public final class SmallGroupStarvationStudy extends Study {
     WindowPopulation during = WindowPopulation.of(producers, 1, job);
     Set<List<String>> known = before.truth().groups(job.queries().get(0)).keySet();
     List<String> big =
-        IntStream.range(0, load.bigCampaigns()).mapToObj(AdEvent::campaignId).toList();
+        IntStream.range(0, load.bigCampaigns()).mapToObj(GeneratedAdEvent::campaignId).toList();
 
     List<Outcome> outcomes =
         inParallel(

@@ -3,7 +3,7 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.log.GroupInterner;
-import dev.weir.gateway.store.Bound;
+import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
@@ -118,7 +118,7 @@ public final class SparseTotalsStudy extends Study {
                     new SamplingPipeline(
                         JOB, events.partitions(), shape(percent), random.nextLong()))
             .toList();
-    List<ResultStore> stores = cells.stream().map(cell -> TotalsTrial.store(JOB)).toList();
+    List<ResultStore> stores = cells.stream().map(cell -> GatewayTotalsTrial.store(JOB)).toList();
     List<WindowTruth> truths = new ArrayList<>();
     GroupInterner names = new GroupInterner();
     for (int index = 0; index < CALM_WINDOWS + windows; index++) {
@@ -136,7 +136,7 @@ public final class SparseTotalsStudy extends Study {
           cells.get(nth).events += draft.result().events();
           cells.get(nth).eventsRead += draft.result().eventsDecoded();
         }
-        stores.get(nth).add(TotalsTrial.published(JOB, draft.result(), false, names, index));
+        stores.get(nth).add(GatewayTotalsTrial.published(JOB, draft.result(), false, names, index));
       }
     }
     for (int length : LENGTHS) {
@@ -192,13 +192,13 @@ public final class SparseTotalsStudy extends Study {
         (key, truth) -> {
           GroupTotal total = served.computeIfAbsent(key, running::withoutRows);
           for (int measure = 0; measure < truth.length; measure++) {
-            Bound bound = total.bounds().get(measure);
+            ServedBound bound = total.bounds().get(measure);
             cell.slices
                 .computeIfAbsent(new Slice(subset, length, measure), slice -> new CoverageCount())
                 .add(bound.low() <= truth[measure] && truth[measure] <= bound.high(), 1);
           }
           if (length == WIDTH_WINDOWS && key.size() == QUERY.groupBy().size()) {
-            Bound sum = total.bounds().get(0);
+            ServedBound sum = total.bounds().get(0);
             cell.widths.add(key, sum.estimate(), sum.low(), sum.high(), truth[0]);
           }
         });

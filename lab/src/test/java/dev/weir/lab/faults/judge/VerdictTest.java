@@ -30,9 +30,9 @@ class VerdictTest {
   private final List<InjectedFault> injectedFaults = new ArrayList<>();
   private final List<AuditReport.Violation> violations = new ArrayList<>();
   private final List<String> crashes = new ArrayList<>();
-  private final List<RunLog.FirstAnswer> firstAnswers = new ArrayList<>();
-  private final List<RunLog.Vitals> vitals = new ArrayList<>();
-  private final List<RunLog.CpuUse> cpuUse = new ArrayList<>();
+  private final List<FaultRunObservations.FirstAnswer> firstAnswers = new ArrayList<>();
+  private final List<FaultRunObservations.Vitals> vitals = new ArrayList<>();
+  private final List<FaultRunObservations.CpuUse> cpuUse = new ArrayList<>();
   private final List<GatewayResponses.Latest> latest = new ArrayList<>();
   private Consumer<List<GatewayResponses.Event>> spoilStream = events -> {};
   private GatewayResponses.Sums totals = new GatewayResponses.Sums(1, 100, 4, 0.95, List.of());
@@ -55,7 +55,7 @@ class VerdictTest {
   void aReplayThatDiffersBreaksTheSecondPromise() {
     set(
         new WindowOutcome(
-            20_000, BURST_EVENTS, 0, 300L, 0.01, 1, List.of(GOOD), ReplayOutcome.DIFFERENT));
+            20_000, BURST_EVENTS, 0, 300L, 0.01, 1, List.of(GOOD), WindowReplayOutcome.DIFFERENT));
     assertThat(broken()).singleElement().asString().startsWith("2. Replay");
   }
 
@@ -78,9 +78,9 @@ class VerdictTest {
 
   @Test
   void aRunFailsIfARestartedNodeAnswersFromThePast() {
-    firstAnswers.add(new RunLog.FirstAnswer("node-0", 30_000, 30_000));
+    firstAnswers.add(new FaultRunObservations.FirstAnswer("node-0", 30_000, 30_000));
     assertThat(broken()).isEmpty();
-    firstAnswers.add(new RunLog.FirstAnswer("node-0", 30_000, 20_000));
+    firstAnswers.add(new FaultRunObservations.FirstAnswer("node-0", 30_000, 20_000));
     assertThat(broken()).singleElement().asString().contains("catches up");
   }
 
@@ -121,7 +121,7 @@ class VerdictTest {
   void aGatewayMustServeAWindowAsLateIfItsCommitWas() {
     set(
         new WindowOutcome(
-            20_000, BURST_EVENTS, 0, 2001L, 0.01, 1, List.of(GOOD), ReplayOutcome.SAME));
+            20_000, BURST_EVENTS, 0, 2001L, 0.01, 1, List.of(GOOD), WindowReplayOutcome.SAME));
     assertThat(broken()).singleElement().asString().startsWith("A stream");
   }
 
@@ -173,7 +173,7 @@ class VerdictTest {
     assertThat(broken(PerformanceGoal.NODE_FAULTS_COST_NO_ANSWER)).isEmpty();
     set(
         new WindowOutcome(
-            20_000, BURST_EVENTS, 0, 300L, 0.016, 1, List.of(MISSING), ReplayOutcome.SAME));
+            20_000, BURST_EVENTS, 0, 300L, 0.016, 1, List.of(MISSING), WindowReplayOutcome.SAME));
     assertThat(broken(PerformanceGoal.NODE_FAULTS_COST_NO_ANSWER)).hasSize(2);
   }
 
@@ -210,9 +210,9 @@ class VerdictTest {
 
   @Test
   void theShareShedComesWithTheCpuThatNodesReallyUsedInThoseWindows() {
-    cpuUse.add(new RunLog.CpuUse(5000, 0.2));
-    cpuUse.add(new RunLog.CpuUse(15_000, 0.4));
-    cpuUse.add(new RunLog.CpuUse(65_000, 9));
+    cpuUse.add(new FaultRunObservations.CpuUse(5000, 0.2));
+    cpuUse.add(new FaultRunObservations.CpuUse(15_000, 0.4));
+    cpuUse.add(new FaultRunObservations.CpuUse(65_000, 9));
     assertThat(findings(PerformanceGoal.SHEDS_HALF))
         .extracting(CheckedClaim::figures)
         .contains("90% in 6 windows, where a node used 0.30 CPUs and was told 0.10");
@@ -221,10 +221,10 @@ class VerdictTest {
   @Test
   void aSoakFailsOnARebalanceAndOnAGrowingHeap() {
     for (int minute = 0; minute < 6; minute++) {
-      vitals.add(new RunLog.Vitals("node-0", minute, 1, 50_000_000, 300_000_000));
+      vitals.add(new FaultRunObservations.Vitals("node-0", minute, 1, 50_000_000, 300_000_000));
     }
     assertThat(broken(PerformanceGoal.STEADY)).isEmpty();
-    vitals.set(5, new RunLog.Vitals("node-0", 5, 2, 70_000_000, 300_000_000));
+    vitals.set(5, new FaultRunObservations.Vitals("node-0", 5, 2, 70_000_000, 300_000_000));
     assertThat(broken(PerformanceGoal.STEADY)).hasSize(2);
   }
 
@@ -237,7 +237,7 @@ class VerdictTest {
         0.01,
         1,
         List.of(arrivals),
-        ReplayOutcome.SAME);
+        WindowReplayOutcome.SAME);
   }
 
   private static InjectedFault kill(long startMs, long backMs) {
@@ -266,9 +266,9 @@ class VerdictTest {
   }
 
   private List<CheckedClaim> findings(PerformanceGoal... goals) {
-    var setup = new RunLog.Setup("test", 1, 0.005, 4, 0.1, false, List.of(), List.of(goals));
+    var setup = new FaultRunObservations.Setup("test", 1, 0.005, 4, 0.1, false, List.of(), List.of(goals));
     var logbook =
-        new RunLog(
+        new FaultRunObservations(
             setup,
             0,
             injectedFaults,

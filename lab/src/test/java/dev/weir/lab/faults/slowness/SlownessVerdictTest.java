@@ -88,7 +88,7 @@ class SlownessVerdictTest {
   }
 
   /** A pause near every third close, of which the first few leave their window looking so. */
-  private static RunRecord pauses(int count, int harmful, Look harmed) {
+  private static SlownessRunObservations pauses(int count, int harmful, Look harmed) {
     List<DisturbanceEpisode> pauses =
         IntStream.rangeClosed(1, count)
             .mapToObj(i -> episode(Kind.PAUSE, 30_000L * i - 2000, 30_000L * i - 1000, 4))
@@ -96,7 +96,7 @@ class SlownessVerdictTest {
     return run(pauses, 0, 3 * count + 2, n -> n % 3 == 0 && n <= 3 * harmful ? harmed : SOUND);
   }
 
-  private static RunRecord ladder(double exactCores, int mostReaders, IntFunction<Look> looks) {
+  private static SlownessRunObservations ladder(double exactCores, int mostReaders, IntFunction<Look> looks) {
     List<DisturbanceEpisode> rungs = new ArrayList<>();
     for (int readers : ShrinkingClusterExperiment.rungs(exactCores, mostReaders)) {
       long startMs = 10_000 + 50_000L * rungs.size();
@@ -109,15 +109,15 @@ class SlownessVerdictTest {
     return new DisturbanceEpisode(kind, startMs, endMs, true, "made up", readers);
   }
 
-  private static RunRecord run(
+  private static SlownessRunObservations run(
       List<DisturbanceEpisode> episodes, double exactCores, int windows, IntFunction<Look> looks) {
     CpuCoreTicks.Use use = new CpuCoreTicks.Use(0.5, 0);
     List<WindowReport> reports =
         IntStream.rangeClosed(1, windows).mapToObj(n -> report(n, looks.apply(n))).toList();
-    RunRecord run =
-        new RunRecord(
+    SlownessRunObservations run =
+        new SlownessRunObservations(
             1, KeyPartitioning.SPREAD, RATE, exactCores, use, use, episodes, reports, List.of());
-    return JsonRecords.read(JsonRecords.write(run), RunRecord.class);
+    return JsonRecords.read(JsonRecords.write(run), SlownessRunObservations.class);
   }
 
   private static WindowReport report(int number, Look look) {
@@ -137,7 +137,7 @@ class SlownessVerdictTest {
         List.of());
   }
 
-  private static List<String> failures(RunRecord... runs) {
+  private static List<String> failures(SlownessRunObservations... runs) {
     SlownessVerdict verdict = new SlownessVerdict(List.of(runs), 200);
     List<String> failures = verdict.lines().stream().filter(l -> l.startsWith("FAIL")).toList();
     assertThat(verdict.passed()).isEqualTo(failures.isEmpty());

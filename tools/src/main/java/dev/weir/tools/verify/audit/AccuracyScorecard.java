@@ -7,8 +7,8 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.tools.verify.audit.PublishedWindow.Shard;
-import dev.weir.tools.verify.audit.ResultRecord.Closing;
-import dev.weir.tools.verify.audit.ResultRecord.Row;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
 import dev.weir.tools.verify.truth.ExactWindowResult;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,7 +36,7 @@ final class AccuracyScorecard {
     for (Shard shard : answer.shards()) {
       if (answer.isOnTime(shard)) {
         shard.rows.stream()
-            .filter(row -> !row.uncertain() && ValueChecks.meetsTarget(row, columns))
+            .filter(row -> !row.uncertain() && EstimateAndBoundChecks.meetsTarget(row, columns))
             .map(Row::group)
             .forEach(good::add);
       }
@@ -50,7 +50,7 @@ final class AccuracyScorecard {
         groups.stream()
             .filter(rowOf::containsKey)
             .filter(
-                group -> ValueChecks.meetsTarget(rowOf.get(group).measures().get(spend), query));
+                group -> EstimateAndBoundChecks.meetsTarget(rowOf.get(group).measures().get(spend), query));
     ToDoubleFunction<List<String>> spendOf =
         group -> columns.get(spend).isRank() ? 0 : truth.value(group, spend);
     double allSpend = sum(groups.stream().mapToDouble(spendOf));
@@ -125,7 +125,7 @@ final class AccuracyScorecard {
   }
 
   private static double widestArm(Row row) {
-    return row.measures().stream().mapToDouble(Bound::arm).max().orElse(0);
+    return row.measures().stream().mapToDouble(PublishedBound::arm).max().orElse(0);
   }
 
   private static Double quantile(double[] sorted, double share) {

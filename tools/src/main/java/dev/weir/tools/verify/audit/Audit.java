@@ -17,7 +17,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 
 /**
- * Checks a job's results against every promise. It is pure: give it each {@link ResultDelivery}, in
+ * Checks a job's results against every promise. It is pure: give it each {@link ResultWithCommitTime}, in
  * any order, and then ask for a {@link #report} against an {@link InputCensus}.
  */
 public final class Audit {
@@ -54,7 +54,7 @@ public final class Audit {
     recountAudit = new RecountAudit(job, shards, answers, recounts, firstEverEndsMs);
   }
 
-  public void add(ResultDelivery delivery) {
+  public void add(ResultWithCommitTime delivery) {
     answers.add(delivery);
   }
 
@@ -71,7 +71,7 @@ public final class Audit {
   }
 
   /** Takes a record of the recounts topic. */
-  public void addRecount(ResultDelivery delivery) {
+  public void addRecount(ResultWithCommitTime delivery) {
     recounts.add(delivery);
   }
 
@@ -221,7 +221,7 @@ public final class Audit {
       MissingInputCheck.check(job, answer, breaches);
       boolean unsampled =
           query.isSelective() && answers.showsExact(query, truth.arrivals(answer.endMs()));
-      new ValueChecks(answer, breaches, coverage).check(exact, unsampled);
+      new EstimateAndBoundChecks(answer, breaches, coverage).check(exact, unsampled);
       WindowRecordChecks checks = new WindowRecordChecks(answer, breaches);
       if (scope == Scope.EVERYTHING) {
         checks.checkCounts(counts);

@@ -1,8 +1,8 @@
 package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Query;
-import dev.weir.tools.verify.audit.ResultRecord.Heading;
-import dev.weir.tools.verify.audit.ResultRecord.Row;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Heading;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -59,7 +59,7 @@ final class BoundCoverage {
     return all;
   }
 
-  private static List<String> kinds(Row row, Bound bound) {
+  private static List<String> kinds(Row row, PublishedBound bound) {
     if (bound.isOpen()) {
       return List.of("open");
     }
@@ -80,7 +80,7 @@ final class BoundCoverage {
    */
   private static boolean isIndependent(Row row) {
     return row.basis() != Basis.EXTRAPOLATED
-        && (!row.heading().degraded() || row.measures().stream().anyMatch(Bound::isExact));
+        && (!row.heading().degraded() || row.measures().stream().anyMatch(PublishedBound::isExact));
   }
 
   private MissRateCheck rate(Query query, String measure, String answers) {

@@ -4,8 +4,8 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.ResultColumn;
-import dev.weir.tools.verify.audit.ResultRecord.Closing;
-import dev.weir.tools.verify.audit.ResultRecord.Row;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
 import java.util.List;
 
 /**
@@ -27,9 +27,9 @@ final class MissingInputCheck {
       for (Row row : missing == 0 ? List.<Row>of() : flagged(shard.rows)) {
         for (int i = 0; i < columns.size(); i++) {
           ResultColumn measure = columns.get(i);
-          Bound bound = row.measures().get(i);
+          PublishedBound bound = row.measures().get(i);
           if (measure.isAdditive()
-              && ValueChecks.meetsTarget(bound, answer.query())
+              && EstimateAndBoundChecks.meetsTarget(bound, answer.query())
               && !(bound.high() - bound.low()
                   >= (1 - TOLERANCE) * missing * cap(job, measure.measure().orElseThrow()))) {
             String what = "%s of %s is %s".formatted(measure.name(), row.group(), bound);

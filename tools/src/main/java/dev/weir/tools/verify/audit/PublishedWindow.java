@@ -2,8 +2,8 @@ package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
-import dev.weir.tools.verify.audit.ResultRecord.Closing;
-import dev.weir.tools.verify.audit.ResultRecord.Row;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,14 +19,14 @@ final class PublishedWindow {
     final int number;
     final List<Row> rows = new ArrayList<>();
     final List<Closing> closings = new ArrayList<>();
-    final List<ResultDelivery> deliveries = new ArrayList<>();
+    final List<ResultWithCommitTime> deliveries = new ArrayList<>();
 
     private Shard(int number) {
       this.number = number;
     }
 
     long committedMs() {
-      return deliveries.stream().mapToLong(ResultDelivery::committedMs).max().orElseThrow();
+      return deliveries.stream().mapToLong(ResultWithCommitTime::committedMs).max().orElseThrow();
     }
 
     boolean isMarkedLate() {
@@ -47,7 +47,7 @@ final class PublishedWindow {
     this.endMs = endMs;
   }
 
-  void add(ResultRecord.WellFormed result, ResultDelivery delivery) {
+  void add(ParsedResultRecord.WellFormed result, ResultWithCommitTime delivery) {
     Shard shard = shards.computeIfAbsent(result.heading().shard(), Shard::new);
     shard.deliveries.add(delivery);
     if (result instanceof Row row) {
@@ -104,9 +104,9 @@ final class PublishedWindow {
             .allMatch(
                 closing ->
                     closing.eventsDecoded() == closing.events()
-                        && closing.unlisted().values().stream().allMatch(Bound::isExact))
+                        && closing.unlisted().values().stream().allMatch(PublishedBound::isExact))
         && rows().stream()
-            .allMatch(row -> !row.uncertain() && row.measures().stream().allMatch(Bound::isExact));
+            .allMatch(row -> !row.uncertain() && row.measures().stream().allMatch(PublishedBound::isExact));
   }
 
   Collection<Shard> shards() {

@@ -29,14 +29,14 @@ final class PublishedWindows {
     job.queries().forEach(query -> schedules.put(query.name(), ResultSchedule.of(job, query)));
   }
 
-  void add(ResultDelivery delivery) {
-    if (delivery.result() instanceof ResultRecord.WellFormed result) {
+  void add(ResultWithCommitTime delivery) {
+    if (delivery.result() instanceof ParsedResultRecord.WellFormed result) {
       Query query = result.heading().query();
       long paneMs = lastPaneOf(query, result.heading().windowEndMs());
       byWindow.computeIfAbsent(paneMs, this::unanswered);
       find(query, paneMs).add(result, delivery);
     } else {
-      malformed.add(((ResultRecord.Malformed) delivery.result()).problem());
+      malformed.add(((ParsedResultRecord.Malformed) delivery.result()).problem());
     }
   }
 

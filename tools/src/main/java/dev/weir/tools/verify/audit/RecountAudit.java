@@ -1,7 +1,7 @@
 package dev.weir.tools.verify.audit;
 
 import dev.weir.core.job.Job;
-import dev.weir.tools.verify.audit.ResultRecord.Closing;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
 import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.QueryTruth;
 import dev.weir.tools.verify.truth.WindowRange;
@@ -70,13 +70,13 @@ final class RecountAudit {
   }
 
   private static boolean isExact(PublishedWindow.Shard shard) {
-    return shard.rows.stream().flatMap(row -> row.measures().stream()).allMatch(Bound::isExact)
-        && shard.rows.stream().noneMatch(ResultRecord.Row::uncertain)
+    return shard.rows.stream().flatMap(row -> row.measures().stream()).allMatch(PublishedBound::isExact)
+        && shard.rows.stream().noneMatch(ParsedResultRecord.Row::uncertain)
         && shard.closings.stream()
             .allMatch(
                 each ->
                     !each.missesInput()
-                        && each.unlisted().values().stream().allMatch(Bound::isExact));
+                        && each.unlisted().values().stream().allMatch(PublishedBound::isExact));
   }
 
   /**
@@ -175,7 +175,7 @@ final class RecountAudit {
     QueryTruth truth = new QueryTruth(job, recount.query(), census);
     long endMs = recount.endMs();
     if (truth.isIntact(endMs) && causeOf(List.of(recount)).isEmpty()) {
-      new ValueChecks(recount, found, new BoundCoverage()).check(truth.answer(endMs), true);
+      new EstimateAndBoundChecks(recount, found, new BoundCoverage()).check(truth.answer(endMs), true);
       checks.checkCounts(truth.counts(endMs));
       if (recount.query().isInEventTime()) {
         checks.checkUnplaced(truth.unplaced(truth.reportedBy(endMs, firstEverEndsMs)));

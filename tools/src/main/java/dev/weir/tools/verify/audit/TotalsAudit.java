@@ -95,7 +95,7 @@ final class TotalsAudit {
       String kind = name + " by " + names(stated, by);
       truths.forEach(
           (key, truth) -> {
-            Map<String, Bound> bounds = served.listed().getOrDefault(key, served.withoutRows());
+            Map<String, PublishedBound> bounds = served.listed().getOrDefault(key, served.withoutRows());
             for (ResultColumn column : columns) {
               if (bounds.containsKey(column.name())) {
                 Measure measure = column.measure().orElseThrow();
@@ -121,7 +121,7 @@ final class TotalsAudit {
   private record Total(
       Query query, Measure measure, String kind, WindowRange span, List<String> key) {}
 
-  private void judge(Total total, Bound bound, double value) {
+  private void judge(Total total, PublishedBound bound, double value) {
     boolean isRatio = total.measure().denominator().isPresent();
     double truth = Double.isNaN(value) && !isRatio ? 0 : value; // No values add up to nothing.
     boolean held = bound.covers(truth, isRatio ? RATIO_TOLERANCE : 0);

@@ -14,7 +14,7 @@ public interface TotalsSource {
    *
    * @param withoutRows what is said of any key that is not listed
    */
-  record Served(Map<List<String>, Map<String, Bound>> listed, Map<String, Bound> withoutRows) {}
+  record Served(Map<List<String>, Map<String, PublishedBound>> listed, Map<String, PublishedBound> withoutRows) {}
 
   /**
    * Gives a query's totals over some windows that all have a result.

@@ -1,9 +1,9 @@
 package dev.weir.tools.verify.audit;
 
 import dev.weir.tools.verify.audit.PublishedWindow.Shard;
-import dev.weir.tools.verify.audit.ResultRecord.Closing;
-import dev.weir.tools.verify.audit.ResultRecord.Heading;
-import dev.weir.tools.verify.audit.ResultRecord.Row;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Heading;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
 import dev.weir.tools.verify.truth.QueryTruth;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.List;
@@ -79,7 +79,7 @@ final class WindowRecordChecks {
   void checkAtomic() {
     for (Shard shard : answer.shards()) {
       if (shard.closings.size() == 1
-          && shard.deliveries.stream().mapToLong(ResultDelivery::transaction).distinct().count()
+          && shard.deliveries.stream().mapToLong(ResultWithCommitTime::transaction).distinct().count()
               > 1) {
         report(ContractBreach.NOT_ATOMIC, shard, "its records are not in one transaction");
       }
@@ -91,7 +91,7 @@ final class WindowRecordChecks {
     checkAtomic();
     for (Shard shard : answer.shards()) {
       long writtenMs =
-          shard.deliveries.stream().mapToLong(ResultDelivery::appendedMs).max().orElseThrow();
+          shard.deliveries.stream().mapToLong(ResultWithCommitTime::appendedMs).max().orElseThrow();
       if (writtenMs > answer.deadlineMs() && anyRecord(shard, heading -> !heading.late())) {
         report(ContractBreach.UNMARKED_LATE, shard, (writtenMs - answer.deadlineMs()) + " ms over");
       }

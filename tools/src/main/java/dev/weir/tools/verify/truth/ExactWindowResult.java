@@ -1,6 +1,6 @@
 package dev.weir.tools.verify.truth;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.TopN;
@@ -43,8 +43,8 @@ public final class ExactWindowResult {
     return answer;
   }
 
-  private void select(Composition composition) {
-    List<ExactRowEvaluator> passed =
+  private void select(ComposedQuery composition) {
+    List<ExactPostAggregateEvaluator> passed =
         groups.keySet().stream()
             .map(this::row)
             .filter(row -> row.satisfies(composition.having()))
@@ -62,17 +62,17 @@ public final class ExactWindowResult {
                 row -> top.partitionBy().stream().map(row::literal).toList(),
                 Collectors.toCollection(ArrayList::new)))
         .values()
-        .forEach(partition -> rank(partition, ExactRowEvaluator.order(top.orderBy())));
+        .forEach(partition -> rank(partition, ExactPostAggregateEvaluator.order(top.orderBy())));
   }
 
-  private void rank(List<ExactRowEvaluator> partition, Comparator<ExactRowEvaluator> order) {
+  private void rank(List<ExactPostAggregateEvaluator> partition, Comparator<ExactPostAggregateEvaluator> order) {
     partition.sort(order);
     rows += Math.min(limit, partition.size());
     int first = 0;
     for (int next = 1; next <= partition.size(); next++) {
       if (next == partition.size()
           || order.compare(partition.get(first), partition.get(next)) != 0) {
-        for (ExactRowEvaluator tied : partition.subList(first, next)) {
+        for (ExactPostAggregateEvaluator tied : partition.subList(first, next)) {
           passing.put(tied.group(), new Places(first + 1, next));
         }
         first = next;
@@ -121,7 +121,7 @@ public final class ExactWindowResult {
 
   /** The value of a column that is not a rank, or NaN for null. The group need have no events. */
   public double value(List<String> group, int column) {
-    ExactRowEvaluator row = row(group);
+    ExactPostAggregateEvaluator row = row(group);
     return query.composition().isEmpty()
         ? row.totals().value(query, column)
         : row.evaluate(query.composition().get().columns().get(column).value())
@@ -129,9 +129,9 @@ public final class ExactWindowResult {
             .orElse(Double.NaN);
   }
 
-  private ExactRowEvaluator row(List<String> group) {
+  private ExactPostAggregateEvaluator row(List<String> group) {
     ExactGroupTotals totals = groups.get(group);
-    return new ExactRowEvaluator(
+    return new ExactPostAggregateEvaluator(
         job,
         query.stated(),
         group,

@@ -1,6 +1,6 @@
 package dev.weir.tools.verify.truth;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -32,7 +32,7 @@ public final class QueryTruth {
     this.census = census;
     schedule = ResultSchedule.of(job, query);
     earlinessMs =
-        query.composition().flatMap(Composition::eventTime).map(EventTime::earlinessMs).orElse(0L);
+        query.composition().flatMap(ComposedQuery::eventTime).map(EventTime::earlinessMs).orElse(0L);
   }
 
   /** The panes in which a window's events can arrive. */

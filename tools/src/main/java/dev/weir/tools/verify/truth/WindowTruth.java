@@ -2,7 +2,7 @@ package dev.weir.tools.verify.truth;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -148,7 +148,7 @@ public final class WindowTruth {
   }
 
   /** Every edge of a window, and the limit on early events, is a multiple of what it rounds to. */
-  private static String timeOf(Job job, Composition composition, List<Object> fields) {
+  private static String timeOf(Job job, ComposedQuery composition, List<Object> fields) {
     EventTime time = composition.eventTime().orElseThrow();
     long unitMs = ArithmeticUtils.gcd(job.windowLengthMs(), time.earlinessMs());
     return fields.get(time.slotField()) instanceof Long timeMs

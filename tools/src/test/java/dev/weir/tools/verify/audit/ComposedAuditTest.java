@@ -257,12 +257,12 @@ class ComposedAuditTest {
   }
 
   private static void publish(Published window, Audit audit) {
-    ResultParser parser = new ResultParser(JOB);
+    StrictResultParser parser = new StrictResultParser(JOB);
     long atMs = window.endMs + window.delayMs;
     Stream.concat(window.rows.stream(), Stream.of(window.closing.put("rows", window.rows.size())))
         .forEach(
             record ->
                 audit.add(
-                    new ResultDelivery(parser.parse(JsonRecords.write(record)), atMs, atMs, atMs)));
+                    new ResultWithCommitTime(parser.parse(JsonRecords.write(record)), atMs, atMs, atMs)));
   }
 }

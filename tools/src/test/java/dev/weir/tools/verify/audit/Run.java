@@ -138,12 +138,12 @@ final class Run {
     return gateway;
   }
 
-  private static void deliver(List<Commit> commits, Consumer<ResultDelivery> sink) {
-    ResultParser parser = new ResultParser(JOB);
+  private static void deliver(List<Commit> commits, Consumer<ResultWithCommitTime> sink) {
+    StrictResultParser parser = new StrictResultParser(JOB);
     for (Commit commit : commits) {
       for (ObjectNode record : commit.records) {
         sink.accept(
-            new ResultDelivery(
+            new ResultWithCommitTime(
                 parser.parse(JsonRecords.write(record)),
                 commits.indexOf(commit),
                 commit.windowEndMs + commit.appendedMs,

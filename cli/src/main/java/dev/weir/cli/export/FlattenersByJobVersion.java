@@ -1,0 +1,46 @@
+package dev.weir.cli.export;
+
+import dev.weir.core.job.Job;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobHistoryFollower;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.JobVersionHeader;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Gives each record the columns that its query had when it was published, so that an export carries
+ * on through a change of the job. For one thread.
+ */
+public final class FlattenersByJobVersion {
+
+  private final JobHistoryFollower history;
+  private final String query;
+  private final boolean withSchema;
+  private final Map<Integer, Optional<ResultFlattener>> byVersion = new HashMap<>();
+
+  public FlattenersByJobVersion(JobHistoryFollower history, String query, boolean withSchema) {
+    this.history = history;
+    this.query = query;
+    this.withSchema = withSchema;
+  }
+
+  /** Empty if the record's version of the job has no such query, or does not exist. */
+  Optional<ResultFlattener> of(ConsumerRecord<byte[], byte[]> record) {
+    int number = JobVersionHeader.of(record);
+    JobHistory known = history.covering(number);
+    return number > known.versions().size()
+        ? Optional.empty()
+        : byVersion.computeIfAbsent(number, any -> of(known, known.versions().get(number - 1)));
+  }
+
+  private Optional<ResultFlattener> of(JobHistory known, JobManifest version) {
+    Job job = known.job(version);
+    return job.queries().stream()
+        .filter(each -> each.name().equals(query))
+        .findAny()
+        .map(found -> new ResultFlattener(job, found, version.byArrival(), withSchema));
+  }
+}

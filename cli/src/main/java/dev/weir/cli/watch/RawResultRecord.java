@@ -1,0 +1,143 @@
+package dev.weir.cli.watch;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.kafka.JsonRecords;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+
+/**
+ * One record of the results topic: a row, or the window record that follows a shard's rows.
+ *
+ * @param text the record exactly as it was written
+ * @param appendedMs the log's stamp on it
+ */
+public record RawResultRecord(String text, JsonNode json, long appendedMs) {
+
+  private static final int MOST_SHARDS = 1 << 16;
+
+  /** Empty for anything else that somebody has written to the topic. */
+  public static Optional<RawResultRecord> parse(byte[] value, long appendedMs) {
+    return JsonRecords.parse(value, JsonNode.class)
+        .map(json -> new RawResultRecord(new String(value, StandardCharsets.UTF_8), json, appendedMs))
+        .filter(RawResultRecord::isWellFormed);
+  }
+
+  private boolean isWellFormed() {
+    int shard = json.path("shard").asInt(-1);
+    return (isRow() || json.path("kind").asText().equals("window"))
+        && json.path("query").isTextual()
+        && json.path("window_start").isIntegralNumber()
+        && shard >= 0
+        && shard < MOST_SHARDS;
+  }
+
+  public boolean isRow() {
+    return json.path("kind").asText().equals("row");
+  }
+
+  public String query() {
+    return json.path("query").asText();
+  }
+
+  public long windowStart() {
+    return json.path("window_start").asLong();
+  }
+
+  public long windowEnd() {
+    return json.path("window_end").asLong();
+  }
+
+  public boolean isLate() {
+    return json.path("late").asBoolean();
+  }
+
+  /** Whether no node saw the window's boundary, so that producers' timestamps stood in for it. */
+  public boolean isCutByTimestamps() {
+    return json.has("cut_by");
+  }
+
+  /** Whether this is a row that may or may not pass HAVING, or be in the top N. */
+  public boolean isUncertain() {
+    return json.path("uncertain").asBoolean();
+  }
+
+  public List<String> reasons() {
+    return json.path("reasons").valueStream().map(JsonNode::asText).toList();
+  }
+
+  /** Whether this is a row whose group has all of these values. */
+  public boolean matches(Map<String, String> values) {
+    return isRow()
+        && values.entrySet().stream()
+            .allMatch(
+                value ->
+                    json.path("group").has(value.getKey())
+                        && json.path("group")
+                            .get(value.getKey())
+                            .asText()
+                            .equals(value.getValue()));
+  }
+
+  /** The widest arm of any of a row's bounds, relative to its estimate. It may be infinite. */
+  double widestArm() {
+    return json.path("measures").valueStream().mapToDouble(RawResultRecord::arm).max().orElse(0);
+  }
+
+  /** The same for its first measure alone. */
+  double firstArm() {
+    return json.path("measures").valueStream().mapToDouble(RawResultRecord::arm).findFirst().orElse(0);
+  }
+
+  /** A row for a person to read. */
+  public String line() {
+    StringJoiner line = new StringJoiner("  ");
+    line.add(TerminalFormats.clock(windowEnd())).add(query());
+    json.path("group").forEach(value -> line.add(TerminalFormats.printable(value.asText())));
+    json.path("measures").forEachEntry((name, bound) -> line.add(name + " " + describe(bound)));
+    if (!reasons().isEmpty()) {
+      line.add("degraded: " + String.join(", ", reasons()));
+    }
+    if (isUncertain()) {
+      line.add("uncertain");
+    }
+    if (isLate()) {
+      line.add("LATE");
+    }
+    return line.toString();
+  }
+
+  private static String describe(JsonNode bound) {
+    if (!bound.path("estimate").isNumber()) {
+      return bound.path("low").isNumber() ? "unknown" : "undefined";
+    }
+    String estimate = TerminalFormats.number(bound.get("estimate").asDouble());
+    double arm = arm(bound);
+    if (arm > 1) {
+      return "%s [%s, %s]".formatted(estimate, end(bound.path("low")), end(bound.path("high")));
+    }
+    return arm == 0 ? estimate : estimate + " " + TerminalFormats.plusMinus(arm);
+  }
+
+  private static String end(JsonNode limit) {
+    return limit.isNumber() && limit.asDouble() > -Double.MAX_VALUE
+        ? TerminalFormats.number(limit.asDouble())
+        : "open";
+  }
+
+  private static double arm(JsonNode bound) {
+    JsonNode low = bound.path("low");
+    JsonNode high = bound.path("high");
+    if (low.equals(high) && (low.isNumber() || !bound.path("estimate").isNumber())) {
+      return 0;
+    }
+    if (!low.isNumber() || !high.isNumber() || !bound.path("estimate").isNumber()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double estimate = bound.get("estimate").asDouble();
+    double arm = Math.max(estimate - low.asDouble(), high.asDouble() - estimate);
+    return arm == 0 ? 0 : arm / Math.abs(estimate);
+  }
+}

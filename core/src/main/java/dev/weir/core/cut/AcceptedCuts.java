@@ -1,0 +1,94 @@
+package dev.weir.core.cut;
+
+import dev.weir.core.sample.EventBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * The cuts that won. It is a pure function of the cuts topic, so every node has the same one.
+ * Immutable, and bounded: a partition's oldest cuts are forgotten first.
+ *
+ * @param mostEntries how many entries all partitions may hold together
+ * @param topicId the topic that the offsets are of; empty before the first cut
+ * @param unborn the cuts of any partition that the topic does not have yet, which are all at 0
+ * @param lossMs the latest boundary at which a partition was found to have lost records, or 0
+ * @param lastWriter the node whose cut last won
+ */
+public record AcceptedCuts(
+    int mostEntries,
+    String topicId,
+    List<PartitionCuts> partitions,
+    PartitionCuts unborn,
+    long lossMs,
+    String lastWriter) {
+  private static final int FEWEST_ENTRIES_EACH = 64;
+
+  public static AcceptedCuts empty(int mostEntries) {
+    return new AcceptedCuts(mostEntries, "", List.of(), PartitionCuts.NONE, 0, "");
+  }
+
+  /** With the next record of the cuts topic. */
+  public AcceptedCuts plus(WindowBoundaryCut cut) {
+    if (!cut.topicId().equals(topicId)) {
+      return unborn.reaches(cut.boundaryMs()) ? this : ofTopic(cut.topicId()).plus(cut);
+    }
+    List<PartitionCuts> next = new ArrayList<>(partitions);
+    while (next.size() < cut.partitionCount()) {
+      next.add(unborn);
+    }
+    int most = entriesEach(next.size());
+    long nextLossMs = lossMs;
+    String writer = lastWriter;
+    for (WindowBoundaryCut.End end : cut.ends()) {
+      PartitionCuts before = next.get(end.partition());
+      PartitionCuts after = before.plus(cut, end);
+      if (after != before) {
+        next.set(end.partition(), after.limitedTo(most));
+        nextLossMs = after.endsInLoss() || end.truncated() ? cut.boundaryMs() : nextLossMs;
+        writer = cut.node();
+      }
+    }
+    WindowBoundaryCut.End nothing = new WindowBoundaryCut.End(0, 0, EventBatch.UNKNOWN_EPOCH, false);
+    return new AcceptedCuts(
+        mostEntries,
+        topicId,
+        List.copyOf(next),
+        unborn.plus(cut, nothing).limitedTo(most),
+        Math.max(lossMs, nextLossMs),
+        writer);
+  }
+
+  /** How many cuts it remembers for each of so many partitions. */
+  public int entriesEach(int partitionCount) {
+    return Math.max(FEWEST_ENTRIES_EACH, mostEntries / Math.max(1, partitionCount));
+  }
+
+  /** This table, or the one that follows it if the input has been created again with another id. */
+  public AcceptedCuts ofTopic(String id) {
+    if (id.equals(topicId)) {
+      return this;
+    }
+    PartitionCuts start =
+        unborn.isEmpty()
+            ? PartitionCuts.NONE
+            : PartitionCuts.startingWith(
+                new PartitionCuts.Entry(unborn.lastMs(), 0, EventBatch.UNKNOWN_EPOCH, true, false));
+    return new AcceptedCuts(mostEntries, id, List.of(), start, lossMs, lastWriter);
+  }
+
+  public PartitionCuts of(int partition) {
+    return partition < partitions.size() ? partitions.get(partition) : unborn;
+  }
+
+  /** Whether a boundary has been cut in every partition. */
+  public boolean reaches(long boundaryMs) {
+    return unborn.reaches(boundaryMs) && partitions.stream().allMatch(p -> p.reaches(boundaryMs));
+  }
+
+  /** Whether every partition's end is known to have been read near a boundary. */
+  public boolean wasReadAt(long boundaryMs) {
+    return !partitions.isEmpty()
+        && IntStream.range(0, partitions.size()).allMatch(p -> of(p).wasReadAt(boundaryMs));
+  }
+}

@@ -1,0 +1,84 @@
+package dev.weir.core.cut;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Finds where a partition's timestamps pass a boundary at which nobody read its end.
+ *
+ * <p>A broker's own search stops at the first record that is stamped late enough, so one record
+ * from the future misleads it for as long as that record is kept. Its answer is therefore only the
+ * first place that this tries, in a bisection that judges each place by the median of a few
+ * records.
+ */
+public final class BoundaryOffsetSearch {
+  /** How many records in a row give a place its time. */
+  public static final int NEIGHBOURS = 5;
+
+  /** A record's offset and its producer's timestamp. */
+  public record Stamp(long offset, long timestampMs) {}
+
+  private final LongFunction<List<Stamp>> records;
+  private final long end;
+
+  /**
+   * Searches the offsets before {@code end}.
+   *
+   * @param records gives the next {@link #NEIGHBOURS} records from an offset, or all that there are
+   *     before the end
+   */
+  public BoundaryOffsetSearch(LongFunction<List<Stamp>> records, long end) {
+    this.records = records;
+    this.end = end;
+  }
+
+  /**
+   * The first offset, from a given one on, that seems to have arrived at or after a boundary. Its
+   * time is the latest boundary for which the answer is the same, or a little more.
+   *
+   * @param hint what the broker's search found, or null if no record is stamped so late
+   */
+  public Stamp find(long from, long boundaryMs, Stamp hint) {
+    Stamp none = new Stamp(Math.max(from, end), Long.MAX_VALUE);
+    if (hint == null || hint.offset() >= end || from >= end) {
+      return none;
+    }
+    long low = Math.max(from, hint.offset());
+    long high = end;
+    Stamp found = none;
+    for (long at = low; low < high; at = (low + high) >>> 1) {
+      List<Stamp> next = records.apply(at);
+      long typicalMs = typicalMs(next);
+      if (typicalMs < boundaryMs) {
+        low = next.get(0).offset() + 1;
+      } else {
+        high = at;
+        found =
+            firstToPass(next, boundaryMs)
+                .map(first -> new Stamp(first.offset(), Math.min(first.timestampMs(), typicalMs)))
+                .orElse(none);
+      }
+    }
+    return found;
+  }
+
+  /** The first record that is stamped so late, and that the one after it does not contradict. */
+  private static Optional<Stamp> firstToPass(List<Stamp> stamps, long boundaryMs) {
+    return IntStream.range(0, stamps.size())
+        .filter(i -> stamps.stream().skip(i).limit(2).allMatch(s -> s.timestampMs() >= boundaryMs))
+        .mapToObj(stamps::get)
+        .findFirst();
+  }
+
+  /** The median timestamp, or the end of time if there are no records. */
+  public static long typicalMs(List<Stamp> stamps) {
+    return stamps.stream()
+        .mapToLong(Stamp::timestampMs)
+        .sorted()
+        .skip(Math.max(0, stamps.size() - 1) / 2)
+        .findFirst()
+        .orElse(Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,48 @@
+package dev.weir.core.cut;
+
+import dev.weir.core.fetch.InputLog;
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Want;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+
+/**
+ * The input as an ordinary consumer sees it: committed records at offsets, and no time. Handlers
+ * are called as those of an {@link InputLog} are.
+ */
+public interface UntimedInputLog {
+  /**
+   * The offsets [start, end) that a partition has for a reader of committed records.
+   *
+   * @param leaderEpoch that of the leader which gave the end
+   */
+  record Extent(long start, long end, int leaderEpoch) {}
+
+  /** The time by the log's clock. */
+  long nowMs();
+
+  /** The cuts that have been recorded so far. */
+  AcceptedCuts cuts();
+
+  /** The broker that leads a partition, if any does. */
+  OptionalInt leaderOf(int partition);
+
+  /** See {@link InputLog#mayTrustUnseen}. */
+  boolean mayTrustUnseen(long windowMs);
+
+  /** Whether compaction may have removed records of a window. */
+  boolean mayBeCompacted(long windowMs);
+
+  /** See {@link InputLog#isOriginal}. */
+  boolean isOriginal(String topicId);
+
+  /**
+   * Fetches batches that adjoin each other and the offset that was asked for. Offsets at which a
+   * consumer sees no record are batches without events. The list of wants may be empty.
+   */
+  void fetch(List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler);
+
+  void extents(List<Integer> partitions, Consumer<Map<Integer, Extent>> handler);
+}

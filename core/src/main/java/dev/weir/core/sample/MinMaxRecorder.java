@@ -1,0 +1,40 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Event;
+
+/** Offers a scanner's decoded events to their strata's {@link MinMaxTable}s. */
+final class MinMaxRecorder {
+
+  private static final int ENTRY_BYTES = 10;
+
+  private final CompiledJob.Extreme[] extremes;
+  private final int[][] labelFields;
+  private final BreakdownLabel label;
+
+  MinMaxRecorder(CompiledJob compiled) {
+    extremes = compiled.extremes().toArray(CompiledJob.Extreme[]::new);
+    labelFields =
+        compiled.extremes().stream()
+            .map(extreme -> extreme.labelFields().stream().mapToInt(Integer::intValue).toArray())
+            .toArray(int[][]::new);
+    label = BreakdownLabel.withRoomFor(compiled.job().fields().size());
+  }
+
+  /** Takes an event, and says by about how many bytes the partial has grown. */
+  long offer(StratumCell cell, Event event) {
+    long bytes = 0;
+    for (int i = 0; i < extremes.length; i++) {
+      Aggregate aggregate = extremes[i].aggregate();
+      if (event.has(aggregate.field()) && aggregate.filter().test(event)) {
+        MinMaxTable table = cell.extremes[i];
+        long before = table.size();
+        label.spell(labelFields[i], event);
+        table.add(label, aggregate.oriented(event.number(aggregate.field())));
+        bytes += (table.size() - before) * (ENTRY_BYTES + label.length());
+      }
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,102 @@
+package dev.weir.core.cut;
+
+import static dev.weir.core.Toy.window;
+import static dev.weir.core.cut.Cuts.read;
+import static dev.weir.core.cut.Cuts.table;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class AcceptedCutsTest {
+
+  @Test
+  void theFirstWriterWinsInEachPartition() {
+    WindowBoundaryCut onlyFirst = Cuts.of(1, false, "topic", 2, List.of(new WindowBoundaryCut.End(0, 10, 0, false)));
+    AcceptedCuts partly = table(read(0, 0, 0), onlyFirst);
+    AcceptedCuts table = partly.plus(read(1, 11, 21)).plus(read(1, 12, 22));
+
+    assertThat(partly.reaches(window(1))).isFalse();
+    assertThat(table.of(0).offsetAt(window(1))).hasValue(10);
+    assertThat(table.of(1).offsetAt(window(1))).hasValue(21);
+  }
+
+  @Test
+  void aCutNeverLiesBeforeTheOneBefore() {
+    AcceptedCuts table = table(read(0, 0), read(1, 10), read(2, 7));
+
+    assertThat(table.of(0).offsetAt(window(2))).hasValue(10);
+    assertThat(table.lossMs()).isZero();
+  }
+
+  @Test
+  void anOffsetAfterAnIdleStretchIsInTheWindowInWhichItArrived() {
+    PartitionCuts cuts = table(read(0, 0), read(1, 5), read(2, 5), read(3, 5), read(4, 9)).of(0);
+
+    assertThat(cuts.stretchOf(4).windowMs()).isEqualTo(window(0));
+    assertThat(cuts.stretchOf(5).windowMs()).isEqualTo(window(3));
+    assertThat(cuts.stretchOf(9).windowMs()).isEqualTo(window(4));
+    assertThat(cuts.offsetAt(window(2))).hasValue(5);
+  }
+
+  @Test
+  void aPartitionThatIsAddedWasEmptyAtEveryEarlierBoundary() {
+    AcceptedCuts table = table(read(0, 0), read(1, 10), read(1, 11, 3), read(2, 20, 4));
+
+    assertThat(table.of(1).offsetAt(window(1))).hasValue(0);
+    assertThat(table.of(1).stretchOf(0).windowMs()).isEqualTo(window(1));
+    assertThat(table.wasReadAt(window(1))).isTrue();
+  }
+
+  @Test
+  void oneCutByTimestampsMarksItsBoundaryEvenIfNothingArrived() {
+    WindowBoundaryCut missed = Cuts.of(2, true, "topic", 1, List.of(new WindowBoundaryCut.End(0, 5, 0, false)));
+    AcceptedCuts table = table(read(0, 0), read(1, 5), missed, read(3, 5));
+
+    assertThat(table.wasReadAt(window(1))).isTrue();
+    assertThat(table.wasReadAt(window(2))).isFalse();
+    assertThat(table.wasReadAt(window(3))).isTrue();
+    assertThat(table.wasReadAt(window(4))).isFalse();
+  }
+
+  @Test
+  void aTruncatedLogLosesTheWindowsThatReachedFurther() {
+    WindowBoundaryCut truncated = Cuts.of(3, false, "topic", 1, List.of(new WindowBoundaryCut.End(0, 15, 1, true)));
+    AcceptedCuts before = table(read(0, 0), read(1, 10), read(2, 20));
+    AcceptedCuts table = before.plus(truncated).plus(read(4, 18));
+
+    assertThat(table.lossMs()).isEqualTo(window(3));
+    assertThat(table.of(0).stretchOf(9).isLost()).isFalse();
+    assertThat(table.of(0).stretchOf(12).isLost()).isTrue();
+    assertThat(table.of(0).stretchOf(16).windowMs()).isEqualTo(window(3));
+    assertThat(before.of(0).offsetAt(window(2))).hasValue(20);
+  }
+
+  @Test
+  void aCutThatIsMissingFromTheTopicIsALoss() {
+    assertThat(table(read(0, 0), read(2, 20)).lossMs()).isEqualTo(window(2));
+  }
+
+  @Test
+  void aTopicThatIsCreatedAgainBeginsAtOffsetZero() {
+    WindowBoundaryCut again = Cuts.of(2, false, "other", 1, List.of(new WindowBoundaryCut.End(0, 3, 0, false)));
+    AcceptedCuts table = table(read(0, 0), read(1, 10), again, read(2, 20));
+
+    assertThat(table.topicId()).isEqualTo("other");
+    assertThat(table.of(0).offsetAt(window(0))).isEmpty();
+    assertThat(table.of(0).offsetAt(window(1))).hasValue(0);
+    assertThat(table.of(0).offsetAt(window(2))).hasValue(3);
+  }
+
+  @Test
+  void itForgetsTheOldestCutsAndThenPlacesNoOffsetInTheirWindows() {
+    AcceptedCuts table = AcceptedCuts.empty(100);
+    for (int window = 0; window <= 1000; window++) {
+      table = table.plus(read(window, 10L * window));
+    }
+
+    assertThat(table.of(0).offsetAt(window(899))).isEmpty();
+    assertThat(table.of(0).stretchOf(8990).isLost()).isTrue();
+    assertThat(table.of(0).offsetAt(window(930))).hasValue(9300);
+  }
+}

@@ -1,0 +1,95 @@
+package dev.weir.core.cut;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BoundaryOffsetSearchTest {
+  private static final long WILD_MS = 1L << 50;
+
+  /** Each record is stamped with its own offset, unless a test changes that. */
+  private final long[] stampsMs = LongStream.range(0, 10_000).toArray();
+
+  private int reads;
+
+  @Test
+  void theBrokersAnswerIsTakenIfItsNeighboursAgree() {
+    assertThat(find(0, 5000)).isEqualTo(new Stamp(5000, 5000));
+    assertThat(reads).isOne();
+  }
+
+  @Test
+  void wildTimestampsMoveNoCut() {
+    stampsMs[17] = WILD_MS;
+    stampsMs[3000] = 6500;
+    stampsMs[5020] = 0;
+    stampsMs[9999] = WILD_MS;
+
+    for (long boundaryMs = 1000; boundaryMs < 10_000; boundaryMs += 1000) {
+      assertThat(find(boundaryMs - 1000, boundaryMs).offset()).isEqualTo(boundaryMs);
+    }
+    assertThat(find(9000, 11_000).offset()).isGreaterThanOrEqualTo(9999);
+  }
+
+  @Test
+  void aTimestampFromTheVeryNextWindowMovesNoCut() {
+    for (int ahead : new int[] {4100, 4997, 4998}) {
+      stampsMs[ahead] = 5500;
+
+      assertThat(find(4000, 5000)).isEqualTo(new Stamp(5000, 5000));
+      stampsMs[ahead] = ahead;
+    }
+  }
+
+  @Test
+  void aSteadyShareOfTimestampsThatRunAheadMovesCutsByAFewRecordsAtMost() {
+    Random random = new Random(1);
+    for (int offset = 0; offset < stampsMs.length; offset++) {
+      stampsMs[offset] += random.nextInt(40) == 0 ? random.nextInt(2000) : 0;
+    }
+
+    for (long boundaryMs = 1000; boundaryMs < 10_000; boundaryMs += 1000) {
+      assertThat(find(boundaryMs - 1000, boundaryMs).offset())
+          .isBetween(boundaryMs - 3, boundaryMs);
+    }
+  }
+
+  @Test
+  void aSilenceIsPassedInOneStep() {
+    for (int offset = 4000; offset < stampsMs.length; offset++) {
+      stampsMs[offset] += 60_000;
+    }
+
+    assertThat(find(3000, 5000)).isEqualTo(new Stamp(4000, 64_000));
+    assertThat(reads).isOne();
+  }
+
+  @Test
+  void ifNothingIsStampedSoLateTheCutIsAtTheEnd() {
+    assertThat(find(3000, 20_000)).isEqualTo(new Stamp(10_000, Long.MAX_VALUE));
+  }
+
+  private Stamp find(long from, long boundaryMs) {
+    Stamp hint =
+        stamps(0, stampsMs.length).stream()
+            .filter(stamp -> stamp.timestampMs() >= boundaryMs)
+            .findFirst()
+            .orElse(null);
+    return new BoundaryOffsetSearch(this::read, stampsMs.length).find(from, boundaryMs, hint);
+  }
+
+  private List<Stamp> read(long offset) {
+    reads++;
+    return stamps(offset, BoundaryOffsetSearch.NEIGHBOURS);
+  }
+
+  private List<Stamp> stamps(long from, int count) {
+    return LongStream.range(from, Math.min(stampsMs.length, from + count))
+        .mapToObj(offset -> new Stamp(offset, stampsMs[(int) offset]))
+        .toList();
+  }
+}

@@ -1,0 +1,145 @@
+package dev.weir.engine.arrival;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.weir.core.cut.UntimedInputLog.Extent;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.kafka.KafkaFutures;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.FencedLeaderEpochException;
+
+/**
+ * Asks an admin client about the input's partitions and committed offsets. Each partition is
+ * answered by itself, so a leader that is down holds up no other. For any thread.
+ */
+final class InputOffsetLookups {
+  /** The topic as it was last described. Partitions without a leader have no entry. */
+  record Description(String topicId, int partitions, Map<Integer, Integer> leaders) {
+    static Description of(TopicDescription topic) {
+      return new Description(
+          topic.topicId().toString(),
+          topic.partitions().size(),
+          topic.partitions().stream()
+              .filter(each -> each.leader() != null && !each.leader().isEmpty())
+              .collect(toMap(each -> each.partition(), each -> each.leader().id())));
+    }
+  }
+
+  private record Partition(String topicId, int number) {}
+
+  private static final int ANSWER_MS = 1000;
+
+  private final Admin admin;
+  private final String topic;
+  private final Map<Partition, Integer> leaderEpochs = new ConcurrentHashMap<>();
+  private volatile Description description;
+
+  /** Waits for the topic's description. */
+  InputOffsetLookups(Admin admin, String topic) {
+    this.admin = admin;
+    this.topic = topic;
+    description =
+        Description.of(
+            KafkaFutures.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)));
+  }
+
+  String topic() {
+    return topic;
+  }
+
+  Description description() {
+    return description;
+  }
+
+  /** Asks for a new description, and does not wait for it. */
+  void describe() {
+    var unused =
+        admin
+            .describeTopics(List.of(topic), new DescribeTopicsOptions().timeoutMs(ANSWER_MS))
+            .topicNameValues()
+            .get(topic)
+            .thenApply(found -> description = Description.of(found));
+    leaderEpochs.keySet().removeIf(known -> !known.topicId().equals(description.topicId()));
+  }
+
+  /** From now on, no earlier leader is believed about where the partition ends. */
+  void heardOfLeader(String topicId, int partition, int leaderEpoch) {
+    leaderEpochs.merge(new Partition(topicId, partition), leaderEpoch, Math::max);
+  }
+
+  OptionalInt leaderOf(int partition) {
+    Integer leader = description.leaders().get(partition);
+    return leader == null ? OptionalInt.empty() : OptionalInt.of(leader);
+  }
+
+  /** Asks for an offset in each partition. A partition's answer may fail, or take a second. */
+  Map<Integer, CompletableFuture<ListOffsetsResultInfo>> ask(
+      Collection<Integer> partitions, OffsetSpec spec) {
+    ListOffsetsResult result =
+        admin.listOffsets(
+            partitions.stream().collect(toMap(p -> new TopicPartition(topic, p), p -> spec)),
+            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(ANSWER_MS));
+    Map<Integer, CompletableFuture<ListOffsetsResultInfo>> answers = new HashMap<>();
+    for (int partition : partitions) {
+      var answer = result.partitionResult(new TopicPartition(topic, partition));
+      if (spec instanceof OffsetSpec.LatestSpec) {
+        answer = answer.thenApply(end -> requireCurrentLeader(partition, end));
+      }
+      answers.put(partition, answer.toCompletionStage().toCompletableFuture());
+    }
+    return answers;
+  }
+
+  /**
+   * An admin client asks the leader that it last knew. One that was cut off or frozen goes on
+   * answering for a while after it has been replaced, with an end that readers have long passed.
+   */
+  private ListOffsetsResultInfo requireCurrentLeader(int partition, ListOffsetsResultInfo end) {
+    int known = leaderEpochs.getOrDefault(new Partition(description.topicId(), partition), 0);
+    if (end.leaderEpoch().orElse(known) < known) {
+      throw new FencedLeaderEpochException("A deposed leader answered for partition " + partition);
+    }
+    return end;
+  }
+
+  /** The same, for all at once. It never fails, but leaves out the partitions that did. */
+  CompletableFuture<Map<Integer, ListOffsetsResultInfo>> list(
+      Collection<Integer> partitions, OffsetSpec spec) {
+    Map<Integer, ListOffsetsResultInfo> found = new ConcurrentHashMap<>();
+    return CompletableFuture.allOf(
+            ask(partitions, spec).entrySet().stream()
+                .map(each -> each.getValue().thenAccept(info -> found.put(each.getKey(), info)))
+                .toArray(CompletableFuture<?>[]::new))
+        .handle((none, failure) -> found);
+  }
+
+  CompletableFuture<Map<Integer, Extent>> extents(Collection<Integer> partitions) {
+    return list(partitions, OffsetSpec.latest())
+        .thenCombine(
+            list(partitions, OffsetSpec.earliest()),
+            (ends, starts) ->
+                ends.keySet().stream()
+                    .filter(starts::containsKey)
+                    .collect(toMap(p -> p, p -> extent(starts.get(p), ends.get(p)))));
+  }
+
+  private static Extent extent(ListOffsetsResultInfo start, ListOffsetsResultInfo end) {
+    return new Extent(
+        start.offset(), end.offset(), end.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH));
+  }
+}

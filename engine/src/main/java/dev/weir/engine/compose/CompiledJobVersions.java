@@ -1,0 +1,30 @@
+package dev.weir.engine.compose;
+
+import dev.weir.core.compose.JobVersions;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Supplier;
+
+/** A job's history as a composer needs it. One thread owns an instance. */
+public final class CompiledJobVersions implements JobVersions {
+
+  private final Supplier<JobHistory> history;
+  private final Map<Integer, CompiledJob> compiledJobs = new HashMap<>();
+
+  public CompiledJobVersions(Supplier<JobHistory> history) {
+    this.history = history;
+  }
+
+  @Override
+  public Version at(long timeMs) {
+    JobHistory known = history.get();
+    JobManifest version = known.at(timeMs);
+    CompiledJob compiled =
+        compiledJobs.computeIfAbsent(
+            version.jobVersion(), n -> new CompiledJob(known.job(version)));
+    return new Version(version.firstWindowMs(), known.endMs(version), compiled);
+  }
+}

@@ -1,0 +1,124 @@
+package dev.weir.engine.node;
+
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
+import dev.weir.engine.group.GroupMembership;
+import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.read.DecodeCapacityProbe;
+import dev.weir.engine.read.ReaderThreads;
+import dev.weir.engine.recount.LivePipelineState;
+import dev.weir.engine.rescue.ProgressSender;
+import dev.weir.engine.rescue.RescuePlanFollower;
+import dev.weir.engine.rescue.RescuePlannerTask;
+import dev.weir.engine.warm.JitWarmUp;
+import dev.weir.engine.warm.VectorWarmUp;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.apache.kafka.clients.producer.Producer;
+
+/**
+ * A node's readers and mergers for one version of the job. Each version has a consumer group and
+ * topics of its own, so two pipelines run side by side while one takes over from the other.
+ */
+final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
+
+  private final Deque<Runnable> closers = new ArrayDeque<>();
+  private final NodeContext context;
+  private final SamplePlanFollower plans;
+  private final ReaderThreads readerThreads;
+  private final MergerReplicas replicas;
+  private final JitWarmUp warmUp;
+  private final GroupMembership membership;
+
+  private final DecodeCapacityProbe capacity;
+
+  /** Starts it. */
+  JobVersionPipeline(
+      NodeContext node,
+      JobManifest version,
+      ReaderCpuBudget cpu,
+      GroupMembership.Offer offer,
+      boolean isWarm) {
+    Producer<byte[], byte[]> control = RetryingProducers.forControl(node.kafka());
+    closers.push(() -> RetryingProducers.close(control));
+    Producer<byte[], byte[]> bulk = RetryingProducers.inOrder(node.kafka());
+    closers.push(() -> RetryingProducers.close(bulk));
+    context = node.ofVersion(version, control, bulk);
+    plans = new SamplePlanFollower(context);
+    closers.push(context.start("plans", plans)::close);
+    replicas = new MergerReplicas(context);
+    readerThreads = new ReaderThreads(context, cpu, plans, replicas::isPublishing);
+    warmUp = new JitWarmUp(context, cpu, plans, isWarm);
+    closers.push(context.start("warm-up", warmUp)::close);
+    membership = new GroupMembership(context, offer, readerThreads, replicas, plans, warmUp);
+    // These close in reverse: reader threads save their work, membership commits it and leaves, and
+    // replicas stop last.
+    closers.push(replicas::close);
+    closers.push(context.start("group", membership)::close);
+    closers.push(readerThreads::close);
+
+    if (!context.exact()) {
+      startRescue(offer.reads(), cpu);
+    }
+    capacity =
+        new DecodeCapacityProbe(context, cpu, readerThreads::partitions, warmUp::isQuietMoment);
+    closers.push(context.start("capacity", capacity)::abandon);
+  }
+
+  private void startRescue(boolean reads, ReaderCpuBudget cpu) {
+    closers.push(
+        context.start("rescue-planner", new RescuePlannerTask(context, replicas, plans))::close);
+    if (reads) {
+      closers.push(context.start("vectors", new VectorWarmUp(cpu, warmUp::isQuietMoment))::close);
+      closers.push(context.start("rescue", new RescuePlanFollower(context, readerThreads))::close);
+      var progress = new ProgressSender(context, readerThreads, plans, this::isAvailable);
+      closers.push(context.start("progress", progress)::close);
+    }
+  }
+
+  @Override
+  public NodeContext context() {
+    return context;
+  }
+
+  @Override
+  public ReaderThreads readerThreads() {
+    return readerThreads;
+  }
+
+  @Override
+  public MergerReplicas replicas() {
+    return replicas;
+  }
+
+  @Override
+  public boolean isAvailable() {
+    return warmUp.available().isDone();
+  }
+
+  JitWarmUp warmUp() {
+    return warmUp;
+  }
+
+  GroupMembership membership() {
+    return membership;
+  }
+
+  DecodeCapacityProbe capacity() {
+    return capacity;
+  }
+
+  /** As far as mergers' plans say, every window that starts before this is published. */
+  long settledBeforeMs() {
+    return plans.get().settledBeforeMs();
+  }
+
+  /** Hands its work over to the other nodes. */
+  @Override
+  public synchronized void close() {
+    while (!closers.isEmpty()) {
+      closers.pop().run();
+    }
+  }
+}

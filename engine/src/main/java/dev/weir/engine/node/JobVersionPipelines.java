@@ -1,0 +1,244 @@
+package dev.weir.engine.node;
+
+import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.Job;
+import dev.weir.core.read.Reader;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.compose.ComposerThreads;
+import dev.weir.engine.group.GroupMembership;
+import dev.weir.engine.merge.LedgerReader;
+import dev.weir.engine.recount.RecountThreads;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.util.EnumMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.apache.kafka.common.KafkaException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one {@link JobVersionPipeline} for each version of the job that still owes results. A pipeline starts
+ * as soon as its version is announced, so that it is ready at the boundary, and stops once its last
+ * window is published. Only time depends on this: a version's ledger is what ends it.
+ */
+final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
+
+  private static final Logger LOG = LoggerFactory.getLogger(JobVersionPipelines.class);
+
+  private static final long STEP_MS = 200;
+
+  /** Later versions wait for these, should changes come faster than their windows are published. */
+  private static final int MOST_AT_ONCE = 4;
+
+  /** A plan says sooner that a version is finished, but a plan may be lost. */
+  private static final long LEDGER_LOOK_MS = 5000;
+
+  /** The longest that a stopping node waits for a result once its window has ended. */
+  private static final long RESULT_PATIENCE_MS = 1500;
+
+  private final NodeContext node;
+  private final ReaderCpuBudget cpu;
+  private final GroupMembership.Offer offer;
+  private final CompletableFuture<Void> available = new CompletableFuture<>();
+  private final Set<Integer> seenFinished = new HashSet<>();
+  private final RecountThreads recounts;
+  private final ComposerThreads composers;
+
+  /** Oldest first, and never empty. */
+  private volatile List<JobVersionPipeline> running = List.of();
+
+  private final Map<Total, Long> retiredTotals = new EnumMap<>(Total.class);
+  private long lookedMs;
+
+  /** A count that each pipeline keeps, and that the node adds up over all that it has run. */
+  enum Total {
+    EVENTS(pipeline -> ofReaders(pipeline, Reader.Stats::events)),
+    OPENED(pipeline -> ofReaders(pipeline, Reader.Stats::opened)),
+    DECODED(pipeline -> ofReaders(pipeline, Reader.Stats::decoded)),
+    STRAGGLERS(pipeline -> ofReaders(pipeline, Reader.Stats::stragglers)),
+    RESCUES(pipeline -> pipeline.readerThreads().rescues()),
+    ASSIGNMENTS(pipeline -> pipeline.membership().assignments());
+
+    @SuppressWarnings("ImmutableEnumChecker") // The functions have no state.
+    private final ToLongFunction<JobVersionPipeline> count;
+
+    Total(ToLongFunction<JobVersionPipeline> count) {
+      this.count = count;
+    }
+
+    private static long ofReaders(JobVersionPipeline pipeline, ToLongFunction<Reader.Stats> count) {
+      return pipeline.readerThreads().stats().stream().mapToLong(count).sum();
+    }
+  }
+
+  /** Starts those that are due now. */
+  JobVersionPipelines(NodeContext node, ReaderCpuBudget cpu, GroupMembership.Offer offer) {
+    this.node = node;
+    this.cpu = cpu;
+    this.offer = offer;
+    recounts = new RecountThreads(node, offer.merges(), offer.reads(), cpu, this::current);
+    composers =
+        new ComposerThreads(
+            node,
+            () -> running.stream().anyMatch(each -> each.replicas().shards().contains(0)),
+            () -> current().replicas().publishing().contains(0));
+    reconcile();
+  }
+
+  /** That of the version which holds now, or else the nearest. For any thread. */
+  JobVersionPipeline current() {
+    List<JobVersionPipeline> all = running;
+    long nowMs = node.clock().nowMs();
+    return all.stream()
+        .filter(pipeline -> nowMs < pipeline.context().endMs())
+        .findFirst()
+        .orElse(all.get(all.size() - 1));
+  }
+
+  /** For any thread. */
+  List<JobVersionPipeline> running() {
+    return running;
+  }
+
+  /** For any thread. */
+  synchronized long total(Total total) {
+    return retiredTotals.getOrDefault(total, 0L) + running.stream().mapToLong(total.count).sum();
+  }
+
+  /** Completes once the node does its share of the work, which a new one waits for until warm. */
+  CompletableFuture<Void> available() {
+    return available;
+  }
+
+  @Override
+  public void step() {
+    WorkerThread.rest(STEP_MS);
+    try {
+      running.stream().filter(this::hasJustFinished).forEach(this::announceFinished);
+    } catch (KafkaException e) {
+      LOG.debug("The ledgers cannot be read", e);
+    }
+    reconcile();
+  }
+
+  private void reconcile() {
+    JobHistory history = node.history().get();
+    List<JobManifest> wanted =
+        history.unfinished().stream()
+            .filter(version -> !seenFinished.contains(version.jobVersion()))
+            .limit(MOST_AT_ONCE)
+            .toList();
+    long paneMs =
+        wanted.stream()
+            .map(version -> BigInteger.valueOf(history.job(version).windowLengthMs()))
+            .reduce(BigInteger.ZERO, BigInteger::gcd)
+            .longValue();
+    node.clock().readEvery(paneMs);
+
+    for (JobManifest version : wanted) {
+      if (running.stream().noneMatch(each -> each.context().manifest().equals(version))) {
+        start(version);
+      }
+    }
+    running.stream()
+        .filter(each -> !wanted.contains(each.context().manifest()))
+        .forEach(this::retire);
+    if (history.job(history.latest()).recounts() != Job.Recounts.OFF) {
+      recounts.start();
+    }
+    if (offer.merges()) {
+      composers.startAsNeeded(history);
+    }
+    if (current().isAvailable()) {
+      available.complete(null);
+    }
+  }
+
+  private void start(JobManifest version) {
+    if (version.jobVersion() > 1) {
+      LOG.info(
+          "Running version {} of the job, which holds from {}",
+          version.jobVersion(),
+          Instant.ofEpochMilli(version.firstWindowMs()));
+    }
+    boolean isWarm = running.stream().anyMatch(pipeline -> pipeline.warmUp().isWarm());
+    JobVersionPipeline started = new JobVersionPipeline(node, version, cpu, offer, isWarm);
+    running = Stream.concat(running.stream(), Stream.of(started)).toList();
+  }
+
+  private boolean hasJustFinished(JobVersionPipeline pipeline) {
+    NodeContext context = pipeline.context();
+    long endMs = context.endMs();
+    long nowMs = node.clock().nowMs();
+
+    if (pipeline.settledBeforeMs() >= endMs) {
+      return true;
+    }
+    if (nowMs - LEDGER_LOOK_MS < Math.max(endMs, lookedMs)) {
+      return false;
+    }
+    lookedMs = nowMs;
+    return LedgerReader.latest(context.kafka(), context.topics()).values().stream()
+            .filter(ledger -> ledger.settledBeforeMs() >= endMs)
+            .count()
+        == context.manifest().shards();
+  }
+
+  @SuppressWarnings(
+      "FutureReturnValueIgnored") // If it is lost, the next node finds out for itself.
+  private void announceFinished(JobVersionPipeline pipeline) {
+    int version = pipeline.context().manifest().jobVersion();
+    seenFinished.add(version);
+    node.producer().send(JobHistory.finishedRecord(node.topics(), version));
+  }
+
+  private void retire(JobVersionPipeline pipeline) {
+    LOG.info("Version {} of the job is finished", pipeline.context().manifest().jobVersion());
+    synchronized (this) {
+      running = running.stream().filter(other -> other != pipeline).toList();
+      for (Total total : Total.values()) {
+        retiredTotals.merge(total, total.count.applyAsLong(pipeline), Long::sum);
+      }
+    }
+    pipeline.close();
+  }
+
+  /** Near a close, a node that is told to stop first waits for that window's result. */
+  void seeCloseOut() {
+    LogClock clock = node.clock();
+    for (JobVersionPipeline pipeline : running) {
+      NodeContext context = pipeline.context();
+      Job job = context.compiled().job();
+      long endMs = job.windowOf(clock.nowMs() + new DeadlineSchedule(job).settlingInMs());
+      long untilMs = endMs + Math.min(RESULT_PATIENCE_MS, job.deadlineMs());
+      while (endMs > context.manifest().firstWindowMs()
+          && clock.nowMs() < untilMs
+          && pipeline.settledBeforeMs() < endMs
+          && !node.failure().isDone()) {
+        WorkerThread.rest(10);
+      }
+    }
+  }
+
+  @Override
+  public void finish() {}
+
+  /** Call once its thread has stopped. */
+  @Override
+  public void close() {
+    recounts.close();
+    composers.close();
+    running.forEach(JobVersionPipeline::close);
+  }
+}

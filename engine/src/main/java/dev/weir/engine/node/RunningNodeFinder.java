@@ -1,0 +1,41 @@
+package dev.weir.engine.node;
+
+import dev.weir.engine.NodeNote;
+import dev.weir.engine.NodeStatus;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.apache.kafka.common.TopicPartition;
+
+/** Finds out which readers and mergers are running, from their last reports. */
+final class RunningNodeFinder {
+
+  /** A node that has not reported for this long is taken to be gone. */
+  static final long SILENCE_MS = 7000;
+
+  private RunningNodeFinder() {}
+
+  static Collection<NodeStatus> read(KafkaSettings kafka, TopicNames topics, long nowMs) {
+    Map<String, NodeStatus> byNode = new TreeMap<>();
+    TopicPartition status = new TopicPartition(topics.status(), 0);
+    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {
+      consumer.assign(List.of(status));
+      long end = consumer.endOffsets(List.of(status)).get(status);
+      var first = consumer.offsetsForTimes(Map.of(status, nowMs - SILENCE_MS)).get(status);
+      consumer.seek(status, first == null ? end : first.offset());
+      while (consumer.position(status) < end) {
+        for (var record : consumer.poll(Duration.ofMillis(100))) {
+          NodeStatus.parse(record.value()).ifPresent(report -> byNode.put(report.node(), report));
+          NodeNote.parse(record.value())
+              .filter(note -> note.kind() == NodeNote.Kind.STOPPED)
+              .ifPresent(note -> byNode.remove(note.node()));
+        }
+      }
+    }
+    return byNode.values();
+  }
+}

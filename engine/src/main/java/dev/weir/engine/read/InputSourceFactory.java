@@ -1,0 +1,35 @@
+package dev.weir.engine.read;
+
+import dev.weir.core.job.Job;
+import dev.weir.engine.AcknowledgementClock;
+import dev.weir.engine.BrokerClock;
+import dev.weir.engine.InputSource;
+import dev.weir.engine.InputSourceConfig;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.arrival.ArrivalWindowInput;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.BrokerClient;
+import org.apache.kafka.clients.admin.Admin;
+
+/** Chooses between windows by the brokers' stamps and windows by arrival. */
+public final class InputSourceFactory {
+  private InputSourceFactory() {}
+
+  /** The clock that a job follows. The caller runs it on a worker thread. */
+  public static LogClock clock(KafkaSettings kafka, Admin admin, Job job, boolean byArrival) {
+    TopicNames topics = new TopicNames(job.namespace());
+    return byArrival
+        ? new AcknowledgementClock(kafka, topics.status())
+        : new BrokerClock(kafka, admin, topics, job.topic(), job.windowLengthMs());
+  }
+
+  public static InputSource open(InputSourceConfig setup) {
+    if (setup.first().byArrival()) {
+      return ArrivalWindowInput.open(setup);
+    }
+    String topic = setup.job().topic();
+    return () ->
+        new KafkaInputLog(new BrokerClient(setup.kafka(), topic), setup.clock(), setup.settings());
+  }
+}

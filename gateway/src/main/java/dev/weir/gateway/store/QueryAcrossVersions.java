@@ -1,0 +1,231 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.ResultSchedule;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+
+/**
+ * One query through consecutive versions of the job, for as long as it keeps its groups and its
+ * windows follow on from each other. Ranges and streams run across those versions. Its measures,
+ * target, deadline and window length may differ between them. Guarded by the {@link ResultStore}.
+ */
+final class QueryAcrossVersions {
+
+  /** The part of a range that lies in one version. */
+  private record Part(QueryResultHistory history, long fromMs, long toMs) {}
+
+  /** Gives the rows of single windows, or throws {@link UnanswerableException}. */
+  interface Rows {
+    List<ShardResult> at(QueryResultHistory history, List<ResultLocation> wanted);
+  }
+
+  /** Oldest first. */
+  private final List<QueryResultHistory> versions = new ArrayList<>();
+
+  /** The query that had this name in the version before and is not continued here, or null. */
+  private final QueryAcrossVersions replaced;
+
+  QueryAcrossVersions(QueryResultHistory first, QueryAcrossVersions replaced) {
+    this.replaced = replaced;
+    versions.add(first);
+  }
+
+  /** Takes the query's next version if it continues this one, and says whether it did. */
+  boolean extend(QueryResultHistory next) {
+    QueryResultHistory last = last();
+    ResultSchedule before = last.schedule();
+    ResultSchedule after = next.schedule();
+    boolean continues =
+        last.endPositionMs() == next.firstPositionMs()
+            && last.meaning().groups().equals(next.meaning().groups())
+            && last.query().isInEventTime() == next.query().isInEventTime()
+            && last.query().isSelective() == next.query().isSelective()
+            && (before.windows().equals(after.windows())
+                || !(before.overlaps() || after.overlaps()));
+    return continues && versions.add(next);
+  }
+
+  private QueryResultHistory last() {
+    return versions.get(versions.size() - 1);
+  }
+
+  long firstPositionMs() {
+    return versions.get(0).firstPositionMs();
+  }
+
+  /** That of the version whose windows cover a time, or else of the nearest. */
+  ResultSchedule scheduleAt(long timeMs) {
+    return versions.stream()
+        .filter(each -> timeMs < each.endPositionMs())
+        .findFirst()
+        .orElse(last())
+        .schedule();
+  }
+
+  private List<Part> parts(long fromMs, long toMs) {
+    return versions.stream()
+        .map(
+            each ->
+                new Part(
+                    each,
+                    Math.max(fromMs, each.firstPositionMs()),
+                    Math.min(toMs, each.endPositionMs())))
+        .filter(part -> part.fromMs < part.toMs)
+        .toList();
+  }
+
+  Optional<WindowResult> latest() {
+    return versions.stream()
+        .flatMap(each -> each.latest().stream())
+        .reduce((older, newer) -> newer);
+  }
+
+  /** Whether the query was removed or replaced, and its last window is here. */
+  boolean isOver() {
+    return latest().filter(window -> window.endMs() >= last().endPositionMs()).isPresent();
+  }
+
+  long windowsIn(long fromMs, long toMs) {
+    return parts(fromMs, toMs).stream()
+        .mapToLong(part -> (part.toMs - part.fromMs) / part.history.schedule().slideMs())
+        .sum();
+  }
+
+  /** Whether every window in a range has the same measures as one version's. */
+  boolean isUniform(QueryResultHistory like, long fromMs, long toMs) {
+    return parts(fromMs, toMs).stream()
+        .allMatch(part -> part.history.meaning().equals(like.meaning()));
+  }
+
+  List<WindowResult> windows(long fromMs, long toMs) {
+    return parts(fromMs, toMs).stream()
+        .flatMap(part -> part.history.windows(part.fromMs, part.toMs).stream())
+        .toList();
+  }
+
+  List<WindowResult> held(long fromMs) {
+    return versions.stream().flatMap(each -> each.held(fromMs, Long.MAX_VALUE).stream()).toList();
+  }
+
+  /** The same as {@link #windows}, with the recount in place of each result that has one. */
+  List<WindowResult> recountedWindows(long fromMs, long toMs, Rows rows) {
+    List<WindowResult> recounted = new ArrayList<>();
+    for (Part part : parts(fromMs, toMs)) {
+      QueryResultHistory history = part.history;
+      List<WindowResult> windows = history.windows(part.fromMs, part.toMs);
+      List<ResultLocation> best =
+          windows.stream().flatMap(window -> window.shards().stream()).map(history::best).toList();
+      Iterator<ShardResult> found = rows.at(history, best).iterator();
+      for (WindowResult window : windows) {
+        List<ShardResult> shards = window.shards().stream().map(any -> found.next()).toList();
+        recounted.add(WindowResult.of(history.query(), history.schedule(), shards));
+      }
+    }
+    return recounted;
+  }
+
+  WindowCountsByCertainty counts(long fromMs, long toMs) {
+    return parts(fromMs, toMs).stream()
+        .map(part -> part.history.periods().counts(part.fromMs, part.toMs))
+        .reduce(WindowCountsByCertainty.NONE, WindowCountsByCertainty::plus);
+  }
+
+  /** Covers each range between some window boundaries, in the measures of one version. */
+  List<RangeContributions> spans(QueryResultHistory as, List<Long> boundsMs, Rows rows) {
+    List<RangeContributions> spans =
+        boundsMs.stream().skip(1).map(any -> new RangeContributions(as.rules())).toList();
+    for (Part part : parts(boundsMs.get(0), boundsMs.get(boundsMs.size() - 1))) {
+      QueryResultHistory history = part.history;
+      List<Long> within =
+          boundsMs.stream().map(ms -> Math.max(part.fromMs, Math.min(part.toMs, ms))).toList();
+      List<RangeContributions> own =
+          history.periods().spans(within, wanted -> rows.at(history, wanted));
+      UnaryOperator<ShardContribution> convert = OtherVersionContribution.converter(history, as);
+      for (int index = 0; index < spans.size(); index++) {
+        spans.get(index).addAll(own.get(index), convert);
+      }
+    }
+    return spans;
+  }
+
+  /** It leaves out the versions whose measures differ from this one's. */
+  CoverageAudit audit(QueryResultHistory as, long fromMs, long toMs) {
+    List<BoundMissCounts> checks =
+        parts(fromMs, toMs).stream()
+            .filter(part -> part.history.meaning().equals(as.meaning()))
+            .flatMap(part -> part.history.periods().checks(part.fromMs, part.toMs).stream())
+            .toList();
+    return CoverageAudit.of(checks, as.query());
+  }
+
+  /** A cursor that covers the query's results so far, and none that is still to be added. */
+  ResultsCursor head(ResultsCursor tail) {
+    ResultsCursor head = replaced == null ? tail : replaced.head(tail);
+    for (QueryResultHistory version : versions) {
+      head = version.head(head);
+    }
+    return head;
+  }
+
+  /**
+   * Throws if a subscriber at a cursor has yet to get windows of a query that this one replaced.
+   */
+  void requirePastReplaced(ResultsCursor cursor, int shards) {
+    for (QueryAcrossVersions old = replaced; old != null; old = old.replaced) {
+      old.requireResumable(cursor);
+      if (old.after(cursor, shards) != null) {
+        throw new UnanswerableException(
+            UnanswerableException.Why.FORGOTTEN,
+            "The query was replaced after this event id. Resume with job_version=%d to get its last windows, and then subscribe without Last-Event-ID."
+                .formatted(old.last().jobVersion()));
+      }
+    }
+  }
+
+  void requireResumable(ResultsCursor cursor) {
+    versions.forEach(version -> version.requireResumable(cursor));
+  }
+
+  /**
+   * The first window after a cursor. The cursor moves over one result at a time, so each move
+   * completes at most one window, and the cursor that comes with a window covers no other new one.
+   *
+   * @param loadedFromMs results of earlier windows may be in the log and not yet in the store
+   */
+  Optional<ResultStore.Step> next(ResultsCursor cursor, int shards, long loadedFromMs) {
+    requireResumable(cursor);
+    for (ShardResult result = after(cursor, shards);
+        result != null;
+        result = after(cursor, shards)) {
+      cursor = cursor.with(result.shard(), result.offset());
+      int number = result.jobVersion() - versions.get(0).jobVersion();
+      Optional<WindowResult> window = versions.get(number).windowOf(result);
+      if (window.isEmpty() && result.positionMs() < loadedFromMs) {
+        break;
+      }
+      if (window.isPresent() && window.get().shards().stream().allMatch(cursor::covers)) {
+        return Optional.of(new ResultStore.Step(window.get(), cursor));
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Of each shard's next result, the one that was committed first; null if there is none. */
+  private ShardResult after(ResultsCursor cursor, int shards) {
+    ShardResult first = null;
+    for (int shard = 0; shard < shards; shard++) {
+      ShardResult next = null;
+      for (QueryResultHistory version : versions) {
+        ShardResult its = version.after(shard, cursor.offset(shard));
+        next = its != null && (next == null || its.offset() < next.offset()) ? its : next;
+      }
+      if (next != null && (first == null || next.committedMs() < first.committedMs())) {
+        first = next;
+      }
+    }
+    return first;
+  }
+}

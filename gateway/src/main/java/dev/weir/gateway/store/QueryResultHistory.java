@@ -1,0 +1,318 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.ResultSchedule;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * One query's results under one version of the job: every row of the last hour's commits, and a day
+ * of {@link DaySums}. Guarded by the {@link ResultStore}; what it hands out is immutable.
+ */
+final class QueryResultHistory {
+
+  private final Job job;
+  private final int jobVersion;
+  private final Query query;
+  private final QueryMeaning meaning;
+  private final TotalsRules rules;
+  private final long firstPositionMs;
+  private long endPositionMs = Long.MAX_VALUE;
+  private final int shards;
+  private final ResultSchedule schedule;
+  private final long horizonMs;
+
+  private final NavigableMap<Long, ShardResult[]> byWindow = new TreeMap<>();
+  private final List<NavigableMap<Long, ShardResult>> byOffset = new ArrayList<>();
+  private final DaySums periods;
+  private final List<ShardResult> notRolledUp = new ArrayList<>();
+  private WindowResult latest;
+  private long newestCommitMs;
+  private long resultBytes;
+
+  // Nothing after these has been forgotten.
+  private ResultsCursor forgotten;
+  private long resultsFromMs;
+
+  QueryResultHistory(Job job, Query query, int jobShards, int jobVersion, long firstEndMs) {
+    this.job = job;
+    this.jobVersion = jobVersion;
+    this.rules = new TotalsRules(job, query, jobVersion);
+    this.query = query;
+    this.shards = query.resultShards(jobShards);
+    this.periods = new DaySums(job, rules, shards);
+    this.schedule = ResultSchedule.of(job, query);
+    this.horizonMs = RetentionHorizons.ofRowsMs(job, query);
+    this.forgotten = ResultsCursor.start(jobShards);
+    for (int shard = 0; shard < shards; shard++) {
+      byOffset.add(new TreeMap<>());
+    }
+    List<Measure> given =
+        query.columns().stream().flatMap(each -> each.measure().stream()).toList();
+    meaning = QueryMeaning.of(job, query.stated().withMeasures(given));
+    firstPositionMs = firstEndMs - schedule.slideMs();
+  }
+
+  /**
+   * Notes where the job's next version begins. If that composes a query of this name, it takes over
+   * the windows that are still open.
+   */
+  void endAt(long timeMs, Job next) {
+    long openMs = next.composes(query.name()) ? schedule.latenessMs() : 0;
+    endPositionMs = schedule.windows().endAfter(timeMs - openMs) - schedule.slideMs();
+  }
+
+  Job job() {
+    return job;
+  }
+
+  int jobVersion() {
+    return jobVersion;
+  }
+
+  Query query() {
+    return query;
+  }
+
+  QueryMeaning meaning() {
+    return meaning;
+  }
+
+  TotalsRules rules() {
+    return rules;
+  }
+
+  ResultSchedule schedule() {
+    return schedule;
+  }
+
+  long firstPositionMs() {
+    return firstPositionMs;
+  }
+
+  long endPositionMs() {
+    return endPositionMs;
+  }
+
+  /** An earlier version gets no more results, and so must be told when its own have grown old. */
+  void forgetIfLongOver(long nowMs) {
+    if (latest != null && nowMs - horizonMs > Math.max(endPositionMs, newestCommitMs)) {
+      byOffset.stream()
+          .flatMap(results -> results.values().stream())
+          .toList()
+          .forEach(this::forget);
+      latest = null;
+    }
+    if (nowMs - RetentionHorizons.ofTotalsMs(job) - QuarterHourSums.LENGTH_MS > endPositionMs) {
+      periods().clear();
+    }
+  }
+
+  /** Where the recount of a result is, or else the result itself. */
+  ResultLocation best(ShardResult result) {
+    return periods()
+        .entry(result.positionMs(), result.shard())
+        .map(WindowIndexEntry::best)
+        .orElse(result.location());
+  }
+
+  /**
+   * A cursor that covers this query's results so far, and none that is still to be added. The
+   * store's own head would not do: mergers and the composer write to one partition, and their
+   * transactions may end in another order than they began.
+   */
+  ResultsCursor head(ResultsCursor tail) {
+    ResultsCursor head = tail;
+    for (int shard = 0; shard < shards; shard++) {
+      long last = byOffset.get(shard).isEmpty() ? -1 : byOffset.get(shard).lastKey();
+      head =
+          head.with(shard, Math.max(Math.max(last, forgotten.offset(shard)), tail.offset(shard)));
+    }
+    return head;
+  }
+
+  /** Whether a cursor has reached another, in the partitions that hold this query's results. */
+  boolean hasReached(ResultsCursor cursor, ResultsCursor other) {
+    return IntStream.range(0, shards).allMatch(s -> cursor.offset(s) >= other.offset(s));
+  }
+
+  /** Says whether it completed a window. A window has one result, so any second is ignored. */
+  boolean add(ShardResult result) {
+    int shard = result.shard();
+    ShardResult[] held = byWindow.get(result.positionMs());
+    Optional<ResultLocation> known =
+        periods.entry(result.positionMs(), shard).map(WindowIndexEntry::result);
+    if ((held != null && held[shard] != null)
+        || !known.stream().allMatch(result.location()::equals)) {
+      return false;
+    }
+    ShardResult[] parts =
+        byWindow.computeIfAbsent(result.positionMs(), start -> new ShardResult[shards]);
+    parts[shard] = result;
+    byOffset.get(shard).put(result.offset(), result);
+    resultBytes += result.bytes();
+    Optional<WindowResult> window = whole(parts);
+    if (window.isPresent() && (latest == null || window.get().endMs() > latest.endMs())) {
+      latest = window.get();
+    }
+    notRolledUp.add(result);
+    if (notRolledUp.size() > 2 * shards) {
+      periods();
+    }
+    newestCommitMs = Math.max(newestCommitMs, result.committedMs());
+    expire();
+    return window.isPresent();
+  }
+
+  /** The periods, brought up to date. That is put off so that subscribers need not wait for it. */
+  DaySums periods() {
+    notRolledUp.forEach(periods::add);
+    notRolledUp.clear();
+    return periods;
+  }
+
+  /** Notes that the results which are known only from a snapshot will never be read. */
+  void forgetUnread() {
+    periods()
+        .all()
+        .flatMap(sums -> sums.entries().stream())
+        .filter(entry -> rows(entry.result()).isEmpty())
+        .forEach(entry -> markForgotten(entry.result()));
+  }
+
+  /** The rows at a place in the log, if they are in memory. */
+  Optional<ShardResult> rows(ResultLocation location) {
+    return Optional.ofNullable(byOffset.get(location.shard()).get(location.lastOffset()))
+        .filter(result -> result.location().equals(location));
+  }
+
+  private void expire() {
+    long keepFromMs = newestCommitMs - horizonMs;
+    while (oldestResult().filter(result -> result.committedMs() < keepFromMs).isPresent()) {
+      forget(oldestResult().orElseThrow());
+    }
+  }
+
+  /**
+   * Frees some memory by dropping old data, and prefers to keep sums. Returns false if it cannot.
+   */
+  boolean shrink() {
+    Optional<ShardResult> oldest = oldestResult();
+    if ((oldest.isEmpty() || periods.bytes() > 4 * resultBytes) && periods.shrink()) {
+      return true;
+    }
+    oldest.ifPresent(this::forget);
+    return oldest.isPresent();
+  }
+
+  /** Each shard's last two results always stay, because streams may not have sent them yet. */
+  private Optional<ShardResult> oldestResult() {
+    return byOffset.stream()
+        .filter(results -> results.size() > 2)
+        .map(results -> results.firstEntry().getValue())
+        .min(Comparator.comparingLong(ShardResult::committedMs));
+  }
+
+  private void forget(ShardResult result) {
+    if (notRolledUp.contains(result)) {
+      periods();
+    }
+    int shard = result.shard();
+    byOffset.get(shard).remove(result.offset());
+    ShardResult[] parts = byWindow.get(result.positionMs());
+    parts[shard] = null;
+    if (Arrays.stream(parts).allMatch(Objects::isNull)) {
+      byWindow.remove(result.positionMs());
+    }
+    resultBytes -= result.bytes();
+    markForgotten(result.location());
+  }
+
+  private void markForgotten(ResultLocation location) {
+    int shard = location.shard();
+    forgotten = forgotten.with(shard, Math.max(forgotten.offset(shard), location.lastOffset()));
+    resultsFromMs = Math.max(resultsFromMs, location.positionMs() + schedule.slideMs());
+  }
+
+  long bytes() {
+    return resultBytes + periods.bytes();
+  }
+
+  Optional<WindowResult> latest() {
+    return Optional.ofNullable(latest);
+  }
+
+  List<WindowResult> windows(long fromMs, long toMs) {
+    requireResultsFrom(fromMs);
+    return held(fromMs, toMs);
+  }
+
+  List<WindowResult> held(long fromMs, long toMs) {
+    return byWindow.subMap(fromMs, toMs).values().stream()
+        .flatMap(parts -> whole(parts).stream())
+        .toList();
+  }
+
+  private void requireResultsFrom(long fromMs) {
+    if (fromMs < resultsFromMs) {
+      throw new UnanswerableException(
+          UnanswerableException.Why.FORGOTTEN,
+          "This gateway holds single windows from %s. Start there or later, or ask for totals."
+              .formatted(Instant.ofEpochMilli(resultsFromMs)));
+    }
+  }
+
+  /** The window that a result is part of, unless some shard's has yet to come. */
+  Optional<WindowResult> windowOf(ShardResult result) {
+    ShardResult[] parts = byWindow.get(result.positionMs());
+    for (int shard = 0; shard < shards; shard++) {
+      if (parts[shard] == null && wasForgotten(result.positionMs(), shard)) {
+        throw cannotResume();
+      }
+    }
+    return whole(parts);
+  }
+
+  private boolean wasForgotten(long positionMs, int shard) {
+    return periods
+        .entry(positionMs, shard)
+        .filter(entry -> entry.result().lastOffset() <= forgotten.offset(shard))
+        .isPresent();
+  }
+
+  void requireResumable(ResultsCursor cursor) {
+    if (!cursor.covers(forgotten)) {
+      throw cannotResume();
+    }
+  }
+
+  static UnanswerableException cannotResume() {
+    return new UnanswerableException(
+        UnanswerableException.Why.FORGOTTEN,
+        "The windows after this event id are no longer held. Subscribe again without"
+            + " Last-Event-ID, and use totals for the gap.");
+  }
+
+  /** A shard's first result after an offset, or null. */
+  ShardResult after(int shard, long offset) {
+    var entry = shard < shards ? byOffset.get(shard).higherEntry(offset) : null;
+    return entry == null ? null : entry.getValue();
+  }
+
+  private Optional<WindowResult> whole(ShardResult[] parts) {
+    return Arrays.asList(parts).contains(null)
+        ? Optional.empty()
+        : Optional.of(WindowResult.of(query, schedule, List.of(parts)));
+  }
+}

@@ -1,0 +1,114 @@
+package dev.weir.gateway.store;
+
+import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.OptionalDouble;
+
+/**
+ * A {@code window} record of the results topic: what one shard says about one query's window.
+ *
+ * @param eventsUnopened the events in blocks that were skipped
+ * @param eventsMissing null if their number is unknown
+ * @param eventsUnread those of the missing events that have a learned allowance
+ * @param eventsLate in event time, those that came after a window of theirs had closed
+ * @param cutBy null, or how the window was cut if no node saw its boundary
+ * @param eventsWild in event time, those whose time is null or too far ahead
+ */
+public record ShardWindowRecord(
+    String query,
+    @JsonProperty("window_start") long startMs,
+    @JsonProperty("window_end") long endMs,
+    int shard,
+    int rows,
+    long events,
+    long eventsUnopened,
+    Long eventsMissing,
+    long eventsUnread,
+    long eventsLate,
+    long eventsWild,
+    Map<String, Ceiling> unlisted,
+    List<String> reasons,
+    boolean late,
+    String cutBy) {
+
+  /** The year 10000, which RFC 3339 cannot write. */
+  private static final long LATEST_MS = 253_402_300_800_000L;
+
+  /**
+   * The most that the groups without a row can have.
+   *
+   * @param low the least, all together; null or 0 unless values may be negative
+   * @param high all together; null if there is no such limit
+   * @param each any one of them; null if that is no less
+   * @param likely what a total should allow for them, at the query's confidence; may be null
+   */
+  public record Ceiling(Double low, Double high, Double each, Double likely) {}
+
+  /** Whether it is whole, and about a window that a shard of this job could have published. */
+  public boolean fits(Job job, int expectedShard) {
+    return shard == expectedShard
+        && startMs >= 0
+        && startMs < LATEST_MS
+        && job.queries().stream().anyMatch(known -> isWindowOf(job, known))
+        && unlisted != null
+        && unlisted.keySet().stream().allMatch(measure -> unlisted(measure) >= 0)
+        && unlisted.keySet().stream().allMatch(measure -> likelyUnlisted(measure).orElse(0) >= 0)
+        && reasons != null
+        && reasons.stream().allMatch(Objects::nonNull);
+  }
+
+  private boolean isWindowOf(Job job, Query known) {
+    return known.name().equals(query)
+        && shard < known.resultShards(Integer.MAX_VALUE)
+        && ResultSchedule.of(job, known).isWindow(startMs, endMs);
+  }
+
+  /** The most that the groups without a row can add up to in a sum or a count. */
+  public double unlisted(String measure) {
+    Ceiling ceiling = unlisted.get(measure);
+    return ceiling == null || ceiling.high() == null ? Double.POSITIVE_INFINITY : ceiling.high();
+  }
+
+  /** The least that they can add up to. */
+  double leastUnlisted(String measure) {
+    Ceiling ceiling = unlisted.get(measure);
+    return ceiling == null || ceiling.low() == null ? 0 : Math.min(0, ceiling.low());
+  }
+
+  /** The most that any one of them can have. */
+  double eachUnlisted(String measure) {
+    Ceiling ceiling = unlisted.get(measure);
+    return ceiling == null || ceiling.each() == null ? unlisted(measure) : ceiling.each();
+  }
+
+  OptionalDouble likelyUnlisted(String measure) {
+    Ceiling ceiling = unlisted.get(measure);
+    return ceiling == null || ceiling.likely() == null
+        ? OptionalDouble.empty()
+        : OptionalDouble.of(ceiling.likely());
+  }
+
+  /** Whether it misses input, and none of that was given its worst case. */
+  boolean missesOnlyUnread() {
+    return eventsUnread > 0 && eventsMissing != null && eventsMissing == eventsUnread;
+  }
+
+  /** Whether some of the window's events were skipped, or are missing. */
+  boolean hasUnseen() {
+    return eventsUnopened > 0 || reasons.contains(TotalsRules.MISSING_INPUT);
+  }
+
+  boolean listsEveryGroup() {
+    for (String measure : unlisted.keySet()) {
+      if (unlisted(measure) > 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

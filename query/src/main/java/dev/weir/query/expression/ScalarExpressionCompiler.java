@@ -1,0 +1,95 @@
+package dev.weir.query.expression;
+
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldComputation;
+import java.util.List;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.codehaus.commons.compiler.CompileException;
+
+/** Turns a scalar expression into a computed field, which the rest of Weir treats as any other. */
+public final class ScalarExpressionCompiler {
+
+  /** With more digits after the point, an everyday sum would be too long to be exact. */
+  private static final int MOST_SCALE = 9;
+
+  private ScalarExpressionCompiler() {}
+
+  /**
+   * Compiles an expression.
+   *
+   * @param name what messages call it
+   * @param sql the expression, with every field's name in double quotes
+   * @param fields those that it may read
+   * @throws ExpressionException if it is wrong or not supported
+   */
+  public static Field compile(String name, String sql, List<Field> fields, Condition needed) {
+    CalciteTranslator translator = new CalciteTranslator(fields);
+    try {
+      RexNode node = translator.translate(sql);
+      SqlTypeName type = node.getType().getSqlTypeName();
+      if (type == SqlTypeName.DATE || type == SqlTypeName.TIME) {
+        node = translator.translate("CAST((" + sql + ") AS VARCHAR)");
+      }
+      Field field = fieldFor(name, node, fields);
+      var formula = new CompiledExpression(translator, node, fields, field.scale());
+      return (node.getType().isNullable() ? field.asOptional() : field)
+          .computedBy(new FieldComputation(formula, needed));
+    } catch (SqlParseException e) {
+      throw new ExpressionException(
+          "that is not Flink's syntax. "
+              + firstLine(e).replaceFirst(" at line \\d+, column \\d+", ""));
+    } catch (CalciteContextException e) {
+      throw new ExpressionException(firstLine(e.getCause()) + ". Check its names and types.");
+    } catch (ExpressionException e) {
+      throw e;
+    } catch (CompileException
+        | ReflectiveOperationException
+        | RuntimeException
+        | AssertionError
+        | LinkageError e) {
+      // These are how Calcite reports what it accepts but cannot write code for.
+      Throwable cause = e instanceof ExceptionInInitializerError ? e.getCause() : e;
+      throw new ExpressionException(
+          "Calcite cannot compile it (" + firstLine(cause) + "). Write it another way.");
+    }
+  }
+
+  private static Field fieldFor(String name, RexNode node, List<Field> fields) {
+    RelDataType type = node.getType();
+    if (SqlTypeUtil.isCharacter(type)) {
+      return Field.text(name);
+    }
+    if (SqlTypeUtil.isBoolean(type)) {
+      return Field.bool(name);
+    }
+    if (type.getSqlTypeName() == SqlTypeName.TIMESTAMP) {
+      return Field.timestamp(name);
+    }
+    if (!SqlTypeUtil.isNumeric(type)) {
+      throw new ExpressionException(
+          "a result cannot hold its type, " + type + ". Cast it to text or to a number.");
+    }
+    if (!SqlTypeUtil.isExactNumeric(type) || type.getScale() > MOST_SCALE) {
+      throw new ExpressionException(
+          ("it is a %s, and Weir adds and groups numbers exactly, with at most %d digits after the"
+                  + " point. Say how many you want, as in CAST(... AS DECIMAL(18, 4)).")
+              .formatted(type, MOST_SCALE));
+    }
+    ValueRange range = ValueRange.of(node, fields);
+    long min = ValueRange.units(range.low(), type.getScale());
+    long max = ValueRange.units(range.high(), type.getScale());
+    return SqlTypeUtil.isIntType(type)
+        ? Field.integer(name, min, Math.max(1, max))
+        : Field.decimal(name, type.getScale(), min, Math.max(1, max));
+  }
+
+  private static String firstLine(Throwable problem) {
+    return String.valueOf(problem.getMessage()).lines().findFirst().orElse("");
+  }
+}

@@ -1,0 +1,61 @@
+package dev.weir.query.message;
+
+import dev.weir.core.job.Field;
+
+/** Words for dead letters: which field is wrong, the rule that it breaks, and what was found. */
+public final class InvalidEventMessages {
+
+  /** How much of a value is shown. */
+  public static final int LONGEST_VALUE = 80;
+
+  private static final int LONGEST_RULE = 200;
+
+  private InvalidEventMessages() {}
+
+  public static String missing(Field field) {
+    return field.name() + " is missing";
+  }
+
+  /** What every value of a field must be. */
+  public static String rule(Field field) {
+    String kind =
+        switch (field.type()) {
+          case TEXT ->
+              field.values().isEmpty()
+                  ? "text that is not empty"
+                  : "one of " + String.join(", ", field.values());
+          case INTEGER -> "an integer" + limits(field);
+          case DECIMAL -> "a decimal of scale " + field.scale() + limits(field);
+          case BOOLEAN -> "true or false";
+          case TIMESTAMP -> "a time, in epoch milliseconds or RFC 3339";
+        };
+    return clipped(field.name() + " must be " + kind, LONGEST_RULE);
+  }
+
+  private static String limits(Field field) {
+    String min = field.literal(Long.toString(field.min()));
+    String max = field.literal(Long.toString(field.max()));
+    if (field.min() == Long.MIN_VALUE) {
+      return field.hasMax() ? ", at most " + max : " that fits in 64 bits";
+    }
+    return field.hasMax() ? " from " + min + " to " + max : ", at least " + min;
+  }
+
+  /** Why an event on which a computed field's formula fails is invalid. */
+  public static String uncomputable(Field field) {
+    return clipped(field.name(), LONGEST_RULE) + " cannot be computed";
+  }
+
+  /** As much of a value as a dead letter quotes. */
+  public static String value(String found) {
+    return clipped(found, LONGEST_VALUE);
+  }
+
+  private static String clipped(String text, int most) {
+    if (text.length() <= most) {
+      return text;
+    }
+    int end = Character.isLowSurrogate(text.charAt(most)) ? most - 1 : most;
+    return text.substring(0, end) + "...";
+  }
+}

@@ -1,0 +1,117 @@
+package dev.weir.tools.verify;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.ResultSchedule;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.JobVersionHeader;
+import dev.weir.kafka.JsonRecords;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/** One version of a job, and the part of the results that it is held to. */
+record JobVersionUnderAudit(JobHistory history, JobManifest manifest) {
+
+  Job job() {
+    return history.job(manifest);
+  }
+
+  /** The start of the next version's first window. */
+  long endMs() {
+    return history.endMs(manifest);
+  }
+
+  private Optional<JobManifest> previous() {
+    return Optional.of(history.at(manifest.firstWindowMs() - 1))
+        .filter(each -> !each.equals(manifest));
+  }
+
+  /**
+   * For each query, the end of the first window that it owes; empty for the job's first version.
+   */
+  Map<String, Long> firstEndsMs() {
+    Map<String, Long> ends = new HashMap<>();
+    for (Query query : job().queries()) {
+      previous()
+          .map(history::job)
+          .map(
+              before ->
+                  ResultSchedule.firstEndAfterChangeMs(
+                      before, job(), query, manifest.firstWindowMs()))
+          .ifPresent(endMs -> ends.put(query.name(), endMs));
+    }
+    return ends;
+  }
+
+  /** The same, but a query that carries on its predecessor's open windows began when that did. */
+  Map<String, Long> firstEverEndsMs() {
+    Optional<JobVersionUnderAudit> before = previous().map(each -> new JobVersionUnderAudit(history, each));
+    Map<String, Long> earlierEnds = before.map(JobVersionUnderAudit::firstEverEndsMs).orElse(Map.of());
+    Map<String, Long> ends = firstEndsMs();
+    for (Query query : job().queries()) {
+      String name = query.name();
+      if (before.isEmpty()) {
+        ends.put(name, ResultSchedule.of(job(), query).firstEndMs(manifest.firstWindowMs()));
+      } else if (job().composes(name) && meaningOf(name).equals(before.get().meaningOf(name))) {
+        ends.put(name, earlierEnds.get(name));
+      }
+    }
+    return ends;
+  }
+
+  /** Empty unless it has a composed query of this name. */
+  private Optional<QueryMeaning> meaningOf(String name) {
+    return job().queries().stream()
+        .filter(query -> query.name().equals(name) && query.composition().isPresent())
+        .map(query -> QueryMeaning.ofPanes(job(), query))
+        .findAny();
+  }
+
+  /**
+   * The first pane that its windows can be checked from. Composed windows reach back into the
+   * previous version, whose panes this one's file describes only if both read events alike.
+   */
+  long firstPaneToReadMs() {
+    Job job = job();
+    long reachMs =
+        job.queries().stream()
+                .mapToLong(query -> ResultSchedule.of(job, query).latenessMs())
+                .max()
+                .orElse(0)
+            + ComposedQuery.leadInMs(job);
+    return previous()
+        .filter(earlier -> readAlike(history.job(earlier), job))
+        .map(earlier -> Math.max(earlier.firstWindowMs(), manifest.firstWindowMs() - reachMs))
+        .orElse(manifest.firstWindowMs());
+  }
+
+  private static boolean readAlike(Job one, Job other) {
+    return one.windowLengthMs() == other.windowLengthMs()
+        && one.members().equals(other.members())
+        && (one.fields().containsAll(other.fields()) || other.fields().containsAll(one.fields()));
+  }
+
+  /**
+   * Whether a record of the results or recounts is this version's to answer for. For a plain query
+   * that goes by its window and not by who wrote it, so that a window published under the wrong
+   * version is caught. A composed window may close under a later version than it ends in.
+   */
+  boolean owns(ConsumerRecord<byte[], byte[]> record) {
+    if (history.versions().size() == 1) {
+      return true;
+    }
+    JsonNode json =
+        JsonRecords.parse(record.value(), JsonNode.class).orElse(MissingNode.getInstance());
+    int named = Math.min(JobVersionHeader.of(record), history.versions().size());
+    JobManifest writer = history.versions().get(named - 1);
+    boolean isComposed = history.job(writer).composes(json.path("query").asText());
+    return manifest.equals(isComposed ? writer : history.at(json.path("window_end").asLong() - 1));
+  }
+}

@@ -1,0 +1,177 @@
+package dev.weir.tools.verify.audit;
+
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
+import dev.weir.core.job.ResultSchedule;
+import dev.weir.tools.verify.audit.ParsedResultRecord.Heading;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Reads results strictly: every field in the contract must be there, with its type. Other fields
+ * are allowed. One thread owns an instance.
+ */
+public final class StrictResultParser {
+
+  private static final ObjectMapper JSON =
+      new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+
+  /** Slower, but keeps every digit of a decimal that names a group. */
+  private static final ObjectMapper WITH_DECIMALS =
+      JSON.copy()
+          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
+
+  private final Job job;
+  private final ObjectMapper mapper;
+  private final Map<String, List<Field>> groupFields = new HashMap<>();
+  private final Map<String, List<ResultColumn>> columns = new HashMap<>();
+  private final Map<String, ResultSchedule> schedules = new HashMap<>();
+
+  /** Millions of rows may be held at once, and most repeat the last heading and an old group. */
+  private final Map<List<String>, List<String>> groups = new HashMap<>();
+
+  private Heading lastHeading;
+
+  public StrictResultParser(Job job) {
+    this.job = job;
+    for (Query query : job.queries()) {
+      groupFields.put(query.name(), job.groupFields(query.stated()));
+      columns.put(query.name(), query.columns());
+      schedules.put(query.name(), ResultSchedule.of(job, query));
+    }
+    mapper = job.fields().stream().anyMatch(field -> field.scale() > 0) ? WITH_DECIMALS : JSON;
+  }
+
+  public ParsedResultRecord parse(byte[] value) {
+    try {
+      JsonNode json = mapper.readTree(value == null ? new byte[0] : value);
+      return switch (field(json, "kind", JsonNode::isTextual).asText()) {
+        case "row" -> row(json, heading(json));
+        case "window" -> closing(json, heading(json));
+        default -> throw new IOException("unknown kind " + json.get("kind"));
+      };
+    } catch (IOException e) {
+      return new ParsedResultRecord.Malformed(e.getMessage());
+    }
+  }
+
+  private Heading heading(JsonNode json) throws IOException {
+    String name = field(json, "query", JsonNode::isTextual).asText();
+    Query query =
+        job.queries().stream()
+            .filter(candidate -> candidate.name().equals(name))
+            .findAny()
+            .orElseThrow(() -> new IOException("the job has no query '" + name + "'"));
+    JsonNode reasons = field(json, "reasons", JsonNode::isArray);
+    Heading heading =
+        new Heading(
+            query,
+            count(json, "window_start"),
+            count(json, "window_end"),
+            (int) count(json, "shard"),
+            field(json, "confidence", JsonNode::isNumber).asDouble(),
+            field(json, "degraded", JsonNode::isBoolean).asBoolean(),
+            Set.copyOf(reasons.valueStream().map(JsonNode::asText).toList()),
+            field(json, "late", JsonNode::isBoolean).asBoolean());
+    if (!schedules.get(name).isWindow(heading.windowStartMs(), heading.windowEndMs())) {
+      throw new IOException(
+          "no window is " + json.get("window_start") + " to " + json.get("window_end"));
+    }
+    if (!heading.equals(lastHeading)) {
+      lastHeading = heading;
+    }
+    return lastHeading;
+  }
+
+  private ParsedResultRecord row(JsonNode json, Heading heading) throws IOException {
+    List<String> group = new ArrayList<>();
+    for (Field column : groupFields.get(heading.query().name())) {
+      JsonNode value = field(json.path("group"), column.name(), JsonNode::isValueNode);
+      boolean isDecimal = column.type() == Field.Type.DECIMAL && value.isNumber();
+      String text = isDecimal ? value.decimalValue().toPlainString() : value.asText();
+      group.add(value.isNull() ? null : text);
+    }
+    List<PublishedBound> measures = new ArrayList<>(columns.get(heading.query().name()).size());
+    for (ResultColumn measure : columns.get(heading.query().name())) {
+      JsonNode bound = field(json.path("measures"), measure.name(), JsonNode::isObject);
+      measures.add(new PublishedBound(limit(bound, "estimate"), limit(bound, "low"), limit(bound, "high")));
+    }
+    return new ParsedResultRecord.Row(
+        heading,
+        groups.computeIfAbsent(group, first -> first),
+        measures,
+        basis(json),
+        json.path("uncertain").asBoolean());
+  }
+
+  private static Basis basis(JsonNode row) throws IOException {
+    if (!row.has("basis")) {
+      return Basis.UNSTATED;
+    }
+    return switch (row.get("basis").asText()) {
+      case "exact" -> Basis.EXACT;
+      case "sampled" -> Basis.SAMPLED;
+      case "extrapolated" -> Basis.EXTRAPOLATED;
+      default -> throw new IOException("'basis' is " + row.get("basis"));
+    };
+  }
+
+  private ParsedResultRecord closing(JsonNode json, Heading heading) throws IOException {
+    Map<String, PublishedBound> unlisted = new HashMap<>();
+    for (ResultColumn measure : columns.get(heading.query().name())) {
+      // A ratio or an extreme need not be bounded for groups that may not exist.
+      if (measure.isAdditive() || json.path("unlisted").has(measure.name())) {
+        JsonNode bound = field(json.path("unlisted"), measure.name(), JsonNode::isObject);
+        unlisted.put(measure.name(), new PublishedBound(0, limit(bound, "low"), limit(bound, "high")));
+      }
+    }
+    return new ParsedResultRecord.Closing(
+        heading,
+        (int) count(json, "shards"),
+        count(json, "rows"),
+        count(json, "events"),
+        count(json, "events_decoded"),
+        json.path("events_missing").isNull()
+            ? OptionalLong.empty()
+            : OptionalLong.of(count(json, "events_missing")),
+        count(json, "events_invalid"),
+        heading.query().isInEventTime() && !json.has("unrecountable")
+            ? count(json, "events_late")
+            : 0,
+        json.path("events_wild").asLong(),
+        unlisted,
+        Optional.ofNullable(json.path("unrecountable").textValue()));
+  }
+
+  private static long count(JsonNode json, String name) throws IOException {
+    return field(json, name, node -> node.isIntegralNumber() && node.asLong() >= 0).asLong();
+  }
+
+  private static double limit(JsonNode bound, String name) throws IOException {
+    JsonNode limit = field(bound, name, node -> node.isNumber() || node.isNull());
+    return limit.isNull() ? Double.NaN : limit.asDouble();
+  }
+
+  private static JsonNode field(JsonNode json, String name, Predicate<JsonNode> legal)
+      throws IOException {
+    JsonNode value = json.path(name);
+    if (!legal.test(value)) {
+      throw new IOException("'" + name + "' is " + (value.isMissingNode() ? "absent" : value));
+    }
+    return value;
+  }
+}
