@@ -8,9 +8,7 @@ import java.util.function.IntToDoubleFunction;
 /**
  * What a group may have had in a pane in which it has no row.
  *
- * <p>If only the sample's chance can have hidden it, the amount is an <i>allowance</i>. The chance
- * that an amount escapes every draw does not depend on how many panes it is spread over, so a
- * window needs only the largest. Otherwise it is a worst case, and those add up.
+ * <p>If the group can have been missed only by the chance of sampling, the amount is an <i>allowance</i>. The probability that sampling misses a given amount is the same however many panes it is spread over, so a window needs only the largest of its panes' allowances. If anything else can have hidden the group, such as missing input, the amount is a worst case, and those add up.
  */
 final class AbsentGroupAllowance {
 
@@ -25,7 +23,7 @@ final class AbsentGroupAllowance {
     }
   }
 
-  /** An absence that is as large as a row's upper bounds. */
+  /** Allows for as much as a row's upper bounds. */
   static AbsentGroupAllowance upTo(PaneColumns shape, List<Bound> row, boolean isByChance) {
     return new AbsentGroupAllowance(
         shape, m -> Double.isNaN(row.get(m).low()) ? 0 : row.get(m).high(), isByChance);

@@ -15,8 +15,8 @@ import java.util.Optional;
  * @param result of all shards together. Its one answer has a bound for each column.
  * @param uncertain the rows that may or may not pass {@code HAVING}, or be in the top N
  * @param leastUnlisted by signed sum, the least that the groups without a row can add up to
- * @param eventsLate those that missed a window, and came since the last window closed
- * @param eventsWild those that came in that time with no time of their own, or one too far ahead
+ * @param eventsLate the events since the previous close that came too late for one of their windows
+ * @param eventsWild the events since that close whose own time is absent, or too far in the future
  * @param obstacle why one of its panes could not be recounted
  */
 public record ComposedWindow(

@@ -24,9 +24,9 @@ import java.util.Set;
 final class ComposedWindowBuilder {
 
   /**
-   * Where a stated measure comes from among a pane's measures, once signed sums are whole again.
+   * The indexes, among a pane's measures, of a stated measure's numerator, its denominator and their ratio. They apply once the two parts of each signed sum have been put together.
    *
-   * @param bottom negative if it is no ratio, and then so is {@code ratio}
+   * @param bottom -1 if the measure is not a ratio, and then so is {@code ratio}
    * @param isNullable whether a group can have events and yet no value for it
    */
   private record Source(
@@ -64,8 +64,7 @@ final class ComposedWindowBuilder {
    *
    * @param drawnOn the panes that can hold its events
    * @param during the panes from its start to its end
-   * @param sinceLast the panes since the window before it closed; for the first, all that it draws
-   *     on
+   * @param sinceLast the panes since the previous window closed; for a query's first window, the same as {@code drawnOn}
    */
   ComposedWindow build(
       long endMs,
@@ -133,7 +132,7 @@ final class ComposedWindowBuilder {
         drawnOn.cutByTimestamps);
   }
 
-  /** Bounds that hold for each of several groups which have no row. */
+  /** Bounds that hold for any one of the groups that have no row. */
   private List<Bound> mostOfAny(List<GroupTotalOverPanes> others, double eventsMissing) {
     double[] most = new double[shape.measures()];
     for (GroupTotalOverPanes other : others) {
@@ -147,7 +146,7 @@ final class ComposedWindowBuilder {
     return any.bounds(eventsMissing);
   }
 
-  /** The window as a merger would give it if it were one pane, with a last row for the unseen. */
+  /** The window as a merger would give it if it were one pane. An extra last row bounds any group that was never seen. */
   private Result.Answer paneAnswer(
       SliceTotals totals, List<Bound> unseen, PaneInputCounts drawnOn) {
     List<Result.Row> rows = new ArrayList<>();
@@ -214,7 +213,7 @@ final class ComposedWindowBuilder {
     return bound.isWithin(stated.target()) || bound.arm() <= column.absoluteTarget();
   }
 
-  /** Only a column that is just a sum or a count adds up over groups. */
+  /** Fills in the bounds on unlisted groups. Only plain sums and counts get them, since no other column adds up over groups. */
   private void boundUnlisted(
       SignedSumAnswer whole, Map<String, Result.Unlisted> most, Map<String, Double> least) {
     for (ComposedQuery.Column column : composition.columns()) {

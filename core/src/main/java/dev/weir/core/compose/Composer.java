@@ -19,11 +19,11 @@ import java.util.Map;
  */
 public final class Composer {
 
-  /** For all queries' slices. It is not taken from the heap's size, which differs by node. */
+  /** The memory for all queries' slices. It is fixed, since heaps differ and every node must keep the same groups. */
   private static final long MOST_BYTES = 96 << 20;
 
   /**
-   * The most heap that one takes. Beside its slices it holds either their sums and those windows'
+   * The most heap that a composer takes. Beside its slices it holds either their sums and those windows'
    * rows, or two copies of a snapshot, and none of those is larger than the slices are.
    */
   public static final long PEAK_BYTES = 3 * MOST_BYTES;
@@ -65,7 +65,7 @@ public final class Composer {
     begin(first, first.firstMs() + ComposedQuery.leadInMs(first.compiled().job()));
   }
 
-  /** The windows that end by {@code startedMs} are not owed. */
+  /** Starts composing a version. It publishes only the windows that end after {@code startedMs}. */
   private void begin(Version next, long startedMs) {
     version = next;
     nextPaneMs = next.firstMs();
@@ -119,7 +119,7 @@ public final class Composer {
     return add(panes, Demand.ALL);
   }
 
-  /** The same, for only some windows. */
+  /** Like {@link #add(List)}, but builds only the windows that are wanted. */
   public List<ComposedWindow> add(List<PaneResult> panes, Demand demand) {
     long paneMs = nextPaneMs();
     nextPaneMs = paneMs + version.compiled().job().windowLengthMs();
@@ -140,12 +140,12 @@ public final class Composer {
     return next.firstMs() != version.firstMs() && !next.compiled().job().composes(query.name());
   }
 
-  /** Does what it can of the next closes now, so that they are quicker. */
+  /** Does in advance as much of each query's next close as it can, so that the close is quicker. */
   void prepare() {
     queries.values().forEach(QueryComposer::prepare);
   }
 
-  /** What its slices count for, which is also room enough to write them. */
+  /** The estimated size of its slices, which is also enough room for a snapshot of them. */
   int bytes() {
     return queries.values().stream().mapToInt(QueryComposer::bytes).sum();
   }
@@ -161,7 +161,7 @@ public final class Composer {
   }
 
   /**
-   * Takes over what {@link #write} wrote, in place of having been given those panes.
+   * Restores the state that {@link #write} saved.
    *
    * @throws IllegalArgumentException if that is of a version which the job has not had
    */

@@ -10,7 +10,7 @@ import java.util.Optional;
  */
 public interface ComposerLog {
 
-  /** Hears committed records, in order within each feed and within the ledger. */
+  /** Receives committed records, in order within each feed and within the ledger. */
   interface Listener {
     /** A record of one of the {@linkplain PaneAssembler feeds}. */
     void pane(int feed, long offset, byte[] record);
@@ -30,20 +30,19 @@ public interface ComposerLog {
   /** Begins to deliver a feed, or goes back in it. */
   void readFrom(int feed, long offset);
 
+  /** Pauses or resumes the delivery of a feed. */
   void hold(int feed, boolean hold);
 
   /** Delivers what is new, and may wait up to the timeout for something to come. */
   void poll(long timeoutMs, Listener listener);
 
   /**
-   * Fences every earlier leader, and then delivers all that they published. It tells of no rival's
-   * claim that came before its own.
+   * Fences every earlier leader, and then delivers all that they published. Rivals' claims from before its own are not delivered.
    */
   void claim(Listener listener);
 
   /**
-   * Begins a transaction, and writes some windows and the new ledger. Once only the commit is left,
-   * it gives the time at which the log stamped them.
+   * Begins a transaction, and writes some windows and the new ledger. It returns the log's stamp on them, once they are all acknowledged and only the commit is left.
    */
   long write(List<ComposedWindow> windows, ComposerLedger ledger);
 

@@ -34,7 +34,7 @@ public final class ComposerReplica {
    */
   private static final long LEADER_PATIENCE_MS = 400;
 
-  /** It is more patient while it could still claim and publish by the deadline. */
+  /** The time that a standby needs to claim and publish. It waits for the leader until this long before the deadline. */
   private static final long TAKEOVER_MS = 700;
 
   /**
@@ -51,7 +51,7 @@ public final class ComposerReplica {
    *
    * @param ofRecounts whether it waits for each pane to be exact, and publishes only the windows
    *     whose result was not
-   * @param bufferBytes for the panes that come before their turn
+   * @param bufferBytes the memory for panes that arrive before their turn
    */
   public record Setup(JobVersions versions, int shards, boolean ofRecounts, long bufferBytes) {
 
@@ -165,7 +165,7 @@ public final class ComposerReplica {
     log.save(snapshot);
   }
 
-  /** The writer has room from the start, since growing would take a third copy. */
+  /** The writer gets its full size at once, since growing it would need a third copy in memory. */
   private byte[] snapshot() {
     composer.unprepare();
     WireWriter out = new WireWriter(composer.bytes()).number(SNAPSHOT_VERSION);
@@ -200,7 +200,7 @@ public final class ComposerReplica {
     return log.nowMs() < rivalClaimedMs + BACKOFF_MS;
   }
 
-  /** Fencing a leader that is merely slow adds to the delay, so it waits as long as it can. */
+  /** Whether a standby should take over a window that the leader has not published. It waits as long as it can, since fencing a leader that is merely slow adds to the delay. */
   private boolean isOverdue() {
     if (inHand.isEmpty()) {
       return false;
@@ -221,8 +221,7 @@ public final class ComposerReplica {
   }
 
   /**
-   * Judges the late marks again when only the commit is left, so that no pause before that moment
-   * can leave a late window unmarked.
+   * Publishes the windows in hand. Just before the commit it checks again which are late, and starts over if that has changed, so that no earlier pause can leave a late window unmarked.
    */
   private void publish() {
     long beganMs = log.nowMs();
@@ -231,7 +230,8 @@ public final class ComposerReplica {
     while (true) {
       long stampMs = log.write(inHand, ledger);
       long nowMs = log.nowMs();
-      // A commit is about as slow as writing was. A suspended machine's clock lags the log's.
+      // The commit will take about as long as writing did. The log's stamp counts too, since this
+      // machine's clock lags behind it after a suspension.
       long allowanceMs = Math.min(MOST_COMMIT_ALLOWANCE_MS, nowMs - beganMs);
       showsMs = Math.max(showsMs, Math.max(nowMs + allowanceMs, stampMs));
       if (ledgerAt(showsMs).equals(ledger)) {
@@ -270,7 +270,7 @@ public final class ComposerReplica {
     @Override
     public void rivalClaimed() {
       resign();
-      if (composer != null) { // Otherwise it may be long ago.
+      if (composer != null) { // A claim that is read during startup may be an old one.
         rivalClaimedMs = log.nowMs();
         waitingSinceMs = rivalClaimedMs;
       }

@@ -56,7 +56,7 @@ public final class ExactComposedWindows {
         && composition.having().equals(PostAggregateCondition.ALWAYS);
   }
 
-  /** Puts each event in a class by the run of these windows in which it counts. */
+  /** Classifies each event by the first and last of these windows in which it counts. Their indexes are the high and the low half of the class's number. */
   public ExactTotals.Classifier classifier(ComposedQuery ofVersion) {
     boolean addsUp = addsUp();
     return (paneMs, event) -> {
@@ -89,7 +89,7 @@ public final class ExactComposedWindows {
     return Math.floorDiv(endMs - firstEndMs, windows.slideMs());
   }
 
-  /** From the stated query's totals, by the classes of {@link #classifier}. */
+  /** Builds the rows from the stated query's totals, which were kept by {@link #classifier} class. */
   public List<Period> periods(Job job, ExactTotals totals) {
     if (addsUp()) {
       return List.of(

@@ -57,7 +57,7 @@ record ExactOrIntervalNumber(
     return new ExactOrIntervalNumber(null, bound.estimate(), low, bound.high(), mayBeNull);
   }
 
-  /** To 34 digits, if it does not end sooner. */
+  /** A fraction as a decimal of at most 34 significant digits. */
   static BigDecimal decimal(BigFraction exact) {
     return new BigDecimal(exact.getNumerator())
         .divide(new BigDecimal(exact.getDenominator()), MathContext.DECIMAL128);
@@ -109,7 +109,7 @@ record ExactOrIntervalNumber(
     return rounded(estimate * other.estimate, least, most, mayBeNull || other.mayBeNull);
   }
 
-  /** Each end is rounded only once, so a MAX of 1250 hundredths is at least 12.5. */
+  /** Multiplies by a constant without widening the interval, so a MAX that is at least 1250 hundredths is reported as at least 12.5. */
   ExactOrIntervalNumber times(RationalFactor factor) {
     if (isNull() || factor.equals(RationalFactor.ONE)) {
       return this;
@@ -126,7 +126,7 @@ record ExactOrIntervalNumber(
         mayBeNull);
   }
 
-  /** One divided by it, which is null for 0. */
+  /** Its reciprocal, which is null for 0. */
   ExactOrIntervalNumber reciprocal() {
     if (isExact()) {
       return isNull() || exact.getNumerator().signum() == 0 ? NULL : of(exact.reciprocal());
@@ -183,7 +183,7 @@ record ExactOrIntervalNumber(
         mayBeNull || other.mayBeNull);
   }
 
-  /** Moves the ends outwards by more than an operation and its operands' constants were rounded. */
+  /** Widens an interval by two ulps at each end, to cover the rounding of one operation and of any constant in it. */
   private static ExactOrIntervalNumber rounded(
       double estimate, double low, double high, boolean mayBeNull) {
     return new ExactOrIntervalNumber(
@@ -194,7 +194,7 @@ record ExactOrIntervalNumber(
         mayBeNull);
   }
 
-  /** As a result gives it, in which the ends are equal only if it is exact. */
+  /** The bound to publish, whose ends are equal only if the number is exact. */
   Bound toBound() {
     if (isNull()) {
       return Bound.UNDEFINED;

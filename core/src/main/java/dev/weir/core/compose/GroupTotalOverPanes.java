@@ -58,7 +58,7 @@ final class GroupTotalOverPanes {
     Arrays.fill(extremes, Bound.UNDEFINED);
   }
 
-  /** About how much of the heap one takes, with its entry in a map. */
+  /** About how much heap an instance takes, with its entry in a map. */
   static int bytes(PaneColumns shape) {
     GroupTotalOverPanes any = new GroupTotalOverPanes(shape, 0);
     return 180
@@ -117,7 +117,7 @@ final class GroupTotalOverPanes {
     BoundAccumulator.add(sums, measure, term, ofTerm, armOfVariance);
   }
 
-  /** The identity holds for any r, so a pane that has no bounded ratio takes it to be 0. */
+  /** Adds a pane's ratio. The identity in the class comment holds for any r, so r is taken to be 0 where the pane's ratio has no finite bound. */
   private void addRatio(int index, Bound ratio, Bound top, Bound bottom, Kind kind) {
     boolean isBounded = Double.isFinite(ratio.estimate() + ratio.high());
     double r = isBounded ? ratio.estimate() : 0;
@@ -144,7 +144,7 @@ final class GroupTotalOverPanes {
       }
     }
     if (!absence.isByChance()) {
-      Arrays.fill(moments, Double.POSITIVE_INFINITY); // Only the sums' bounds allow for it.
+      Arrays.fill(moments, Double.POSITIVE_INFINITY); // Ratios then come from the sums alone.
     }
   }
 
@@ -190,7 +190,7 @@ final class GroupTotalOverPanes {
     return Arrays.asList(bounds);
   }
 
-  /** While input is missing, no bound is within the target unless it has room for the worst. */
+  /** Raises the upper end of a bound over missing input, until it is either outside the target or has room for the worst case. */
   private Bound offTarget(Bound sum, double worstCase) {
     double leastHigh = sum.estimate() * (1 + UnreadInputBounds.leastArm(shape.query.target()));
     double high = Math.max(sum.high(), Math.min(leastHigh, sum.high() + worstCase));

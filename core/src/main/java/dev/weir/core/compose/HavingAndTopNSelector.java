@@ -50,7 +50,7 @@ final class HavingAndTopNSelector {
   /**
    * The rows of a window. With a top-N they come by partition, and in the order of their estimates.
    *
-   * @param unseen bounds each group that is no candidate; empty if there is none
+   * @param unseen bounds any group that is not among the candidates; empty if there can be none
    */
   List<Selected> select(List<Candidate> candidates, Optional<PostAggregateEvaluator> unseen) {
     List<Selected> passing = new ArrayList<>();
@@ -87,8 +87,7 @@ final class HavingAndTopNSelector {
   }
 
   /**
-   * Whether a group that was never seen might have been given beside the candidates. It may be the
-   * first of a partition that has no row, so only a top-N without partitions can rule it out.
+   * Whether a group that was never seen might deserve a row. A top-N can rule that out only if it has no {@code PARTITION BY}, since otherwise the group might be first in a partition of its own.
    */
   boolean mayQualify(PostAggregateEvaluator unseen, List<Candidate> candidates) {
     if (!unseen.test(composition.having(), ExactOrIntervalNumber.NULL).possibly()) {
@@ -144,7 +143,7 @@ final class HavingAndTopNSelector {
     return partitions.values();
   }
 
-  /** A row's best rank counts the rows that surely precede it, and its worst those that may. */
+  /** The rows of one partition that may be in the top N. A row's best rank counts the rows that surely precede it, and its worst rank those that may. */
   private List<Selected> first(
       List<Ranked> rows, Optional<TopNSortPosition> firstUnseen, boolean isExact) {
     int limit = composition.top().orElseThrow().limit();
@@ -178,7 +177,7 @@ final class HavingAndTopNSelector {
     return rows.map(end).sorted().toList();
   }
 
-  /** No two rows share a position, so a search finds at most the one that it is given. */
+  /** How many positions precede one. No two rows share a position, so there are no ties to count. */
   private static int countBefore(List<TopNSortPosition> sorted, TopNSortPosition position) {
     int found = Collections.binarySearch(sorted, position);
     return found >= 0 ? found : -found - 1;

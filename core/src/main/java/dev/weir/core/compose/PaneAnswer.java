@@ -19,7 +19,7 @@ final class PaneAnswer {
   private final int shard;
   private final boolean skipped;
 
-  /** Whether it allows for anything that no draw left out. */
+  /** Whether its bounds include a worst case, such as for missing input, beside sampling error. */
   private final boolean hasWorstCase;
 
   private final AbsentGroupAllowance ofAnyGroup;
@@ -27,7 +27,7 @@ final class PaneAnswer {
   /** By {@linkplain PaneColumns#wholeOf whole}, what a part without a row may have. */
   private final Map<List<String>, List<AbsentGroupAllowance>> ofParts = new LinkedHashMap<>();
 
-  /** By group and measure, the sum of its rows' spreads, if those may share a draw and a window. */
+  /** By group and measure, the sum of the {@linkplain #spread spreads} of the group's rows. It is filled only if offsets were skipped and one window can hold several event-time slots. */
   private final Map<List<String>, double[]> spreads = new HashMap<>();
 
   PaneAnswer(PaneColumns shape, Result result, Result.Answer answer) {
@@ -56,7 +56,7 @@ final class PaneAnswer {
     }
   }
 
-  /** A group's rows allow for all that it may have in missing input, whichever slot that is in. */
+  /** Allows for a group's missing events being in slots where it has no row. The widths of its rows' bounds already cover all that it may have in the missing input, so they serve as the amount. */
   private void allowForOtherSlots() {
     for (Result.Row row : answer.rows()) {
       List<Bound> bounds = row.measures();
@@ -78,7 +78,7 @@ final class PaneAnswer {
     }
   }
 
-  /** The part of an arm that adds in squares. */
+  /** The part of an arm that comes from variance, and so adds in squares over independent draws. */
   private double spread(Bound bound) {
     if (bound.isExact()) {
       return 0;
@@ -87,9 +87,7 @@ final class PaneAnswer {
   }
 
   /**
-   * The arm that a row's variance alone would give a sum, or NaN. A group's rows in several slots
-   * share the pane's draw, so each is enlarged until their squares add up to the square of their
-   * sum.
+   * The arm that a row's variance alone would give a sum, or NaN. A group's rows in several slots come from the same draw, so their errors may be perfectly correlated. Each arm is therefore enlarged, so that adding them in squares gives the plain sum of the original arms.
    */
   double armOfVariance(Result.Row row, int measure) {
     Bound bound = row.measures().get(measure);
@@ -99,7 +97,7 @@ final class PaneAnswer {
         : Math.sqrt(spread(bound) * ofGroup[measure]);
   }
 
-  /** A whole that is known in some slots may still have been missed altogether in others. */
+  /** The allowances that every whole starts with. Where the slot is part of the stratum, a whole that was seen in some slots may still have been missed altogether in others. */
   private List<AbsentGroupAllowance> newAbsences() {
     return new ArrayList<>(shape.hasSlotInStratum() ? List.of(ofAnyGroup) : List.of());
   }
@@ -121,8 +119,7 @@ final class PaneAnswer {
   }
 
   /**
-   * Each measure is judged by itself, since a MAX or a sum that is all 0 is always off target, and
-   * would make worst cases of the others.
+   * How a measure's error is added over panes. That goes by the measure's own bound and not by the row's flag, since a MAX or a sum of zeros is always off target, and would turn the row's other measures into worst cases.
    */
   Kind kindOf(Result.Row row, int measure) {
     Bound bound = row.measures().get(measure);

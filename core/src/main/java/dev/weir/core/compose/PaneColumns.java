@@ -27,7 +27,7 @@ final class PaneColumns {
   final ComposedQuery composition;
   final boolean breakdown;
 
-  /** The standard errors in an arm of a pane's bound. */
+  /** The normal quantile for the query's confidence: the number of standard errors in an arm. */
   final double z;
 
   /** The measures that are sums or counts. */
@@ -92,7 +92,7 @@ final class PaneColumns {
   }
 
   /**
-   * A group's values of the stratum's fields. A breakdown or a slot divides that whole into parts.
+   * The <i>whole</i> that a group is a part of: its values of those {@code GROUP BY} fields that are stratum fields. A breakdown or an event-time slot divides a whole into parts.
    */
   List<String> wholeOf(List<String> group) {
     List<String> whole = new ArrayList<>();

@@ -10,7 +10,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
 
-/** A {@link PaneResult} in its topic, with what can be told of it without reading its rows. */
+/** A {@link PaneResult} as it is sent through the panes topic, behind a header by which it can be ordered without parsing its rows. */
 public final class PaneMessage {
 
   private static final int VERSION = 1;
@@ -43,7 +43,7 @@ public final class PaneMessage {
     return new PaneMessage(versionMs, pane.result().windowMs(), Need.NONE, 0, pane.toBytes());
   }
 
-  /** A pane that is merely sampled counts as degraded, since it may be part of a window that is. */
+  /** Any sampled pane counts as degraded, since a window that holds it may be degraded even if the pane is not. */
   private static Need needOf(Result result) {
     if (result.eventsMissing().orElse(1) > 0) {
       return Need.OPEN;
@@ -52,8 +52,7 @@ public final class PaneMessage {
   }
 
   /**
-   * Adds that its version's panes before a time are all in earlier messages of the shard. It never
-   * speaks for later panes, which may be another version's.
+   * A copy which states that the shard has already sent all of this version's panes before a time. That time is capped at this pane's start, since later panes may belong to another version.
    */
   public PaneMessage settledBefore(long timeMs) {
     return new PaneMessage(versionMs, paneMs, need, Math.min(timeMs, paneMs), pane);

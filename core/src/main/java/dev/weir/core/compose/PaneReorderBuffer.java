@@ -33,7 +33,7 @@ final class PaneReorderBuffer {
   private long wantedMs;
   private long wantedVersionMs;
 
-  /** By version of the job: every pane before this that the partition has at all has been met. */
+  /** By version of the job, a time before which no further pane will come in this partition. */
   private final Map<Long, Long> settledBeforeMs = new HashMap<>();
 
   // The earliest pane that it has dropped for lack of room.
@@ -66,7 +66,7 @@ final class PaneReorderBuffer {
     }
   }
 
-  /** Empty while it is of a version of the job that the composer has not heard of. */
+  /** The pane that is wanted next. It is empty if that has not come, or is of a version of the job that the composer has not yet heard of. */
   Optional<PaneMessage> wanted() {
     return Optional.ofNullable(held.get(wantedMs))
         .map(Held::message)
@@ -79,12 +79,12 @@ final class PaneReorderBuffer {
     return !held.containsKey(wantedMs) && wantedMs < Math.min(settledMs, releasedPaneMs);
   }
 
-  /** Whether reading on would be of no use for now. */
+  /** Whether it holds the wanted pane and is over half full, so that reading can pause. */
   boolean isSatisfied() {
     return held.containsKey(wantedMs) && bytes > mostBytes / 2;
   }
 
-  /** Forgets the panes before one, and says from where to read again if it has let go of that. */
+  /** Sets the pane that is wanted next, and forgets earlier ones. If that pane may have been dropped for lack of room, it returns the offset from which to read again. */
   OptionalLong want(long versionMs, long paneMs) {
     wantedVersionMs = versionMs;
     settledBeforeMs.keySet().removeIf(earlier -> earlier < versionMs);

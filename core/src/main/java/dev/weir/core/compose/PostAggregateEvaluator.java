@@ -84,7 +84,7 @@ record PostAggregateEvaluator(
             BigDecimal.valueOf(Long.parseLong(units), job.fields().get(field).scale()));
   }
 
-  /** A choice that rests on bounds is never exact, since a bound can be wrong. */
+  /** Evaluates a {@code CASE}. If its test rests on bounds the value is never exact, since a bound can be wrong. */
   private ExactOrIntervalNumber choose(PostAggregateExpression.Case choice, ExactOrIntervalNumber rank) {
     Verdict verdict = test(choice.when(), rank);
     ExactOrIntervalNumber chosen = value(verdict.probably() ? choice.then() : choice.otherwise(), rank);

@@ -33,7 +33,7 @@ final class QueryComposer {
   /** The start of the first pane that it was given. */
   private long sinceMs;
 
-  /** The windows that end by this time are not owed. */
+  /** It publishes only the windows that end after this time. */
   private long startedMs;
 
   private long nextEndMs;
@@ -41,7 +41,7 @@ final class QueryComposer {
   /** The end of the last pane that it will be given, once that has come. */
   private long untilMs = Long.MAX_VALUE;
 
-  /** The next window's slices before its last slide, added up ahead of its close; or null. */
+  /** The sum of all of the next hopping window but its last slide, worked out ahead of its close; or null. */
   private SliceTotals olderPart;
 
   QueryComposer(PaneColumns shape, int shards, long mostBytes, long sinceMs, long startedMs) {
@@ -62,8 +62,7 @@ final class QueryComposer {
   }
 
   /**
-   * Continues the query of the same name in the previous version. Whatever has changed, it owes
-   * exactly the windows that end after the last one that the previous version closed.
+   * Continues the query of the same name in the previous version. Whatever has changed, it publishes exactly the windows that end after the last one that the previous version closed.
    */
   void succeed(QueryComposer before) {
     if (shape.meansTheSameAs(before.shape)) {
@@ -97,7 +96,7 @@ final class QueryComposer {
 
   /** Takes every shard's result for the next pane. */
   void add(long paneMs, List<PaneResult> ofAllShards) {
-    // A shard that can have no group learns nothing, and would only add its worst case.
+    // A shard to which no group can belong is left out, since it would only widen the bounds.
     List<PaneResult> panes =
         ofAllShards.stream()
             .filter(pane -> shape.compiled.mayHaveGroups(pane.result().shard()))
@@ -119,7 +118,8 @@ final class QueryComposer {
     if (answer.listsEveryGroup()) {
       return;
     }
-    // Otherwise a group with a row in one slice of a window may have been missed in another.
+    // A row accounts for all of its group only if a window holds one slot. With several, a group
+    // that has a row in one slot may have been missed in another.
     boolean rowsSettle = !shape.hasSeveralSlotsInAWindow();
     for (long sliceMs : oneSliceOfEachWindow(paneMs)) {
       List<Result.Row> settled = rowsSettle ? bySlice.getOrDefault(sliceMs, List.of()) : List.of();
@@ -163,7 +163,7 @@ final class QueryComposer {
     return windows.kind() == WindowSpec.Kind.CUMULATE;
   }
 
-  /** Slices such that each window which can take events of a pane holds one, and no other does. */
+  /** Chooses the slices that are charged with a pane's allowance for absent groups. Each window that can take the pane's events holds exactly one of them, so it is charged once. */
   private List<Long> oneSliceOfEachWindow(long paneMs) {
     if (composition.eventTime().isEmpty()) {
       return List.of(windows.sliceOf(paneMs));
@@ -178,7 +178,7 @@ final class QueryComposer {
     return found;
   }
 
-  /** For changing it. */
+  /** Gets or creates a slice that is about to be changed, and discards any sum that includes it. */
   private SliceTotals slice(long startMs) {
     if (startMs < nextEndMs - windows.slideMs()) {
       olderPart = null;
@@ -274,7 +274,7 @@ final class QueryComposer {
     history.write(out);
   }
 
-  /** Takes over what {@link #write} wrote, in place of having been given those panes. */
+  /** Restores the state that {@link #write} saved. */
   void read(WireReader in) {
     sinceMs = in.number();
     startedMs = in.number();

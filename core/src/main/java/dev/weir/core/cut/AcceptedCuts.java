@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The cuts that won. It is a pure function of the cuts topic, so every node has the same one.
+ * The cuts that hold: for each partition and boundary, the first that any node proposed. They are a pure function of the cuts topic, so every node has the same ones.
  * Immutable, and bounded: a partition's oldest cuts are forgotten first.
  *
  * @param mostEntries how many entries all partitions may hold together
@@ -28,7 +28,7 @@ public record AcceptedCuts(
     return new AcceptedCuts(mostEntries, "", List.of(), PartitionCuts.NONE, 0, "");
   }
 
-  /** With the next record of the cuts topic. */
+  /** Returns these cuts with the next record of the cuts topic applied. */
   public AcceptedCuts plus(WindowBoundaryCut cut) {
     if (!cut.topicId().equals(topicId)) {
       return unborn.reaches(cut.boundaryMs()) ? this : ofTopic(cut.topicId()).plus(cut);
@@ -64,7 +64,7 @@ public record AcceptedCuts(
     return Math.max(FEWEST_ENTRIES_EACH, mostEntries / Math.max(1, partitionCount));
   }
 
-  /** This table, or the one that follows it if the input has been created again with another id. */
+  /** These cuts, or a fresh start at offset 0 if the input has been created again with another id. */
   public AcceptedCuts ofTopic(String id) {
     if (id.equals(topicId)) {
       return this;

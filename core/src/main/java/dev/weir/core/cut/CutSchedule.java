@@ -36,15 +36,14 @@ public record CutSchedule(long firstWindowMs, LongUnaryOperator paneLengthAt) {
     return boundaryMs + Math.min(LONGEST_DELAY_MS, paneLengthAt.applyAsLong(boundaryMs) / 2);
   }
 
-  /** The latest boundary that it is too late to read. */
+  /** The latest boundary for which it is too late to read the end offsets. */
   public long lastMissedMs(long nowMs) {
     long lastMs = boundaryBy(nowMs);
     return nowMs > missedMs(lastMs) ? lastMs : boundaryBefore(lastMs);
   }
 
   /**
-   * From this time on, a reader takes no new offsets to lie before a boundary. That allows for the
-   * error between its reading of the log's clock and that of the node which cuts.
+   * From this time on, a reader no longer assumes that newly seen offsets lie before a boundary. The margin allows for its clock to differ from that of the node which cuts.
    */
   public long guardFromMs(long boundaryMs) {
     return boundaryMs - Math.min(LONGEST_GUARD_MS, paneLengthAt.applyAsLong(boundaryMs - 1) / 10);

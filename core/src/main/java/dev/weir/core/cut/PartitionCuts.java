@@ -16,9 +16,9 @@ public final class PartitionCuts {
   static final PartitionCuts NONE = new PartitionCuts(new Entry[0], 0, null);
 
   /**
-   * The offset at every boundary after the entry before, up to and including {@code untilMs}.
+   * The offset at every boundary later than the previous entry's, up to and including {@code untilMs}.
    *
-   * @param followsLoss whether records or cuts were lost since the entry before
+   * @param followsLoss whether records or cuts were lost since the previous entry
    */
   record Entry(
       long untilMs, long offset, int leaderEpoch, boolean byTimestamps, boolean followsLoss) {}
@@ -27,7 +27,7 @@ public final class PartitionCuts {
    * The offsets [from, to) that arrived in the window that starts at {@code windowMs}.
    *
    * @param to {@link Long#MAX_VALUE} if the window has not been cut off yet
-   * @param leaderEpoch a record of a later epoch has replaced one that the log lost
+   * @param leaderEpoch the latest that its records can have. A record with a later epoch has replaced one that the log lost.
    * @param isLost whether the offsets may be those of several windows, or of none
    */
   record Stretch(long windowMs, long from, long to, int leaderEpoch, boolean isLost) {}
@@ -42,7 +42,7 @@ public final class PartitionCuts {
     this.last = last;
   }
 
-  /** With one more cut, unless an earlier writer has made that cut already. */
+  /** Returns these cuts with one more, unless that boundary has been cut already. */
   PartitionCuts plus(WindowBoundaryCut cut, WindowBoundaryCut.End end) {
     if (isEmpty()) {
       return startingWith(
@@ -85,7 +85,7 @@ public final class PartitionCuts {
     return new PartitionCuts(room, earlierCount + 1, next);
   }
 
-  /** Without its oldest quarter, if it has more than so many entries. */
+  /** Returns these cuts without their oldest quarter if there are more than {@code entries}. */
   PartitionCuts limitedTo(int entries) {
     return size() <= entries ? this : range(size() / 4, size());
   }
@@ -167,7 +167,7 @@ public final class PartitionCuts {
     return index == earlierCount ? last : earlier[index];
   }
 
-  /** A binary search, for a test that no entry fails after one has passed it. */
+  /** The index of the first entry that passes a test, which all later entries must pass too. */
   private int firstWhere(Predicate<Entry> test) {
     int low = 0;
     int high = size();

@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  */
 public interface UntimedInputLog {
   /**
-   * The offsets [start, end) that a partition has for a reader of committed records.
+   * The offsets [start, end) that a {@code read_committed} consumer can read in a partition.
    *
    * @param leaderEpoch that of the leader which gave the end
    */

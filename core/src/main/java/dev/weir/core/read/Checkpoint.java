@@ -5,8 +5,7 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * Where the next owner of a partition starts. Every offset of the window before it is in partials
- * that the log has acknowledged, so partials from here on adjoin those without overlapping them.
+ * Where the next owner of a partition starts. The window's earlier offsets are all in partials that the log has acknowledged, so the next owner's partials adjoin those without overlapping them.
  *
  * @param offset {@link #UNLOCATED} if the window's first offset must be looked up
  * @param opens whether the offset is the window's first
@@ -65,7 +64,7 @@ public record Checkpoint(
         isPartWay ? older.offset : UNLOCATED);
   }
 
-  /** Where the backlog starts. */
+  /** The checkpoint from which the backlog of older windows is read. */
   Checkpoint owed() {
     return owedOffset == UNLOCATED
         ? startOf(owedFromMs)
@@ -88,7 +87,7 @@ public record Checkpoint(
         + (owedOffset == UNLOCATED ? "" : "," + owedOffset);
   }
 
-  /** Empty for anything else, such as an offset that was reset by hand. */
+  /** Empty unless {@link #toText} wrote the text, as after an offset was reset by hand. */
   public static Optional<Checkpoint> parse(String text) {
     if (text == null || !TEXT.matcher(text).matches()) {
       return Optional.empty();

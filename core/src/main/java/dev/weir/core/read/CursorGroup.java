@@ -14,8 +14,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Cursors that are read at one {@link LoadShedder} and reported together, in one partial for each
- * window. So a close costs readers times groups, however many partitions there are.
+ * Cursors that share one {@link LoadShedder} and report together, in one partial for each window. So the work of closing a window grows with the number of readers times the number of groups, and not with the number of partitions.
  *
  * <p>A partial is sent when the last cursor closes its window, at a fixed time after the close
  * whatever it holds, and every few seconds in between. Each one is also a checkpoint, so more of
@@ -31,7 +30,7 @@ public final class CursorGroup {
    */
   public record Fetch(long offset, long offsets, int lastEpoch, boolean isSampled) {}
 
-  /** A cursor that has heard nothing for this long waits for a broker. */
+  /** A cursor that has heard nothing for this long is taken to be waiting for its broker. */
   static final long SILENT_MS = 500;
 
   private static final long SHORTEST_PERIOD_MS = 1000;
@@ -39,7 +38,7 @@ public final class CursorGroup {
   /** Mergers wait for a late window only while they hear of it this often. */
   private static final long LONGEST_PERIOD_MS = 4000;
 
-  /** A merger holds a window's partials until its close. */
+  /** Limits the periodic partials of a window, since a merger holds them all until the close. */
   private static final int MOST_PER_WINDOW = 60;
 
   private static final long NEVER = Long.MAX_VALUE;
@@ -93,7 +92,7 @@ public final class CursorGroup {
     members.add(cursor);
   }
 
-  /** Sends all that has been read if any cursor is to go, and gives those that went. */
+  /** Removes the cursors that pass a test, and returns them. It first sends all that has been read, unless those cursors have nothing left to report. */
   List<PartitionCursor> remove(Predicate<PartitionCursor> goes) {
     List<PartitionCursor> going = cursors.stream().filter(goes).toList();
     if (going.stream().anyMatch(cursor -> !cursor.isSpent())) {
@@ -276,8 +275,7 @@ public final class CursorGroup {
   }
 
   /**
-   * Sends the windows that have closed, and whatever else has been waiting for circular samples to
-   * end.
+   * Sends the partials of the windows that have closed. It sends the others too if they were only waiting for the open circular samples to end.
    */
   public void sendDue(long nowMs) {
     partials.sendClosed();
@@ -289,7 +287,7 @@ public final class CursorGroup {
     }
   }
 
-  /** It waits two rounds for circular samples to end, and five for one that has barely begun. */
+  /** Whether the wait for the open circular samples to end is over. That wait lasts up to two rounds, or five for a sample that has barely begun. */
   private boolean isDrained(long nowMs) {
     if (drainingSinceMs == NEVER) {
       return false;
@@ -307,8 +305,7 @@ public final class CursorGroup {
   }
 
   /**
-   * Runs something once the open circular samples have ended. One that is cut short is a thin
-   * sample.
+   * Runs an action once the open circular samples have ended, since cutting one short would leave its range thinly sampled.
    */
   void whenDrained(Runnable action) {
     awaitingDrain.add(action);
@@ -349,9 +346,7 @@ public final class CursorGroup {
   }
 
   /**
-   * Periods are whole seconds, so that reader threads send together and share requests. A leader
-   * that has fallen silent may come back without some of what was read, and only a partial can tell
-   * a later recount that the window had reached so far.
+   * Whether to send partials before their window has closed. Periods are aligned to the clock, so that reader threads send together and share requests. It also sends when a partition's leader falls silent, because that broker may come back without some of what was read. Only a partial could then show a later recount how far the window had reached.
    */
   private boolean isCheckpointDue(long nowMs) {
     boolean isPeriodOver = nowMs / periodMs != tickedMs / periodMs;
@@ -367,7 +362,7 @@ public final class CursorGroup {
             .anyMatch(c -> c.hasUnreportedOffsets() && isSilent(c, nowMs - Reader.TICK_MS));
   }
 
-  /** Reservoirs are sized anew only in a new partial. */
+  /** Whether reservoirs should be resized, which can be done only by beginning a new partial. */
   private boolean wantsNewReservoirs() {
     return !decodesAll() && (scanners.sizedWithoutPlan || partials.wantsHeadStart());
   }
@@ -376,7 +371,7 @@ public final class CursorGroup {
     return ready.stream().anyMatch(cursor -> cursor.windowEndMs() <= nowMs + Reader.TICK_MS);
   }
 
-  /** A reader that never sheds may wait for an open transaction, and mergers must wait with it. */
+  /** Tells mergers to keep waiting while a reader that never sheds is held up by an open transaction. */
   private void remindIfStuck(Collection<PartitionCursor> waiting, long nowMs) {
     for (PartitionCursor cursor : waiting) {
       boolean isStuck = cursor.isLocated() && cursor.backlog() == 0 && !isSilent(cursor, nowMs);

@@ -14,14 +14,11 @@ import java.util.stream.IntStream;
  * time. It is the whole of Weir's load shedder.
  *
  * <p>Cursors take turns, and a round of turns is about as much work as the reader has lately done
- * in a fifth of a second. At each turn a cursor's keep probability is what it can still read before
- * its window is due, at the speed that it has been getting, over what is left of that window. That
- * speed is measured by the clock and for each cursor, so a slow CPU, broker or link and a pause all
+ * in a fifth of a second. At each turn a cursor's keep probability is a ratio: the offsets that it can still read before its window is due, divided by the offsets that are left of that window. Its speed is measured by the clock and for each cursor, so a slow CPU, broker or link and a pause all
  * have the same effect, and only on the partitions that they touch. A wrong guess is put right at
  * the next turn, and the last turn takes whatever is left.
  *
- * <p>A bound's variance follows the mean of one over the keep probability, so a level one is worth
- * far more than one that swings about the same mean. Rates and speeds are averaged over seconds for
+ * <p>An estimate's variance grows with the mean of 1/p, where p is the keep probability. So a steady p gives far narrower bounds than one that swings about the same mean. Rates and speeds are averaged over seconds for
  * that reason. {@code journal/level-keep.md} has the measurements.
  *
  * <p>Before it skips any offset, a reader that is short of CPU stops decoding every event.
@@ -64,12 +61,11 @@ final class LoadShedder {
   /** The share of the lag allowed at a close that a reader in a lasting overload aims at. */
   private static final double USUAL_LAG = 0.33;
 
-  /** A turn wastes a batch and a half, so it reads at least this many. */
+  /** The fewest record batches that a turn reads, since each turn also fetches about a batch and a half that it does not use. */
   private static final double LEAST_BATCHES = 2;
 
   /**
-   * Where every event that is read is decoded, that waste matters less, and a whole batch for each
-   * partition can take a starved reader past the cutoff.
+   * The same limit for a job that decodes every event that it reads. Fetching is then a small part of the cost, and decoding a whole batch of each partition could take a starved reader past the cutoff.
    */
   private static final double LEAST_BATCHES_IF_DECODED = 0.25;
 
@@ -115,7 +111,7 @@ final class LoadShedder {
     return skippedMs > timeMs;
   }
 
-  /** A cursor that skipped only a little of the last window tries to read the next in full. */
+  /** Whether one cursor has skipped lately. One that skipped only a little of the last window does not count, so that it tries to read the next in full. */
   private boolean isSkipping(PartitionCursor cursor, long nowMs) {
     double perWindow = cursor.eventsPerSecond() * (double) schedule.windowLengthMs() / 1e3;
     return nowMs - cursor.pace.skippedMs < 10 * schedule.roundMs()
@@ -159,7 +155,7 @@ final class LoadShedder {
   }
 
   /**
-   * Shares a speed out in three steps. Every partition gets a floor. Then the ordinary ones, which
+   * Divides the reader's speed among partitions with hashed keys, in three steps. Every partition gets a floor. Then the ordinary ones, which
    * hold most of the groups, are raised together until they are read in full. What is left goes to
    * the lightest of the heavy ones. Those that have begun to skip count as heavier, so that two of
    * about the same rate do not swap places and both end up sampled.
@@ -268,9 +264,7 @@ final class LoadShedder {
   }
 
   /**
-   * The keep probability below which a cursor skips. The first skip of a window costs every group
-   * its exact counts, while lag costs nothing until the close. So a forecast is not enough: the
-   * smaller the shortfall, the more of the lag that could be made good must have built up first.
+   * The keep probability below which a cursor skips. The first skip of a window costs every group its exact counts, while lag costs nothing until the close. So a cursor with little lag skips only if it is far too slow, and the limit rises as its lag nears the most that it could still make good.
    */
   private double skipsBelow(PartitionCursor cursor, long nowMs) {
     if (fixedDueMs != null || isSkipping(cursor, nowMs)) {
@@ -285,8 +279,7 @@ final class LoadShedder {
   }
 
   /**
-   * Whether a cursor may let its next range grow. A circular sample wastes a batch and a half
-   * however short it is, so very short ones are not worth fetching.
+   * Whether a cursor may wait for more input, so that its next range is longer. A circular sample fetches about a batch and a half that it does not use, so a very short one is not worth its cost.
    */
   private boolean mayAwaitMorePassable(PartitionCursor cursor, long nowMs) {
     return cursor.expectsMorePassable()
@@ -295,11 +288,10 @@ final class LoadShedder {
   }
 
   /**
-   * The share of its window's rest that a cursor can read in time. That counts on getting faster as
-   * reservoirs fill. But one that is skipping anyway also keeps its backlog short.
+   * A cursor's keep probability: the share of the rest of its window that it can read in time, allowing for the speed that it will gain as reservoirs fill. For a cursor that is already skipping, it is lowered further if need be, to keep the backlog short.
    */
   private double keep(PartitionCursor cursor, double quota, long nowMs) {
-    // It takes a few slow rounds to begin skipping.
+    // The prior is heavier for a cursor that is not skipping, so one slow round cannot start it.
     double prior = quota(cursor) * (isSkipping(cursor, nowMs) ? 0.25 : 2);
     double share = cursor.pace.share * cursor.pace.efficiency(prior);
     double speed = share * throughput.eventsPerMs(decodesAll);
@@ -349,7 +341,7 @@ final class LoadShedder {
         + (double) (nowMs - cursor.arrivals.heardMs());
   }
 
-  /** Shorter rounds would spend a small node's last moments before a close on their fixed costs. */
+  /** Each round has a fixed cost, which in shorter rounds would use up a small node's time just before a close. */
   private double shortestRoundMs() {
     return schedule.roundMs() / 2.0;
   }

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
 /**
- * The partials that a cursor group is filling, one for each window that any of them is in. A
+ * The partials that a cursor group is filling, one for each window that any of its cursors is in. A
  * partial is sent with a span for every cursor that put events in it, so the checkpoints of all the
  * cursors move together.
  */
@@ -32,13 +32,13 @@ final class OpenPartials {
     double level(long windowMs, long eventsRead);
   }
 
-  /** A partial is ended early for a head start that is this many times its level. */
+  /** A partial is ended early if a new one's reservoirs would start at this many times its level. */
   private static final double WORTH_A_NEW_PARTIAL = 1.25;
 
   /** Limits the open windows, since each may hold a table of all strata. */
   private static final int MOST_WINDOWS = 4;
 
-  /** Sending a stratum, and merging it, costs about as much as reading a few events. */
+  /** A partial is worth sending once it has this many events for each stratum, since sending and merging a stratum costs about as much as reading a few events. */
   private static final int EVENTS_WORTH_A_STRATUM = 300;
 
   // The most blocks into which a window's sampled ranges are grouped. More give narrower bounds,
@@ -210,7 +210,7 @@ final class OpenPartials {
     return windows.size() > MOST_WINDOWS;
   }
 
-  /** Whether one should be sent soon, since it is large or its strata may overflow. */
+  /** Whether some partial should be sent soon, since it is large or its strata may overflow. */
   boolean isAnyFull() {
     return windows.values().stream()
         .map(window -> window.scanner)
@@ -221,7 +221,7 @@ final class OpenPartials {
                         || scanner.strata() > scanners.room * 3L / 4));
   }
 
-  /** Whether one has read enough that sending it costs little by comparison. */
+  /** Whether some partial holds so many events that sending it costs little beside reading them. */
   boolean isAnyWorthSending() {
     return windows.values().stream()
         .map(window -> window.scanner)

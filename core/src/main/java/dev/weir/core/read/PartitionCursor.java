@@ -272,7 +272,7 @@ public final class PartitionCursor {
   }
 
   /**
-   * Takes the result of the leader's search for a window's end. Offsets before that may be skipped
+   * Takes the result of the leader's search for a window's end. The offsets before that end may be skipped
    * without being fetched.
    *
    * @param until the first offset stamped at or after the end, or the visible end if there is none
@@ -321,7 +321,7 @@ public final class PartitionCursor {
     return (double) backlog() + eventsPerSecond() * toComeMs / 1e3;
   }
 
-  /** The same for any window. */
+  /** Like {@link #leftOfWindow}, for any window. */
   double leftOf(long someWindowMs) {
     if (someWindowMs == windowMs) {
       return leftOfWindow();
@@ -360,7 +360,7 @@ public final class PartitionCursor {
       partials.readInRange(this, part, decodesAll);
     }
     if (batch.leaderEpoch() == leaderEpoch) {
-      lastEpoch = leaderEpoch; // Then so is the epoch of every later record in the range.
+      lastEpoch = leaderEpoch; // Every later record in the range has that epoch too.
     }
     circularSample.readTo(Math.min(pieceEnd, part.nextOffset()));
     if (circularSample.isComplete()) {
@@ -409,9 +409,7 @@ public final class PartitionCursor {
   }
 
   /**
-   * Closes windows without a batch, on the leader's word that nothing from {@code offset} on is
-   * stamped before {@code clockMs}. For an idle log that is its end, if the leader's clock had
-   * passed that time before it said so, and it was the leader all along.
+   * Closes windows without a batch, given proof that nothing from {@code offset} on is stamped before {@code clockMs}. In an idle partition the log's end is such an offset, provided that the broker's clock had passed that time before it reported the end, and that it was the leader throughout.
    */
   public void provenEnd(long offset, long clockMs) {
     while (position == offset && circularSample == null && windowEndMs() <= clockMs && !isDone()) {
@@ -498,8 +496,7 @@ public final class PartitionCursor {
   }
 
   /**
-   * Notes that everything before the current span has been sent. A successor must find a loss, or
-   * the window's start, for itself.
+   * Notes that everything before the current span has been sent. If input may have been lost, or the window's first offset is not proven, the checkpoint is the window's start, so that the next owner finds that out for itself.
    */
   void markReported() {
     reported =

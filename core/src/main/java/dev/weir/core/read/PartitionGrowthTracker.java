@@ -18,7 +18,7 @@ final class PartitionGrowthTracker {
   private static final double SHORTEST_MEMORY_MS = 200;
   private static final double LONGEST_MEMORY_MS = 5000;
 
-  /** The standard deviations between the recent rate and the mean that show a change of load. */
+  /** The load has changed if the recent rate is this many standard deviations from the mean. */
   private static final double CHANGE_DEVIATIONS = 3;
 
   private long visibleEnd = -1;

@@ -10,7 +10,7 @@ final class PartitionReadTimeShare {
    * The state of the {@link LoadShedder} as a turn begins.
    *
    * @param lengthMs how long a round should take now
-   * @param usualMs the same far from a close
+   * @param usualMs how long a round takes when no close is near
    * @param offsetsPerMs the speed that the cursor's share should give it
    * @param idleMs how long in all the reader has waited for input
    * @param skips whether any of the reader's cursors has skipped lately
@@ -23,7 +23,7 @@ final class PartitionReadTimeShare {
   /** A reader that is idle for this share of its time is waiting for brokers. */
   private static final double TELLING_IDLE_SHARE = 0.1;
 
-  /** Its part of the cursor group's reading. */
+  /** The share of the cursor group's reading time that this cursor is meant to have. */
   double share = 1;
 
   /** When it last began to fetch part of a circular sample. */
@@ -55,7 +55,7 @@ final class PartitionReadTimeShare {
     skippedWindowMs = windowMs;
   }
 
-  /** Whether it has skipped in a window, or more than so many offsets in an earlier one. */
+  /** Whether it has skipped any offset of this window, or more than {@code offsetsOfEarlier} in the last window in which it skipped. */
   boolean hasSkipped(long windowMs, double offsetsOfEarlier) {
     return windowMs == skippedWindowMs || (double) skippedInWindow > offsetsOfEarlier;
   }

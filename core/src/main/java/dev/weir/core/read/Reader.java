@@ -19,7 +19,7 @@ import java.util.function.Predicate;
  * Reads some partitions, and finishes each window by the clock. It is handed the time and does no
  * I/O, so the same code runs on Kafka and in the simulator. One thread owns an instance.
  *
- * <p>It has three {@link CursorGroup}s of cursors. The <i>live</i> one has a cursor for each
+ * <p>It has three {@link CursorGroup}s. The <i>live</i> one has a cursor for each
  * partition. When such a cursor's window can no longer be on time, it joins the <i>late</i> cursor
  * group, which gets whatever time is spare, and a new live cursor starts at the present. So a
  * backlog never makes a live window late. The <i>rescue</i> cursor group finishes one window for
@@ -85,10 +85,10 @@ public final class Reader {
   /** Late cursors stay this close to the oldest unpublished window, to spare mergers' memory. */
   private static final int LATE_WINDOWS_AHEAD = 30;
 
-  /** Each span read behind an open transaction costs a partial. The rest is left missing. */
+  /** The most spans that are read past an open transaction, since each costs a partial. Any others are left missing. */
   private static final int MOST_SPANS_PAST = 50;
 
-  /** Well within the time for which mergers wait for a window with a gap. */
+  /** The wait before a stuck window is read again. Mergers wait much longer for a window with a gap. */
   private static final long REREAD_AFTER_MS = 6000;
 
   private final Setup setup;
@@ -147,7 +147,8 @@ public final class Reader {
 
   /** Takes on a partition, from where its last owner got to. */
   public void assign(int partition, Checkpoint checkpoint) {
-    // What it is giving up may overlap another reader's partials, and must not share one with this.
+    // Pending releases go first. Their offsets may overlap another reader's partials, and a partial
+    // is used whole or not at all, so the new partition must not share one with them.
     live.runAwaitingDrain();
     release(List.of(partition));
     rereadAtMs = 0;
@@ -178,7 +179,7 @@ public final class Reader {
     return next;
   }
 
-  /** The same, once the ranges that are being sampled have been passed. */
+  /** Like {@link #release}, but first lets the open circular samples end. */
   public void releaseSoon(Set<Integer> partitions, Consumer<Map<Integer, Checkpoint>> next) {
     if (partitions().stream().noneMatch(partitions::contains)) {
       next.accept(Map.of());
@@ -210,8 +211,7 @@ public final class Reader {
   }
 
   /**
-   * Makes it wait for its first window, which follows those of another reader. It leaves that one
-   * the CPU to finish, as it would its own last window.
+   * Makes it wait until just after a window has begun, when the job changes there. That leaves the CPU to the previous version's reader while it finishes its last window.
    */
   public void beginAt(long windowMs) {
     beginMs = windowMs + Math.min(schedule.readerLagMs(), schedule.windowLengthMs() / 20);
@@ -295,7 +295,7 @@ public final class Reader {
     allowForLateWindow(nowMs);
   }
 
-  /** A late window may take most of a window's length, counted while batches are arriving. */
+  /** Sets when the oldest late window is due. It gets four fifths of a window's length, and that time starts again if no batch has come for a while. */
   private void allowForLateWindow(long nowMs) {
     long oldestMs =
         late.ready().stream().mapToLong(PartitionCursor::windowMs).min().orElse(lateWindowMs);
@@ -317,14 +317,13 @@ public final class Reader {
         && nowMs - closedMs < Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 5);
   }
 
-  /** Says whether a merger that publishes results has no other core than this reader's. */
+  /** Tells it whether a merger that publishes results must share this reader's core. */
   public void shareCoreWithPublisher(boolean shares) {
     sharesCoreWithPublisher = shares;
   }
 
   /**
-   * A reader that skips would take half of the CPU that the last window's merge is waiting for. It
-   * loses nothing by beginning the next window after that, since the work is the same.
+   * Whether a cursor should wait until the previous window is published. An overloaded reader would take half of the core that it shares with the publisher. Waiting costs it nothing, since the core has the same work to do in either order.
    */
   private boolean givesWay(PartitionCursor cursor, long nowMs) {
     return sharesCoreWithPublisher
@@ -332,7 +331,7 @@ public final class Reader {
         && isOtherWindowClosing(cursor, nowMs);
   }
 
-  /** Whether it is time to {@link #readPast} whatever holds up a cursor that can see no more. */
+  /** Whether a cursor whose window is still open has waited long enough to {@link #readPast} an open transaction. */
   public boolean mayReadPast(PartitionCursor cursor, long nowMs) {
     return !setup.keepsOrder()
         && !cursor.suspectsLoss()

@@ -4,7 +4,7 @@ import java.util.function.DoubleUnaryOperator;
 
 /**
  * Chooses the head start of an overloaded reader's {@linkplain dev.weir.core.sample.PpsReservoir
- * reservoirs}: how many events of the window they take to have come already. That is how a reader
+ * reservoirs}: the number of the window's events that they assume to have come already, which raises their thresholds. That is how a reader
  * saves decodes before it skips any offset, since skipping costs every group its exact counts.
  *
  * <p>Call the events that have been read, or are assumed, the <i>level</i>. Thresholds rise with
@@ -39,7 +39,7 @@ final class ReservoirHeadStartPlanner {
   /** Once decodes take only this share of the work, skipping saves more for the same width. */
   private static final double DECODING_WORTH_KEEPING = 0.15;
 
-  /** A reader that needs more of its time than this has no room for a window's dear start. */
+  /** No head start is used if the window can be finished without one in this share of the time. */
   private static final double NEARLY_ALL = 0.95;
 
   /** The rest of the spare time is for a pause or a wrong forecast. */
@@ -67,7 +67,8 @@ final class ReservoirHeadStartPlanner {
     if (decodesAt.applyAsDouble(WITHIN_TARGET * all) <= spare) {
       return lowestLevel(decodesAt, wanted, SAFE * all, WITHIN_TARGET * all);
     }
-    // Exact counts are worth a cut twice as deep as the width of bounds alone would justify.
+    // Skipping would lose the exact counts. So before it skips, a reader goes down to half the
+    // decodes at which skipping would give narrower bounds.
     boolean mayMissTarget = !window.keysAreHashed() && spare >= keptShare * window.left() / 2;
     if (mayMissTarget && decodesAt.applyAsDouble(MOST * all) <= spare) {
       return lowestLevel(decodesAt, wanted, WITHIN_TARGET * all, MOST * all);
@@ -83,7 +84,7 @@ final class ReservoirHeadStartPlanner {
             MOST * allRead);
   }
 
-  /** The decodes among some more events: C/level of each, as the level rises past the assumed. */
+  /** The expected decodes among {@code more} further events. Each is decoded with probability C/level, and the level stays at the assumed one until the events read have passed it. */
   private double decodes(double read, double more, double assumed) {
     double capacity = throughput.reservoirCapacity();
     double from = Math.max(Math.max(1, capacity), Math.max(read, assumed));

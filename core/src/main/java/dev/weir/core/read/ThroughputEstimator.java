@@ -8,7 +8,7 @@ import dev.weir.core.control.ExponentialDecay;
  *
  * <p>The one cause that it does tell apart is decoding. A reader that samples decodes nearly every
  * event while its reservoirs fill, at the start of each window, and few after that. So work is
- * counted in scans, and a regression of time on the share decoded says how many a decode is worth.
+ * counted in scans, and a regression of time on the share decoded says how many scans a decode costs.
  */
 final class ThroughputEstimator {
 
@@ -81,7 +81,7 @@ final class ThroughputEstimator {
   }
 
   /**
-   * The same for events that were sampled.
+   * Like {@link #count}, for events of which only a sample was decoded.
    *
    * @param level how many events of their window the reservoirs have seen or assumed
    */
@@ -138,8 +138,7 @@ final class ThroughputEstimator {
   }
 
   /**
-   * The speed that it can expect over a window's rest. A full reservoir's keep probability falls as
-   * one over the events seen, which gives its mean from here on.
+   * The speed that it can expect over the rest of a window. A full reservoir's keep probability falls as 1/n after n events, and the speed is taken at its mean over the time that is left.
    *
    * @param elapsedShare how much of the window has been read
    */

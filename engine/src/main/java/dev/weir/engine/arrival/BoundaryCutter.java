@@ -30,7 +30,7 @@ final class BoundaryCutter implements WorkerThread.Task {
   /** The topic is described this long before a boundary, so that new partitions are cut too. */
   private static final long DESCRIBE_AHEAD_MS = 100;
 
-  /** The ends that have come by then are proposed without waiting for a slow leader. */
+  /** After this long, the ends that have come are proposed without waiting for a slow leader. */
   private static final long GATHER_MS = 50;
 
   private final String node;
@@ -79,7 +79,7 @@ final class BoundaryCutter implements WorkerThread.Task {
     }
   }
 
-  /** The table is read first, so an end that lies before its last cut shows a loss. */
+  /** The accepted cuts are read before the ends are, so an end that lies before a partition's last cut proves a loss. */
   private void cut() {
     Description topic = offsets.description();
     AcceptedCuts table = cuts.table().ofTopic(topic.topicId());
@@ -123,7 +123,7 @@ final class BoundaryCutter implements WorkerThread.Task {
     return ends;
   }
 
-  /** A partition's end, which was asked for when it had these cuts. */
+  /** A partition's entry in a cut, from an end offset that was asked for after the cuts {@code before} were known. */
   static WindowBoundaryCut.End endOf(int partition, ListOffsetsResultInfo latest, PartitionCuts before) {
     int epoch = latest.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH);
     return new WindowBoundaryCut.End(partition, latest.offset(), epoch, latest.offset() < before.lastOffset());

@@ -18,7 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InterruptException;
 
-/** One thread's way to a topic with windows by arrival: a consumer, and the node's admin client. */
+/** One thread's connection to a topic with windows by arrival, through a consumer of its own and the node's admin client. */
 final class ConsumerConnection implements InputConnection, UntimedInputLog {
 
   private final InputSourceConfig setup;

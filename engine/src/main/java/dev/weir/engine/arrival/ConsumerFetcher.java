@@ -137,7 +137,7 @@ final class ConsumerFetcher implements AutoCloseable {
       long beganNs = System.nanoTime();
       ConsumerRecords<ByteBuffer, ByteBuffer> records = pollConsumer(mayWait ? POLL_MS : 0);
       long tookMs = (System.nanoTime() - beganNs) / 1_000_000;
-      // Records of other partitions may be all that keeps one waiting, unless they only trickle.
+      // A busy poll does not count as waiting, since other partitions' records may have filled it.
       boolean isIdle = records.count() < TRICKLE_RECORDS;
       long waitedMs = mayWait && isIdle ? Math.max(1, Math.min(POLL_MS, tookMs)) : 0;
       for (Assigned partition : List.copyOf(reading)) {
@@ -150,7 +150,7 @@ final class ConsumerFetcher implements AutoCloseable {
     return !answered.isEmpty();
   }
 
-  /** Says whether it could, which it cannot while another request is reading the partition. */
+  /** Begins to read a partition for a request. False if another request is still reading it. */
   private boolean start(Request request, Want want) {
     Assigned partition = assigned.get(want.partition());
     if (partition == null) {
@@ -173,7 +173,7 @@ final class ConsumerFetcher implements AutoCloseable {
     return true;
   }
 
-  /** Also gives up the partitions that are no longer wanted, and what was prefetched of them. */
+  /** Assigns a partition to the consumer, and drops those that have long been unwanted, with what was prefetched of them. */
   private Assigned assign(int number) {
     long nowNs = System.nanoTime();
     assigned.values().removeIf(old -> old.read == null && nowNs - old.wantedNs > FORGET_NS);
@@ -214,7 +214,7 @@ final class ConsumerFetcher implements AutoCloseable {
         .find();
   }
 
-  /** Every later poll would fail in the same way until the partition is sought. */
+  /** Ends a read that failed. It seeks elsewhere, or every later poll would fail in the same way. */
   private void fail(Assigned partition, Fetched<?> answer) {
     if (partition != null) {
       consumer.seek(partition.name, 0);
@@ -238,7 +238,7 @@ final class ConsumerFetcher implements AutoCloseable {
     long end =
         Math.max(
             partition.position + lag.orElse(0), knownEnd.applyAsLong(partition.name.partition()));
-    // What comes first may have been fetched long ago, so it waits a moment for something newer.
+    // The consumer's lag may date from an old prefetch, so it waits a moment for a newer one.
     boolean hasWaited = System.nanoTime() - partition.wantedNs >= POLL_MS * 1_000_000;
     boolean isAtEnd = lag.isPresent() && partition.position >= end && hasWaited;
     if (isAtEnd || read.bytes() >= partition.wantedBytes) {
@@ -248,7 +248,7 @@ final class ConsumerFetcher implements AutoCloseable {
     }
   }
 
-  /** The answer is null if there is none. */
+  /** Ends the read of a partition. The answer is null if it could not be read. */
   private void finish(Assigned partition, Fetched<?> answer) {
     consumer.pause(List.of(partition.name));
     if (answer != null) {

@@ -16,10 +16,10 @@ import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads given offsets with an ordinary consumer, and blocks until it has. For one thread. */
 public final class ConsumerRangeReader implements AutoCloseable {
-  /** A new leader may show less than it has, for about this long at most. */
+  /** A new leader may report a shorter log than it has, for about this long at most. */
   private static final Duration SHORT_LOG_PATIENCE = Duration.ofSeconds(5);
 
-  /** Few records take less, so a short range is not read far beyond its end. */
+  /** A low estimate of a record's size, so that a short range is not read far beyond its end. */
   private static final int LEAST_RECORD_BYTES = 200;
 
   private static final int PARTITIONS_AT_ONCE = 32;

@@ -21,8 +21,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 
 /**
- * The job's cuts topic: takes proposals, and follows the topic to learn which of them won. A node
- * believes its own proposal no sooner than anyone else's.
+ * The job's cuts topic: takes proposals, and follows the topic to learn which of them won. Even a node's own proposal counts only once it has been read back from the topic.
  */
 final class CutsTopic implements WorkerThread.Task {
   /** An entry takes about 50 bytes, so the table takes a twentieth of the heap at most. */
@@ -37,7 +36,7 @@ final class CutsTopic implements WorkerThread.Task {
   private final CutSchedule schedule;
   private volatile AcceptedCuts table = AcceptedCuts.empty(mostEntries());
 
-  /** Whether it began part of the way into the topic, and has seen only one boundary so far. */
+  /** Whether it began part of the way into the topic and is still at its first boundary, whose winning cut it may therefore have missed. */
   private boolean mayHaveMissedWinner;
 
   private long firstBoundaryMs = Long.MAX_VALUE;
@@ -121,7 +120,7 @@ final class CutsTopic implements WorkerThread.Task {
     return table;
   }
 
-  /** The same, once it passes a test or a time is up. */
+  /** Waits until the accepted cuts pass a test or the time is up, and returns them. */
   synchronized AcceptedCuts await(Predicate<AcceptedCuts> isEnough, long timeoutMs) {
     long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     try {

@@ -106,8 +106,7 @@ final class InputOffsetLookups {
   }
 
   /**
-   * An admin client asks the leader that it last knew. One that was cut off or frozen goes on
-   * answering for a while after it has been replaced, with an end that readers have long passed.
+   * Rejects an answer from a deposed leader. An admin client asks the leader that it last knew, and a broker that was cut off or frozen goes on answering for a while after it has been replaced, with an end that readers have long passed.
    */
   private ListOffsetsResultInfo requireCurrentLeader(int partition, ListOffsetsResultInfo end) {
     int known = leaderEpochs.getOrDefault(new Partition(description.topicId(), partition), 0);
@@ -117,7 +116,7 @@ final class InputOffsetLookups {
     return end;
   }
 
-  /** The same, for all at once. It never fails, but leaves out the partitions that did. */
+  /** Like {@link #ask}, with all the answers together. Partitions whose lookup failed are left out. */
   CompletableFuture<Map<Integer, ListOffsetsResultInfo>> list(
       Collection<Integer> partitions, OffsetSpec spec) {
     Map<Integer, ListOffsetsResultInfo> found = new ConcurrentHashMap<>();

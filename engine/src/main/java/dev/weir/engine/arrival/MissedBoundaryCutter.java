@@ -64,8 +64,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     }
 
     /**
-     * What came before the log's start is gone, and may have been in the job's first window. So a
-     * first cut there is made one offset earlier, where readers will meet the loss and flag it.
+     * This partition's entry in the cut at a boundary. Records before the log's start are gone, and may have been in the job's first window. So a first cut at the log's start is moved one offset earlier, where readers will meet the loss and flag it.
      */
     WindowBoundaryCut.End cut(long boundaryMs) {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
@@ -182,7 +181,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     return behind;
   }
 
-  /** Cuts the oldest missed boundary, and all that follow it with the same offsets; or null. */
+  /** The cut for the oldest missed boundary and for any later ones with the same offsets. Null if none is left, or if a leader did not answer. */
   private WindowBoundaryCut nextCut(Description topic, List<Behind> behind, long lastMs) {
     long nextMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(Long.MAX_VALUE);
     if (nextMs > lastMs) {

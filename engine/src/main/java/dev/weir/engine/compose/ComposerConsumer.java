@@ -27,7 +27,8 @@ final class ComposerConsumer implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration GLANCE = Duration.ofMillis(20);
 
-  // Kafka would stop at a bad batch for ever. Each record has a checksum of its own.
+  // CRCs are not checked, since a consumer would never get past a corrupt batch. Each record has a
+  // checksum of its own instead.
   private static final Map<String, Object> SETTINGS =
       Map.of(
           "fetch.max.wait.ms",
@@ -66,7 +67,7 @@ final class ComposerConsumer implements AutoCloseable {
   }
 
   /**
-   * A deposed leader goes on answering fetches with nothing new, and only a new client leaves it.
+   * Replaces the consumer. A deposed broker may go on answering fetches with nothing new, and the old consumer would never leave it.
    */
   void reconnect() {
     close();
@@ -121,7 +122,7 @@ final class ComposerConsumer implements AutoCloseable {
     readLedgerTo(end(consumer, topics.ledger()), listener);
   }
 
-  /** If it has read past where its own new claim is, the topic was replaced or cut back. */
+  /** Reads the ledger up to this replica's own claim. If it had already read past that offset, the topic was replaced or truncated, and it starts again. */
   void readLedgerToClaim(long offset, ComposerLog.Listener listener) {
     ownClaimOffset = offset;
     if (consumer.position(topics.ledger(), TIMEOUT) > offset) {
@@ -150,7 +151,7 @@ final class ComposerConsumer implements AutoCloseable {
     return latestClosedMs;
   }
 
-  /** It keeps asking for the end, since a new snapshot may erase the one in hand. */
+  /** The last whole snapshot. The topic's end is looked up again after each poll, since compaction may erase the snapshot that is being read once a newer one is written. */
   Optional<byte[]> latestSnapshot() {
     TopicPartition snapshots = topics.snapshots();
     MessageFragments fragments = new MessageFragments();

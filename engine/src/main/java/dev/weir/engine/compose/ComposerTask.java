@@ -25,7 +25,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
 
   private static final long BUFFER_BYTES = 32 << 20;
 
-  /** The most heap that one takes. */
+  /** The most heap that a composer and its buffers take. */
   static final long PEAK_BYTES = Composer.PEAK_BYTES + BUFFER_BYTES;
 
   private static final long IDLE_MS = 100;
@@ -86,7 +86,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
     }
   }
 
-  /** Whether live windows want the node's CPU. */
+  /** Whether a window has just ended, so that live results need the node's CPU. */
   private boolean isClosing() {
     long nowMs = log.nowMs();
     Job job = context.history().get().jobAt(nowMs);

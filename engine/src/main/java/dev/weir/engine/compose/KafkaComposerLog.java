@@ -122,7 +122,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     }
   }
 
-  /** The ledger's topic is new, or its last record is unreadable, so it looks for the last copy. */
+  /** Finds the last copy of the ledger in the decisions topic, for when the ledger's own topic is new or its last record is unreadable. */
   private ComposerLedger recoverLedger() {
     long knownMs =
         Math.max(consumer.latestClosedMs(), context.history().get().first().firstWindowMs());
