@@ -15,18 +15,18 @@ final class AbsentGroupAllowance {
   private final double[] most;
   private final boolean isByChance;
 
-  AbsentGroupAllowance(PaneColumns shape, IntToDoubleFunction mostOfSum, boolean isByChance) {
+  AbsentGroupAllowance(PaneColumns columns, IntToDoubleFunction mostOfSum, boolean isByChance) {
     this.isByChance = isByChance;
-    most = new double[shape.measures()];
-    for (int measure : shape.sums) {
+    most = new double[columns.measures()];
+    for (int measure : columns.sums) {
       most[measure] = mostOfSum.applyAsDouble(measure);
     }
   }
 
   /** Allows for as much as a row's upper bounds. */
-  static AbsentGroupAllowance upTo(PaneColumns shape, List<Bound> row, boolean isByChance) {
+  static AbsentGroupAllowance upTo(PaneColumns columns, List<Bound> row, boolean isByChance) {
     return new AbsentGroupAllowance(
-        shape, m -> Double.isNaN(row.get(m).low()) ? 0 : row.get(m).high(), isByChance);
+        columns, m -> Double.isNaN(row.get(m).low()) ? 0 : row.get(m).high(), isByChance);
   }
 
   double most(int measure) {

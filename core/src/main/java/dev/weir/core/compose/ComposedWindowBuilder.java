@@ -32,15 +32,15 @@ final class ComposedWindowBuilder {
   private record Source(
       int top, int bottom, int ratio, boolean isNullable, RationalFactor factor) {}
 
-  private final PaneColumns shape;
+  private final PaneColumns columns;
   private final ComposedQuery composition;
   private final Query stated;
   private final List<Source> sources;
   private final HavingAndTopNSelector selector;
 
-  ComposedWindowBuilder(PaneColumns shape) {
-    this.shape = shape;
-    composition = shape.composition;
+  ComposedWindowBuilder(PaneColumns columns) {
+    this.columns = columns;
+    composition = columns.composition;
     stated = composition.stated();
     sources = stated.measures().stream().map(this::sourceOf).toList();
     selector = new HavingAndTopNSelector(composition);
@@ -55,7 +55,7 @@ final class ComposedWindowBuilder {
         measure.denominator().isEmpty()
             ? -1
             : composition.paneMeasureOf(top, measure.denominator()),
-        shape.compiled.valuesIn(top).isPresent(),
+        columns.compiled.valuesIn(top).isPresent(),
         measure.factor());
   }
 
@@ -73,7 +73,7 @@ final class ComposedWindowBuilder {
       PaneInputCounts during,
       PaneInputCounts sinceLast) {
     List<Bound> unseen = mostOfAny(totals.others(), drawnOn.missing);
-    SignedSumAnswer whole = SignedSumAnswer.of(shape.job, paneAnswer(totals, unseen, drawnOn));
+    SignedSumAnswer whole = SignedSumAnswer.of(columns.job, paneAnswer(totals, unseen, drawnOn));
     List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
     for (Result.Row row : whole.answer().rows()) {
       candidates.add(new HavingAndTopNSelector.Candidate(evaluator(row), row.measures().get(0).low() > 0));
@@ -95,8 +95,8 @@ final class ComposedWindowBuilder {
     boundUnlisted(whole, most, least);
     boolean mayLackARow =
         drawnOn.unlisted[0] > 0
-            && (!shape.breakdown
-                || shape.extremes.length > 0
+            && (!columns.breakdown
+                || columns.extremes.length > 0
                 || ((selector.selects() || most.isEmpty())
                     && selector.mayQualify(ofUnseen, candidates)));
     boolean isOffTarget =
@@ -134,15 +134,15 @@ final class ComposedWindowBuilder {
 
   /** Bounds that hold for any one of the groups that have no row. */
   private List<Bound> mostOfAny(List<GroupTotalOverPanes> others, double eventsMissing) {
-    double[] most = new double[shape.measures()];
+    double[] most = new double[columns.measures()];
     for (GroupTotalOverPanes other : others) {
       List<Bound> bounds = other.bounds(eventsMissing);
-      for (int measure : shape.sums) {
+      for (int measure : columns.sums) {
         most[measure] = Math.max(most[measure], bounds.get(measure).high());
       }
     }
-    GroupTotalOverPanes any = new GroupTotalOverPanes(shape, 0);
-    any.allowFor(new AbsentGroupAllowance(shape, measure -> most[measure], false));
+    GroupTotalOverPanes any = new GroupTotalOverPanes(columns, 0);
+    any.allowFor(new AbsentGroupAllowance(columns, measure -> most[measure], false));
     return any.bounds(eventsMissing);
   }
 
@@ -155,13 +155,13 @@ final class ComposedWindowBuilder {
         .forEach((group, total) -> rows.add(unjudged(group, total.bounds(drawnOn.missing))));
     rows.add(unjudged(null, unseen));
     Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
-    for (int measure : shape.sums) {
+    for (int measure : columns.sums) {
       double together = drawnOn.unlisted[measure] + totals.dropped(measure);
-      boolean isLearned = !shape.breakdown && !totals.hasDropped();
+      boolean isLearned = !columns.breakdown && !totals.hasDropped();
       double likely = isLearned ? Math.min(together, unseen.get(measure).high()) : together;
-      unlisted.put(shape.nameOf(measure), new Result.Unlisted(together, together, likely));
+      unlisted.put(columns.nameOf(measure), new Result.Unlisted(together, together, likely));
     }
-    return new Result.Answer(shape.query, rows, unlisted, Set.of());
+    return new Result.Answer(columns.query, rows, unlisted, Set.of());
   }
 
   private static Result.Row unjudged(List<String> group, List<Bound> bounds) {
@@ -171,7 +171,7 @@ final class ComposedWindowBuilder {
   private PostAggregateEvaluator evaluator(Result.Row row) {
     List<ExactOrIntervalNumber> values = new ArrayList<>(sources.size());
     sources.forEach(source -> values.add(value(source, row.measures())));
-    return new PostAggregateEvaluator(shape.job, stated.groupBy(), row.group(), values);
+    return new PostAggregateEvaluator(columns.job, stated.groupBy(), row.group(), values);
   }
 
   private static ExactOrIntervalNumber value(Source source, List<Bound> bounds) {

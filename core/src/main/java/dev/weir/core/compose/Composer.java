@@ -75,10 +75,10 @@ public final class Composer {
             .filter(o -> o.query().composition().isPresent())
             .toList();
     for (CompiledJob.Output output : composed) {
-      PaneColumns shape = new PaneColumns(next.compiled(), output);
+      PaneColumns columns = new PaneColumns(next.compiled(), output);
       queries.put(
           output.query().name(),
-          new QueryComposer(shape, shards, mostBytes / composed.size(), nextPaneMs, startedMs));
+          new QueryComposer(columns, shards, mostBytes / composed.size(), nextPaneMs, startedMs));
     }
   }
 

@@ -73,7 +73,7 @@ public final class ComposerReplica {
   private final ComposerLog.Listener records = new Records();
 
   private Composer composer;
-  private PaneAssembler inbox;
+  private PaneAssembler assembler;
 
   /** The windows that closed with the last pane. It takes no other until they are published. */
   private List<ComposedWindow> inHand = List.of();
@@ -106,7 +106,7 @@ public final class ComposerReplica {
       if (inHand.isEmpty() && !setup.ofRecounts()) {
         composer.prepare();
       }
-      inbox.throttle(log);
+      assembler.throttle(log);
       log.poll(POLL_MS, records);
     }
   }
@@ -126,7 +126,7 @@ public final class ComposerReplica {
     if (snapshot.flatMap(bytes -> WireReader.parse(bytes, this::readSnapshot)).isEmpty()) {
       begin(newComposer(), Collections.nCopies(setup.feeds(), 0L));
     }
-    List<Long> offsets = inbox.resumeOffsets();
+    List<Long> offsets = assembler.resumeOffsets();
     for (int feed = 0; feed < offsets.size(); feed++) {
       log.readFrom(feed, offsets.get(feed));
     }
@@ -149,7 +149,7 @@ public final class ComposerReplica {
 
   private void begin(Composer restored, List<Long> offsets) {
     composer = restored;
-    inbox = new PaneAssembler(setup.shards(), offsets, setup.bufferBytes());
+    assembler = new PaneAssembler(setup.shards(), offsets, setup.bufferBytes());
   }
 
   private boolean isSnapshotDue() {
@@ -169,18 +169,18 @@ public final class ComposerReplica {
   private byte[] snapshot() {
     composer.unprepare();
     WireWriter out = new WireWriter(composer.bytes()).number(SNAPSHOT_VERSION);
-    composer.write(out.list(inbox.resumeOffsets(), (offset, to) -> to.number(offset)));
+    composer.write(out.list(assembler.resumeOffsets(), (offset, to) -> to.number(offset)));
     return out.seal();
   }
 
   private boolean addNextPane() {
-    inbox.follow(composer, log);
-    Optional<List<PaneResult>> next = inbox.next(log.nowMs());
+    assembler.follow(composer, log);
+    Optional<List<PaneResult>> next = assembler.next(log.nowMs());
     if (next.isEmpty()) {
       return false;
     }
     panesSinceSnapshot++;
-    bytesUntilSnapshot -= inbox.bytesOfNext();
+    bytesUntilSnapshot -= assembler.bytesOfNext();
     inHandClosedMs = composer.nextPaneMs() + composer.version().compiled().job().windowLengthMs();
     long beganMs = log.nowMs();
     inHand = composer.add(next.get(), this::isWanted);
@@ -264,7 +264,7 @@ public final class ComposerReplica {
   private final class Records implements ComposerLog.Listener {
     @Override
     public void pane(int feed, long offset, byte[] record) {
-      inbox.accept(feed, offset, record);
+      assembler.accept(feed, offset, record);
     }
 
     @Override

@@ -34,7 +34,7 @@ final class GroupTotalOverPanes {
 
   private static final int MOMENTS = 3;
 
-  private final PaneColumns shape;
+  private final PaneColumns columns;
   private final double[] sums;
 
   /** By measure, the largest {@linkplain AbsentGroupAllowance allowance}. */
@@ -48,26 +48,26 @@ final class GroupTotalOverPanes {
   /** The shard whose panes would have the group's rows, or the number of shards if any might. */
   int shard;
 
-  GroupTotalOverPanes(PaneColumns shape, int shard) {
-    this.shape = shape;
+  GroupTotalOverPanes(PaneColumns columns, int shard) {
+    this.columns = columns;
     this.shard = shard;
-    sums = BoundAccumulator.zero(shape.measures());
-    allowances = new double[shape.measures()];
-    moments = new double[MOMENTS * shape.ratios.size()];
-    extremes = new Bound[shape.extremes.length];
+    sums = BoundAccumulator.zero(columns.measures());
+    allowances = new double[columns.measures()];
+    moments = new double[MOMENTS * columns.ratios.size()];
+    extremes = new Bound[columns.extremes.length];
     Arrays.fill(extremes, Bound.UNDEFINED);
   }
 
   /** About how much heap an instance takes, with its entry in a map. */
-  static int bytes(PaneColumns shape) {
-    GroupTotalOverPanes any = new GroupTotalOverPanes(shape, 0);
+  static int bytes(PaneColumns columns) {
+    GroupTotalOverPanes any = new GroupTotalOverPanes(columns, 0);
     return 180
         + 52 * any.extremes.length
         + Double.BYTES * (any.sums.length + any.allowances.length + any.moments.length);
   }
 
   GroupTotalOverPanes copy() {
-    GroupTotalOverPanes copy = new GroupTotalOverPanes(shape, shard);
+    GroupTotalOverPanes copy = new GroupTotalOverPanes(columns, shard);
     copy.add(this);
     return copy;
   }
@@ -77,16 +77,16 @@ final class GroupTotalOverPanes {
     shard = answer.shard();
     List<Bound> row = ofPane.measures();
 
-    Arrays.setAll(extremes, i -> extremeWith(i, row.get(shape.extremes[i])));
-    for (int measure : shape.sums) {
+    Arrays.setAll(extremes, i -> extremeWith(i, row.get(columns.extremes[i])));
+    for (int measure : columns.sums) {
       addTerm(
           measure,
           row.get(measure),
           answer.kindOf(ofPane, measure),
           answer.armOfVariance(ofPane, measure));
     }
-    for (int i = 0; i < shape.ratios.size(); i++) {
-      PaneColumns.Ratio ratio = shape.ratios.get(i);
+    for (int i = 0; i < columns.ratios.size(); i++) {
+      PaneColumns.Ratio ratio = columns.ratios.get(i);
       addRatio(
           i,
           row.get(ratio.measure()),
@@ -101,11 +101,11 @@ final class GroupTotalOverPanes {
   }
 
   private Bound extremeWithUnseen(int index) {
-    return extremeWith(index, MinMaxBounds.unseen(shape.job, extreme(index)));
+    return extremeWith(index, MinMaxBounds.unseen(columns.job, extreme(index)));
   }
 
   private Measure extreme(int index) {
-    return shape.query.measures().get(shape.extremes[index]);
+    return columns.query.measures().get(columns.extremes[index]);
   }
 
   private static Bound orZero(List<Bound> row, int measure) {
@@ -124,7 +124,7 @@ final class GroupTotalOverPanes {
     double low = top.estimate() - bottom.estimate() * (r - ratio.low());
     double high = top.estimate() + bottom.estimate() * (ratio.high() - r);
     Bound term = isBounded ? new Bound(top.estimate(), low, high) : top;
-    addTerm(shape.ratios.get(index).measure(), term, kind, Double.NaN);
+    addTerm(columns.ratios.get(index).measure(), term, kind, Double.NaN);
     double arm = Math.max(bottom.estimate() - bottom.low(), bottom.high() - bottom.estimate());
     moments[MOMENTS * index] += arm;
     moments[MOMENTS * index + 1] += arm * r;
@@ -136,7 +136,7 @@ final class GroupTotalOverPanes {
     if (absence.most(0) > 0) {
       Arrays.setAll(extremes, this::extremeWithUnseen);
     }
-    for (int measure : shape.sums) {
+    for (int measure : columns.sums) {
       if (absence.isByChance()) {
         allowances[measure] = Math.max(allowances[measure], absence.most(measure));
       } else {
@@ -163,8 +163,8 @@ final class GroupTotalOverPanes {
    */
   List<Bound> bounds(double eventsMissing) {
     double[] all = sums.clone();
-    Bound[] bounds = new Bound[shape.measures()];
-    for (int measure : shape.sums) {
+    Bound[] bounds = new Bound[columns.measures()];
+    for (int measure : columns.sums) {
       BoundAccumulator.addAllowance(all, measure, allowances[measure]);
       if (Double.isInfinite(eventsMissing)) {
         BoundAccumulator.addCeiling(all, measure, eventsMissing);
@@ -172,10 +172,10 @@ final class GroupTotalOverPanes {
       Bound sum = BoundAccumulator.bound(all, measure, EXACT_BELOW);
       sum = Double.isNaN(sum.estimate()) && !sum.isExact() ? new Bound(0, 0, sum.high()) : sum;
       bounds[measure] =
-          eventsMissing > 0 ? offTarget(sum, eventsMissing * shape.caps[measure]) : sum;
+          eventsMissing > 0 ? offTarget(sum, eventsMissing * columns.caps[measure]) : sum;
     }
-    for (int i = 0; i < shape.ratios.size(); i++) {
-      PaneColumns.Ratio ratio = shape.ratios.get(i);
+    for (int i = 0; i < columns.ratios.size(); i++) {
+      PaneColumns.Ratio ratio = columns.ratios.get(i);
       Bound top = bounds[ratio.top()];
       Bound bottom = bounds[ratio.bottom()];
       Bound divided = Double.isNaN(bottom.low()) ? Bound.UNDEFINED : top.over(bottom);
@@ -184,7 +184,7 @@ final class GroupTotalOverPanes {
           errTogether ? narrowed(divided, i, all, bottom.estimate()) : divided;
     }
     for (int i = 0; i < extremes.length; i++) {
-      bounds[shape.extremes[i]] =
+      bounds[columns.extremes[i]] =
           Double.isInfinite(eventsMissing) ? extremeWithUnseen(i) : extremes[i];
     }
     return Arrays.asList(bounds);
@@ -192,13 +192,13 @@ final class GroupTotalOverPanes {
 
   /** Raises the upper end of a bound over missing input, until it is either outside the target or has room for the worst case. */
   private Bound offTarget(Bound sum, double worstCase) {
-    double leastHigh = sum.estimate() * (1 + UnreadInputBounds.leastArm(shape.query.target()));
+    double leastHigh = sum.estimate() * (1 + UnreadInputBounds.leastArm(columns.query.target()));
     double high = Math.max(sum.high(), Math.min(leastHigh, sum.high() + worstCase));
     return new Bound(sum.estimate(), sum.low(), high);
   }
 
   private Bound narrowed(Bound divided, int index, double[] all, double bottom) {
-    PaneColumns.Ratio ratio = shape.ratios.get(index);
+    PaneColumns.Ratio ratio = columns.ratios.get(index);
     double r = divided.estimate();
     double arms = moments[MOMENTS * index];
     double spread =
@@ -228,8 +228,8 @@ final class GroupTotalOverPanes {
     }
   }
 
-  static GroupTotalOverPanes read(PaneColumns shape, WireReader in) {
-    GroupTotalOverPanes total = new GroupTotalOverPanes(shape, in.integer());
+  static GroupTotalOverPanes read(PaneColumns columns, WireReader in) {
+    GroupTotalOverPanes total = new GroupTotalOverPanes(columns, in.integer());
     Arrays.setAll(total.extremes, i -> new Bound(in.real(), in.real(), in.real()));
     for (double[] values : List.of(total.sums, total.allowances, total.moments)) {
       Arrays.setAll(values, i -> Double.longBitsToDouble(Long.reverseBytes(in.number())));

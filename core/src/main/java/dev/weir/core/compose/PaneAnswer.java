@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
 /** One shard's answer for one pane, and what it says of its errors and of groups without a row. */
 final class PaneAnswer {
 
-  private final PaneColumns shape;
+  private final PaneColumns columns;
   private final Result.Answer answer;
   private final int shard;
   private final boolean skipped;
@@ -30,28 +30,28 @@ final class PaneAnswer {
   /** By group and measure, the sum of the {@linkplain #spread spreads} of the group's rows. It is filled only if offsets were skipped and one window can hold several event-time slots. */
   private final Map<List<String>, double[]> spreads = new HashMap<>();
 
-  PaneAnswer(PaneColumns shape, Result result, Result.Answer answer) {
-    this.shape = shape;
+  PaneAnswer(PaneColumns columns, Result result, Result.Answer answer) {
+    this.columns = columns;
     this.answer = answer;
     shard = result.shard();
     skipped = result.eventsUnopened() > 0;
     hasWorstCase =
         answer.reasons().contains(Result.Reason.MISSING_INPUT)
-            || (skipped && shape.job.bounds() == Job.Bounds.WORST_CASE)
+            || (skipped && columns.job.bounds() == Job.Bounds.WORST_CASE)
             || (unlisted(0).together() > 0 && unlisted(0).likely() >= unlisted(0).together());
     ofAnyGroup =
         new AbsentGroupAllowance(
-            shape, m -> hasWorstCase ? unlisted(m).each() : unlisted(m).likely(), !hasWorstCase);
+            columns, m -> hasWorstCase ? unlisted(m).each() : unlisted(m).likely(), !hasWorstCase);
     for (Result.Row part : answer.absentParts()) {
       List<AbsentGroupAllowance> absences =
-          ofParts.computeIfAbsent(shape.wholeOf(part.group()), whole -> newAbsences());
-      absences.add(AbsentGroupAllowance.upTo(shape, part.measures(), !hasWorstCase));
+          ofParts.computeIfAbsent(columns.wholeOf(part.group()), whole -> newAbsences());
+      absences.add(AbsentGroupAllowance.upTo(columns, part.measures(), !hasWorstCase));
       absences.removeIf(AbsentGroupAllowance::isNone);
     }
-    if (hasWorstCase && shape.hasSlotInStratum() && !shape.breakdown) {
+    if (hasWorstCase && columns.hasSlotInStratum() && !columns.breakdown) {
       allowForOtherSlots();
     }
-    if (skipped && shape.hasSeveralSlotsInAWindow()) {
+    if (skipped && columns.hasSeveralSlotsInAWindow()) {
       answer.rows().forEach(this::addSpreads);
     }
   }
@@ -61,10 +61,10 @@ final class PaneAnswer {
     for (Result.Row row : answer.rows()) {
       List<Bound> bounds = row.measures();
       ofParts
-          .computeIfAbsent(shape.groupOf(row.group()), group -> new ArrayList<>())
+          .computeIfAbsent(columns.groupOf(row.group()), group -> new ArrayList<>())
           .add(
               new AbsentGroupAllowance(
-                  shape,
+                  columns,
                   m -> bounds.get(m).isExact() ? 0 : bounds.get(m).high() - bounds.get(m).low(),
                   false));
     }
@@ -72,8 +72,8 @@ final class PaneAnswer {
 
   private void addSpreads(Result.Row row) {
     double[] sums =
-        spreads.computeIfAbsent(shape.groupOf(row.group()), g -> new double[shape.measures()]);
-    for (int measure : shape.sums) {
+        spreads.computeIfAbsent(columns.groupOf(row.group()), g -> new double[columns.measures()]);
+    for (int measure : columns.sums) {
       sums[measure] += spread(row.measures().get(measure));
     }
   }
@@ -83,7 +83,7 @@ final class PaneAnswer {
     if (bound.isExact()) {
       return 0;
     }
-    return Double.isNaN(bound.standardError()) ? bound.arm() : shape.z * bound.standardError();
+    return Double.isNaN(bound.standardError()) ? bound.arm() : columns.z * bound.standardError();
   }
 
   /**
@@ -91,15 +91,15 @@ final class PaneAnswer {
    */
   double armOfVariance(Result.Row row, int measure) {
     Bound bound = row.measures().get(measure);
-    double[] ofGroup = spreads.isEmpty() ? null : spreads.get(shape.groupOf(row.group()));
+    double[] ofGroup = spreads.isEmpty() ? null : spreads.get(columns.groupOf(row.group()));
     return ofGroup == null
-        ? shape.z * bound.standardError()
+        ? columns.z * bound.standardError()
         : Math.sqrt(spread(bound) * ofGroup[measure]);
   }
 
   /** The allowances that every whole starts with. Where the slot is part of the stratum, a whole that was seen in some slots may still have been missed altogether in others. */
   private List<AbsentGroupAllowance> newAbsences() {
-    return new ArrayList<>(shape.hasSlotInStratum() ? List.of(ofAnyGroup) : List.of());
+    return new ArrayList<>(columns.hasSlotInStratum() ? List.of(ofAnyGroup) : List.of());
   }
 
   int shard() {
@@ -111,11 +111,11 @@ final class PaneAnswer {
   }
 
   Result.Unlisted unlisted(int measure) {
-    return answer.unlisted().get(shape.nameOf(measure));
+    return answer.unlisted().get(columns.nameOf(measure));
   }
 
   boolean listsEveryGroup() {
-    return IntStream.of(shape.sums).allMatch(measure -> unlisted(measure).together() == 0);
+    return IntStream.of(columns.sums).allMatch(measure -> unlisted(measure).together() == 0);
   }
 
   /**
@@ -123,10 +123,10 @@ final class PaneAnswer {
    */
   Kind kindOf(Result.Row row, int measure) {
     Bound bound = row.measures().get(measure);
-    boolean onTarget = bound.estimate() == 0 || bound.isWithin(shape.query.target());
+    boolean onTarget = bound.estimate() == 0 || bound.isWithin(columns.query.target());
     boolean troubled = hasWorstCase || row.reasons().contains(Result.Reason.INVALID_INPUT);
     // Only one part of a breakdown is added over panes, and each pane has a draw of its own.
-    return Kind.ofRow(shape.breakdown && !skipped, skipped, troubled, !troubled && onTarget);
+    return Kind.ofRow(columns.breakdown && !skipped, skipped, troubled, !troubled && onTarget);
   }
 
   /** The wholes for which it has a specific allowance for absent parts. */

@@ -36,13 +36,13 @@ final class PaneInputCounts {
   /** By measure, the most that all the groups without a row add up to. */
   final double[] unlisted;
 
-  PaneInputCounts(PaneColumns shape) {
-    unlisted = new double[shape.measures()];
+  PaneInputCounts(PaneColumns columns) {
+    unlisted = new double[columns.measures()];
   }
 
   /** From every shard's result for one pane. Only the invalid events add up over shards. */
-  static PaneInputCounts of(PaneColumns shape, List<PaneResult> shards) {
-    PaneInputCounts all = new PaneInputCounts(shape);
+  static PaneInputCounts of(PaneColumns columns, List<PaneResult> shards) {
+    PaneInputCounts all = new PaneInputCounts(columns);
     for (PaneResult pane : shards) {
       Result result = pane.result();
       all.events = Math.max(all.events, result.events());
@@ -53,22 +53,22 @@ final class PaneInputCounts {
       all.recounted |= pane.recounted();
       all.cutByTimestamps |= result.cutByTimestamps();
       all.obstacle = all.obstacle.or(pane::obstacle);
-      Optional<Result.Answer> answer = pane.answerTo(shape.query.name());
+      Optional<Result.Answer> answer = pane.answerTo(columns.query.name());
       if (answer.isEmpty() || result.eventsMissing().isEmpty()) {
         all.missUncounted();
       } else {
         all.missing = Math.max(all.missing, (double) result.eventsMissing().getAsLong());
       }
-      answer.ifPresent(found -> all.note(shape, found));
+      answer.ifPresent(found -> all.note(columns, found));
     }
     return all;
   }
 
-  private void note(PaneColumns shape, Result.Answer answer) {
+  private void note(PaneColumns columns, Result.Answer answer) {
     reasons.addAll(answer.reasons());
     reasons.remove(Result.Reason.ACCURACY);
-    for (int measure : shape.sums) {
-      unlisted[measure] += answer.unlisted().get(shape.nameOf(measure)).together();
+    for (int measure : columns.sums) {
+      unlisted[measure] += answer.unlisted().get(columns.nameOf(measure)).together();
     }
   }
 
@@ -104,8 +104,8 @@ final class PaneInputCounts {
     Arrays.stream(unlisted).forEach(out::real);
   }
 
-  static PaneInputCounts read(PaneColumns shape, WireReader in) {
-    PaneInputCounts read = new PaneInputCounts(shape);
+  static PaneInputCounts read(PaneColumns columns, WireReader in) {
+    PaneInputCounts read = new PaneInputCounts(columns);
     read.events = in.number();
     read.decoded = in.number();
     read.unopened = in.number();

@@ -17,16 +17,16 @@ import java.util.TreeMap;
  */
 final class PaneInputHistory {
 
-  private final PaneColumns shape;
+  private final PaneColumns columns;
   private final ComposedQuery composition;
   private final WindowSpec windows;
 
   /** By the start of their first pane. */
   private final NavigableMap<Long, PaneInputCounts> runs = new TreeMap<>();
 
-  PaneInputHistory(PaneColumns shape) {
-    this.shape = shape;
-    composition = shape.composition;
+  PaneInputHistory(PaneColumns columns) {
+    this.columns = columns;
+    composition = columns.composition;
     windows = composition.windows();
   }
 
@@ -41,7 +41,7 @@ final class PaneInputHistory {
 
   /** The start of the first pane that can hold an event of a window. */
   long firstPaneMs(long endMs) {
-    return shape.job.windowOf(composition.openMs(endMs));
+    return columns.job.windowOf(composition.openMs(endMs));
   }
 
   /** Whether runs must stay apart at a time, because a window opens or starts there, or one that ends at {@code fromEndMs} or later ends or closes there. */
@@ -66,7 +66,7 @@ final class PaneInputHistory {
 
   /** Adds up the panes between two boundaries. */
   PaneInputCounts between(long fromMs, long toMs) {
-    PaneInputCounts sum = new PaneInputCounts(shape);
+    PaneInputCounts sum = new PaneInputCounts(columns);
     runs.subMap(fromMs, toMs).values().forEach(sum::add);
     return sum;
   }
@@ -94,7 +94,7 @@ final class PaneInputHistory {
 
   void read(WireReader in) {
     for (int left = in.count(); left > 0; left--) {
-      runs.put(in.number(), PaneInputCounts.read(shape, in));
+      runs.put(in.number(), PaneInputCounts.read(columns, in));
     }
   }
 }

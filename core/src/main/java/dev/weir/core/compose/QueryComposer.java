@@ -21,7 +21,7 @@ import java.util.function.Predicate;
  */
 final class QueryComposer {
 
-  private final PaneColumns shape;
+  private final PaneColumns columns;
   private final ComposedQuery composition;
   private final WindowSpec windows;
   private final int shards;
@@ -44,20 +44,20 @@ final class QueryComposer {
   /** The sum of all of the next hopping window but its last slide, worked out ahead of its close; or null. */
   private SliceTotals olderPart;
 
-  QueryComposer(PaneColumns shape, int shards, long mostBytes, long sinceMs, long startedMs) {
+  QueryComposer(PaneColumns columns, int shards, long mostBytes, long sinceMs, long startedMs) {
     this.startedMs = startedMs;
-    this.shape = shape;
+    this.columns = columns;
     this.shards = shards;
     this.sinceMs = sinceMs;
-    composition = shape.composition;
+    composition = columns.composition;
     windows = composition.windows();
     long endMs = windows.endAfter(0);
     long beyondMs = composition.closeMs(0) + windows.startOf(endMs) - composition.openMs(endMs);
     long heldMs =
         windows.kind() == WindowSpec.Kind.CUMULATE ? 2 * windows.sliceMs() : windows.sizeMs();
     bytesPerSlice = mostBytes / ((heldMs + beyondMs - 1) / windows.sliceMs() + 1);
-    builder = new ComposedWindowBuilder(shape);
-    history = new PaneInputHistory(shape);
+    builder = new ComposedWindowBuilder(columns);
+    history = new PaneInputHistory(columns);
     nextEndMs = windows.endAfter(sinceMs - composition.closeMs(0));
   }
 
@@ -65,7 +65,7 @@ final class QueryComposer {
    * Continues the query of the same name in the previous version. Whatever has changed, it publishes exactly the windows that end after the last one that the previous version closed.
    */
   void succeed(QueryComposer before) {
-    if (shape.meansTheSameAs(before.shape)) {
+    if (columns.meansTheSameAs(before.columns)) {
       WireWriter state = new WireWriter(before.bytes());
       before.write(state);
       before.slices.clear();
@@ -91,7 +91,7 @@ final class QueryComposer {
   }
 
   String name() {
-    return shape.query.name();
+    return columns.query.name();
   }
 
   /** Takes every shard's result for the next pane. */
@@ -99,28 +99,28 @@ final class QueryComposer {
     // A shard to which no group can belong is left out, since it would only widen the bounds.
     List<PaneResult> panes =
         ofAllShards.stream()
-            .filter(pane -> shape.compiled.mayHaveGroups(pane.result().shard()))
+            .filter(pane -> columns.compiled.mayHaveGroups(pane.result().shard()))
             .toList();
-    PaneInputCounts arrivals = PaneInputCounts.of(shape, panes);
+    PaneInputCounts counts = PaneInputCounts.of(columns, panes);
     for (PaneResult pane : panes) {
       pane.answerTo(name())
-          .ifPresent(answer -> add(paneMs, new PaneAnswer(shape, pane.result(), answer), arrivals));
+          .ifPresent(answer -> add(paneMs, new PaneAnswer(columns, pane.result(), answer), counts));
     }
-    history.add(paneMs, arrivals);
+    history.add(paneMs, counts);
   }
 
-  private void add(long paneMs, PaneAnswer answer, PaneInputCounts arrivals) {
+  private void add(long paneMs, PaneAnswer answer, PaneInputCounts counts) {
     Map<Long, List<Result.Row>> bySlice =
         composition.eventTime().isEmpty()
             ? Map.of(windows.sliceOf(paneMs), answer.rows())
-            : placeByEventTime(paneMs, answer.rows(), arrivals);
+            : placeByEventTime(paneMs, answer.rows(), counts);
     bySlice.forEach((sliceMs, rows) -> slice(sliceMs).addRows(answer, rows));
     if (answer.listsEveryGroup()) {
       return;
     }
     // A row accounts for all of its group only if a window holds one slot. With several, a group
     // that has a row in one slot may have been missed in another.
-    boolean rowsSettle = !shape.hasSeveralSlotsInAWindow();
+    boolean rowsSettle = !columns.hasSeveralSlotsInAWindow();
     for (long sliceMs : oneSliceOfEachWindow(paneMs)) {
       List<Result.Row> settled = rowsSettle ? bySlice.getOrDefault(sliceMs, List.of()) : List.of();
       slice(sliceMs).allowForAbsent(answer, settled);
@@ -128,19 +128,19 @@ final class QueryComposer {
   }
 
   private Map<Long, List<Result.Row>> placeByEventTime(
-      long paneMs, List<Result.Row> rows, PaneInputCounts arrivals) {
+      long paneMs, List<Result.Row> rows, PaneInputCounts counts) {
     Map<Long, List<Result.Row>> bySlice = new TreeMap<>();
     for (Result.Row row : rows) {
       String value = row.group().get(row.group().size() - 1);
       long slot = value == null ? EventTime.WILD : Long.parseLong(value);
       double events = row.measures().get(0).estimate();
       if (slot == EventTime.WILD) {
-        arrivals.wild += events;
+        counts.wild += events;
         continue;
       }
       long sliceMs = EventTime.sliceOf(windows, slot, paneMs);
       if (slot == EventTime.LATE || isClosed(windows.endAfter(sliceMs), paneMs)) {
-        arrivals.late += events;
+        counts.late += events;
       }
       if (slot != EventTime.LATE && !isClosed(windows.lastEndHolding(sliceMs), paneMs)) {
         bySlice.computeIfAbsent(holderOf(sliceMs, paneMs), ms -> new ArrayList<>()).add(row);
@@ -169,7 +169,7 @@ final class QueryComposer {
       return List.of(windows.sliceOf(paneMs));
     }
     long latestMs =
-        paneMs + shape.job.windowLengthMs() + composition.eventTime().get().earlinessMs() - 1;
+        paneMs + columns.job.windowLengthMs() + composition.eventTime().get().earlinessMs() - 1;
     long sliceMs = isCumulative() ? windows.startOf(latestMs + 1) : windows.sliceOf(latestMs);
     List<Long> found = new ArrayList<>();
     for (; !isClosed(windows.lastEndHolding(sliceMs), paneMs); sliceMs -= windows.sizeMs()) {
@@ -183,14 +183,14 @@ final class QueryComposer {
     if (startMs < nextEndMs - windows.slideMs()) {
       olderPart = null;
     }
-    return slices.computeIfAbsent(startMs, ms -> new SliceTotals(shape, shards, bytesPerSlice));
+    return slices.computeIfAbsent(startMs, ms -> new SliceTotals(columns, shards, bytesPerSlice));
   }
 
   /** Does as much of the next close as it can in advance. That does not change the result. */
   void prepare() {
     if (olderPart == null && windows.kind() == WindowSpec.Kind.HOP) {
       var older = slices.subMap(windows.startOf(nextEndMs), nextEndMs - windows.slideMs());
-      olderPart = SliceTotals.sum(shape, shards, List.copyOf(older.values()));
+      olderPart = SliceTotals.sum(columns, shards, List.copyOf(older.values()));
     }
   }
 

@@ -30,7 +30,7 @@ final class SliceTotals {
   /** The most that a character takes, which is in a snapshot's UTF-8. */
   private static final int BYTES_PER_CHAR = 3;
 
-  private final PaneColumns shape;
+  private final PaneColumns columns;
   private final long mostBytes;
   private final int bytesPerTotal;
   private final Map<List<String>, GroupTotalOverPanes> groups = new LinkedHashMap<>();
@@ -43,20 +43,20 @@ final class SliceTotals {
 
   private long bytes;
 
-  SliceTotals(PaneColumns shape, int shards, long mostBytes) {
-    this.shape = shape;
+  SliceTotals(PaneColumns columns, int shards, long mostBytes) {
+    this.columns = columns;
     this.mostBytes = Math.min(mostBytes, LARGEST_BYTES);
-    bytesPerTotal = GroupTotalOverPanes.bytes(shape);
+    bytesPerTotal = GroupTotalOverPanes.bytes(columns);
     anyShard = shards;
     otherGroups = new GroupTotalOverPanes[shards + 1];
-    Arrays.setAll(otherGroups, shard -> new GroupTotalOverPanes(shape, shard));
-    dropped = new double[shape.measures()];
+    Arrays.setAll(otherGroups, shard -> new GroupTotalOverPanes(columns, shard));
+    dropped = new double[columns.measures()];
   }
 
   /** Adds some of an answer's rows. */
   void addRows(PaneAnswer answer, List<Result.Row> rows) {
     for (Result.Row row : rows) {
-      List<String> group = shape.groupOf(row.group());
+      List<String> group = columns.groupOf(row.group());
       GroupTotalOverPanes total = admit(group, answer.shard());
       if (total == null) {
         drop(row.measures());
@@ -89,12 +89,12 @@ final class SliceTotals {
   }
 
   private void drop(List<Bound> row) {
-    AbsentGroupAllowance most = AbsentGroupAllowance.upTo(shape, row, false);
+    AbsentGroupAllowance most = AbsentGroupAllowance.upTo(columns, row, false);
     Arrays.setAll(dropped, measure -> dropped[measure] + most.most(measure));
   }
 
   private List<String> wholeOf(List<String> group) {
-    return shape.breakdown ? shape.wholeOf(group) : group;
+    return columns.breakdown ? columns.wholeOf(group) : group;
   }
 
   /** The starting total for a group that it does not hold. It does not yet allow for dropped rows. */
@@ -104,7 +104,7 @@ final class SliceTotals {
 
   private GroupTotalOverPanes withDropped(GroupTotalOverPanes total) {
     if (hasDropped()) {
-      total.allowFor(new AbsentGroupAllowance(shape, measure -> dropped[measure], false));
+      total.allowFor(new AbsentGroupAllowance(columns, measure -> dropped[measure], false));
     }
     return total;
   }
@@ -128,7 +128,7 @@ final class SliceTotals {
       }
     }
     Set<List<String>> present = new HashSet<>();
-    settled.forEach(row -> present.add(shape.groupOf(row.group())));
+    settled.forEach(row -> present.add(columns.groupOf(row.group())));
     groups.forEach(
         (group, total) -> {
           if ((total.shard == shard || total.shard == anyShard) && !present.contains(group)) {
@@ -151,7 +151,7 @@ final class SliceTotals {
     otherParts.clear();
     groups.values().forEach(total -> total.shard = anyShard);
     for (int shard = 0; shard < anyShard; shard++) {
-      otherGroups[shard] = new GroupTotalOverPanes(shape, shard);
+      otherGroups[shard] = new GroupTotalOverPanes(columns, shard);
       otherGroups[shard].add(otherGroups[anyShard]);
     }
   }
@@ -161,7 +161,7 @@ final class SliceTotals {
     if (bytes <= mostBytes) {
       return this;
     }
-    SliceTotals smaller = new SliceTotals(shape, anyShard, mostBytes);
+    SliceTotals smaller = new SliceTotals(columns, anyShard, mostBytes);
     smaller.add(this);
     return smaller;
   }
@@ -207,15 +207,15 @@ final class SliceTotals {
   /**
    * The totals of some slices, which it leaves as they are. It sums each half and then adds the two, which is quicker because every addition visits all the groups of both sides.
    */
-  static SliceTotals sum(PaneColumns shape, int shards, List<SliceTotals> slices) {
+  static SliceTotals sum(PaneColumns columns, int shards, List<SliceTotals> slices) {
 
     if (slices.size() <= 8) {
-      SliceTotals sum = new SliceTotals(shape, shards, LARGEST_BYTES);
+      SliceTotals sum = new SliceTotals(columns, shards, LARGEST_BYTES);
       slices.forEach(sum::add);
       return sum;
     }
-    SliceTotals sum = sum(shape, shards, slices.subList(0, slices.size() / 2));
-    sum.add(sum(shape, shards, slices.subList(slices.size() / 2, slices.size())));
+    SliceTotals sum = sum(columns, shards, slices.subList(0, slices.size() / 2));
+    sum.add(sum(columns, shards, slices.subList(slices.size() / 2, slices.size())));
     return sum;
   }
 
@@ -254,10 +254,10 @@ final class SliceTotals {
   SliceTotals read(WireReader in) {
     for (Map<List<String>, GroupTotalOverPanes> totals : List.of(groups, otherParts)) {
       for (int left = in.count(); left > 0; left--) {
-        totals.put(in.list(WireReader::text), GroupTotalOverPanes.read(shape, in));
+        totals.put(in.list(WireReader::text), GroupTotalOverPanes.read(columns, in));
       }
     }
-    Arrays.setAll(otherGroups, shard -> GroupTotalOverPanes.read(shape, in));
+    Arrays.setAll(otherGroups, shard -> GroupTotalOverPanes.read(columns, in));
     Arrays.setAll(dropped, measure -> in.real());
     bytes = in.number();
     return this;

@@ -49,8 +49,8 @@ public final class CutInputLog implements InputLog {
    */
   @Override
   public Optional<Leader> leaderOf(int partition) {
-    AcceptedCuts table = log.cuts();
-    PartitionCuts cuts = table.of(partition);
+    AcceptedCuts accepted = log.cuts();
+    PartitionCuts cuts = accepted.of(partition);
     if (cuts.isEmpty()) {
       return Optional.empty();
     }
@@ -59,7 +59,7 @@ public final class CutInputLog implements InputLog {
             cuts.lastLeaderEpoch(),
             answeringEpochs.getOrDefault(partition, EventBatch.UNKNOWN_EPOCH));
     return log.leaderOf(partition).stream()
-        .mapToObj(id -> new Leader(id, epoch, List.of(id), table.topicId()))
+        .mapToObj(id -> new Leader(id, epoch, List.of(id), accepted.topicId()))
         .findAny();
   }
 
@@ -185,7 +185,7 @@ public final class CutInputLog implements InputLog {
   /** The cuts are read before the log's end is, so an end that lies before a cut proves truncation. */
   @Override
   public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    AcceptedCuts table = log.cuts();
+    AcceptedCuts accepted = log.cuts();
     log.extents(
         questions.stream().map(Question::partition).toList(),
         extents -> {
@@ -193,7 +193,7 @@ public final class CutInputLog implements InputLog {
           Map<Integer, Place> places = new HashMap<>();
           for (Question question : questions) {
             Optional.ofNullable(extents.get(question.partition()))
-                .flatMap(extent -> place(question, table.of(question.partition()), extent))
+                .flatMap(extent -> place(question, accepted.of(question.partition()), extent))
                 .ifPresent(place -> places.put(question.partition(), place));
           }
           handler.accept(places);

@@ -45,7 +45,7 @@ public final class CursorGroup {
 
   private final DeadlineSchedule schedule;
   private final ScannerPool scanners;
-  private final LoadShedder pace;
+  private final LoadShedder shedder;
   private final boolean maySkip;
   private final List<PartitionCursor> cursors = new ArrayList<>();
   private final Set<PartitionCursor> members = new HashSet<>();
@@ -69,20 +69,20 @@ public final class CursorGroup {
   CursorGroup(
       DeadlineSchedule schedule,
       ScannerPool scanners,
-      LoadShedder pace,
+      LoadShedder shedder,
       boolean maySkip,
       LongSupplier ids,
       OpenPartials.Sink sink) {
     this.schedule = schedule;
     this.scanners = scanners;
-    this.pace = pace;
+    this.shedder = shedder;
     this.maySkip = maySkip;
     partials = new OpenPartials(scanners, cursors, ids, this::headStart, sink);
     periodMs = Math.max(SHORTEST_PERIOD_MS, schedule.windowLengthMs() / MOST_PER_WINDOW);
   }
 
   private double headStart(long windowMs, long eventsRead) {
-    return pace.headStart(
+    return shedder.headStart(
         cursors, windowMs, eventsRead, scanners.allocation.areKeysHashed(), tickedMs);
   }
 
@@ -139,16 +139,16 @@ public final class CursorGroup {
     long newestMs = oldestMs;
     chosen.removeIf(cursor -> cursor.windowMs() > newestMs);
     if (chosen.size() < ready.size()) {
-      ready.stream().filter(cursor -> !chosen.contains(cursor)).forEach(pace::holdBack);
+      ready.stream().filter(cursor -> !chosen.contains(cursor)).forEach(shedder::holdBack);
     }
     ready = chosen;
     if (!ready.isEmpty()) {
-      pace.share(ready, scanners.allocation.areKeysHashed(), longestRoundMs, nowMs);
+      shedder.share(ready, scanners.allocation.areKeysHashed(), longestRoundMs, nowMs);
     }
   }
 
   private static boolean isSilent(PartitionCursor cursor, long nowMs) {
-    return nowMs - cursor.arrivals.heardMs() > SILENT_MS;
+    return nowMs - cursor.growth.heardMs() > SILENT_MS;
   }
 
   double eventsPerSecond() {
@@ -156,30 +156,30 @@ public final class CursorGroup {
   }
 
   public boolean decodesAll() {
-    return pace.decodesAll();
+    return shedder.decodesAll();
   }
 
   boolean hasSkippedSince(long timeMs) {
-    return pace.hasSkippedSince(timeMs);
+    return shedder.hasSkippedSince(timeMs);
   }
 
   boolean isSkipping(long nowMs) {
-    return pace.isSkipping(nowMs);
+    return shedder.isSkipping(nowMs);
   }
 
   /** How long a round of fetches should take now. */
   public double roundMs() {
-    return pace.roundMs();
+    return shedder.roundMs();
   }
 
   /** How many offsets a cursor gets in one round. */
   public long quota(PartitionCursor cursor) {
-    return (long) pace.quota(cursor);
+    return (long) shedder.quota(cursor);
   }
 
   /** Whether a cursor may have to skip, for which it must know where its window ends so far. */
   public boolean isBehind(PartitionCursor cursor, long nowMs) {
-    return maySkip && cursor.isLocated() && pace.isBehind(cursor, nowMs);
+    return maySkip && cursor.isLocated() && shedder.isBehind(cursor, nowMs);
   }
 
   /**
@@ -190,17 +190,17 @@ public final class CursorGroup {
    */
   public Optional<Fetch> next(PartitionCursor cursor, EventBatch ahead, double fit, long nowMs) {
     if (cursor.circularSample() == null) {
-      LoadShedder.Turn turn = maySkip ? pace.plan(cursor, fit, nowMs) : null;
+      LoadShedder.Turn turn = maySkip ? shedder.plan(cursor, fit, nowMs) : null;
       if (LoadShedder.Turn.WAIT.equals(turn)) {
         return Optional.empty();
       } else if (turn == null || !turn.skips()) {
         long offsets = turn == null ? quota(cursor) : turn.length();
-        return ahead != null && (offsets == 1 || pace.isSkipping(nowMs))
+        return ahead != null && (offsets == 1 || shedder.isSkipping(nowMs))
             ? Optional.empty()
             : Optional.of(stream(cursor, ahead, offsets, nowMs));
       } else if (ahead == null && drainingSinceMs == NEVER) {
         cursor.beginCircularSample(turn.range(), turn.length());
-        cursor.pace.skip(cursor.windowMs(), turn.range() - turn.length());
+        cursor.timeShare.skip(cursor.windowMs(), turn.range() - turn.length());
       }
     }
     CircularSample circularSample = cursor.circularSample();
@@ -209,7 +209,7 @@ public final class CursorGroup {
         || (drainingSinceMs != NEVER && circularSample.read() == 0)) {
       return Optional.empty();
     }
-    pace.beginTurn(cursor, nowMs);
+    shedder.beginTurn(cursor, nowMs);
     return Optional.of(
         new Fetch(
             circularSample.next(),
@@ -219,7 +219,7 @@ public final class CursorGroup {
   }
 
   private Fetch stream(PartitionCursor cursor, EventBatch ahead, long offsets, long nowMs) {
-    pace.beginTurn(cursor, nowMs);
+    shedder.beginTurn(cursor, nowMs);
     return ahead == null
         ? new Fetch(cursor.position(), offsets, cursor.lastEpoch(), false)
         : new Fetch(ahead.nextOffset(), offsets, ahead.leaderEpoch(), false);
@@ -240,7 +240,7 @@ public final class CursorGroup {
    */
   public boolean take(PartitionCursor cursor, EventBatch batch, long nowMs) {
     deliveredMs = nowMs;
-    cursor.arrivals.sawBlock(batch);
+    cursor.growth.sawBatch(batch);
     if (cursor.circularSample() != null) {
       return cursor.takeSampled(batch, decodesAll(), nowMs);
     } else if (waitsAtClose(cursor, batch, nowMs)) {
@@ -325,7 +325,7 @@ public final class CursorGroup {
 
   void tick(long nowMs) {
     if (maySkip && !ready.isEmpty() && scanners.gainsByShedding()) {
-      pace.chooseDecoding(ready, eventsPerSecond() / 1e3, nowMs);
+      shedder.chooseDecoding(ready, eventsPerSecond() / 1e3, nowMs);
     }
     if (tickedMs == 0) {
       tickedMs = sentMs = nowMs;

@@ -114,8 +114,8 @@ final class LoadShedder {
   /** Whether one cursor has skipped lately. One that skipped only a little of the last window does not count, so that it tries to read the next in full. */
   private boolean isSkipping(PartitionCursor cursor, long nowMs) {
     double perWindow = cursor.eventsPerSecond() * (double) schedule.windowLengthMs() / 1e3;
-    return nowMs - cursor.pace.skippedMs < 10 * schedule.roundMs()
-        && cursor.pace.hasSkipped(cursor.windowMs(), (1 - WORTH_SKIPPING) * perWindow);
+    return nowMs - cursor.timeShare.skippedMs < 10 * schedule.roundMs()
+        && cursor.timeShare.hasSkipped(cursor.windowMs(), (1 - WORTH_SKIPPING) * perWindow);
   }
 
   /** How long a round of turns should take now. Rounds shorten as a window comes due. */
@@ -147,7 +147,7 @@ final class LoadShedder {
     roundMs = Math.min(longestRoundMs, Math.max(shortestRoundMs(), soonestMs / 4));
     double speed = lastingSpeed(ready.get(0));
     for (int i = 0; i < needs.length; i++) {
-      ready.get(i).pace.share = Math.max(needs[i] / needed, LEAST_SHARE / needs.length);
+      ready.get(i).timeShare.share = Math.max(needs[i] / needed, LEAST_SHARE / needs.length);
     }
     if (keysAreHashed && needed > speed) {
       favourLight(ready, needs, speed, nowMs);
@@ -176,7 +176,7 @@ final class LoadShedder {
       spare -= extra;
       // One that is to be read in full gets more than it needs, and so keeps its lag small.
       double given = (needs[i] * floorKeep + extra) * (extra == wanted ? headroom : 1);
-      ready.get(i).pace.share = Math.max(given / speed, LEAST_SHARE / needs.length);
+      ready.get(i).timeShare.share = Math.max(given / speed, LEAST_SHARE / needs.length);
     }
   }
 
@@ -222,7 +222,7 @@ final class LoadShedder {
   }
 
   private double speedOf(PartitionCursor cursor) {
-    return throughput.eventsPerMs(decodesAll) * cursor.pace.share;
+    return throughput.eventsPerMs(decodesAll) * cursor.timeShare.share;
   }
 
   /** Whether a cursor is so far behind that it may have to skip. */
@@ -245,11 +245,11 @@ final class LoadShedder {
     long passable = cursor.passable();
     double range = quota / keep;
     if (skips && (double) passable < range / 2 && mayAwaitMorePassable(cursor, nowMs)) {
-      cursor.pace.awaitInput(nowMs);
+      cursor.timeShare.awaitInput(nowMs);
       return Turn.WAIT;
     } else if (!skips || passable == 0) {
       // One batch is enough to learn where the log ends, and to let the cursor skip.
-      boolean isStale = nowMs - cursor.arrivals.heardMs() > 3 * schedule.roundMs();
+      boolean isStale = nowMs - cursor.growth.heardMs() > 3 * schedule.roundMs();
       long length = isStale || skips ? 1 : 1 + (long) quota;
       return new Turn(length, length);
     }
@@ -260,7 +260,7 @@ final class LoadShedder {
 
   private double leastOffsets(PartitionCursor cursor, double usualBatches) {
     double batches = decodesAllItReads ? LEAST_BATCHES_IF_DECODED : usualBatches;
-    return batches * cursor.arrivals.blockOffsets();
+    return batches * cursor.growth.batchOffsets();
   }
 
   /**
@@ -284,7 +284,7 @@ final class LoadShedder {
   private boolean mayAwaitMorePassable(PartitionCursor cursor, long nowMs) {
     return cursor.expectsMorePassable()
         && nowMs < cursor.windowEndMs()
-        && (double) (nowMs - cursor.pace.turnMs()) < 2 * roundMs;
+        && (double) (nowMs - cursor.timeShare.turnMs()) < 2 * roundMs;
   }
 
   /**
@@ -293,7 +293,7 @@ final class LoadShedder {
   private double keep(PartitionCursor cursor, double quota, long nowMs) {
     // The prior is heavier for a cursor that is not skipping, so one slow round cannot start it.
     double prior = quota(cursor) * (isSkipping(cursor, nowMs) ? 0.25 : 2);
-    double share = cursor.pace.share * cursor.pace.efficiency(prior);
+    double share = cursor.timeShare.share * cursor.timeShare.efficiency(prior);
     double speed = share * throughput.eventsPerMs(decodesAll);
     double lasting = share * lastingSpeed(cursor);
     double leftMs = leftMs(cursor, nowMs);
@@ -317,14 +317,14 @@ final class LoadShedder {
   /** Notes that a cursor is about to fetch, and learns from how its last fetch went. */
   void beginTurn(PartitionCursor cursor, long nowMs) {
     if (cursor.circularSample() != null) {
-      skippedMs = cursor.pace.skippedMs = nowMs;
+      skippedMs = cursor.timeShare.skippedMs = nowMs;
     }
     boolean leavesMore =
         cursor.circularSample() != null || (double) cursor.backlog() > quota(cursor);
     var round =
         new PartitionReadTimeShare.Round(
             roundMs, schedule.roundMs(), speedOf(cursor), throughput.idleMs(), isSkipping(nowMs));
-    cursor.pace.beginTurn(round, leavesMore, nowMs);
+    cursor.timeShare.beginTurn(round, leavesMore, nowMs);
   }
 
   /**
@@ -332,13 +332,13 @@ final class LoadShedder {
    * speed.
    */
   void holdBack(PartitionCursor cursor) {
-    cursor.pace.holdBack();
+    cursor.timeShare.holdBack();
   }
 
   /** How long the input that a cursor has yet to pass took to arrive. */
   private static double lagMs(PartitionCursor cursor, long nowMs) {
     return 1e3 * (double) cursor.backlog() / (1 + cursor.eventsPerSecond())
-        + (double) (nowMs - cursor.arrivals.heardMs());
+        + (double) (nowMs - cursor.growth.heardMs());
   }
 
   /** Each round has a fixed cost, which in shorter rounds would use up a small node's time just before a close. */

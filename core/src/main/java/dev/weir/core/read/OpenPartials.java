@@ -93,7 +93,7 @@ final class OpenPartials {
   boolean mayRead(PartitionCursor cursor, EventBatch batch) {
     boolean reads = cursor.gaps < MOST_GAPS && scanners.decodableNow.test(batch);
     if (!reads) { // It took time all the same.
-      cursor.pace.read(batch.nextOffset() - batch.baseOffset());
+      cursor.timeShare.read(batch.nextOffset() - batch.baseOffset());
       scanners.throughput.count(batch.events(), 0);
     }
     return reads;
@@ -116,7 +116,7 @@ final class OpenPartials {
     count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
     if (decodesAll) { // A reader that samples has no time to spare, and is running that code
       // anyway.
-      scanners.rehearsal.offer(batch);
+      scanners.warmUp.offer(batch);
     }
   }
 
@@ -136,7 +136,7 @@ final class OpenPartials {
     } else {
       scanners.throughput.countSampled(batch.events(), decoded, level);
     }
-    cursor.pace.read(batch.nextOffset() - batch.baseOffset());
+    cursor.timeShare.read(batch.nextOffset() - batch.baseOffset());
   }
 
   void endRange(PartitionCursor cursor, CircularSample circularSample) {

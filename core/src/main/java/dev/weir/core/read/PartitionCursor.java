@@ -25,8 +25,8 @@ public final class PartitionCursor {
    */
   private static final long MOST_AHEAD_MS = 60_000;
 
-  final PartitionGrowthTracker arrivals = new PartitionGrowthTracker();
-  final PartitionReadTimeShare pace = new PartitionReadTimeShare();
+  final PartitionGrowthTracker growth = new PartitionGrowthTracker();
+  final PartitionReadTimeShare timeShare = new PartitionReadTimeShare();
 
   /** How many runs of offsets it has left unread in its window. */
   int gaps;
@@ -146,16 +146,16 @@ public final class PartitionCursor {
    * log.
    */
   public long backlog() {
-    return isLocated() ? Math.max(0, arrivals.visibleEnd() - position) : 0;
+    return isLocated() ? Math.max(0, growth.visibleEnd() - position) : 0;
   }
 
   public double eventsPerSecond() {
-    return arrivals.eventsPerSecond();
+    return growth.eventsPerSecond();
   }
 
   /** Notes how far the log could be read at a time. */
   public void sawEnd(long offset, long timeMs) {
-    arrivals.sawEnd(offset, timeMs);
+    growth.sawEnd(offset, timeMs);
   }
 
   /**
@@ -310,7 +310,7 @@ public final class PartitionCursor {
    * About how many offsets of its window it has not yet passed, including those still to arrive.
    */
   double leftOfWindow() {
-    long heardMs = arrivals.heardMs();
+    long heardMs = growth.heardMs();
     if (knowsWindowEnd() && position <= searched.until()) {
       return (double) (searched.until() - position);
     } else if (heardMs > windowEndMs()) {
@@ -439,7 +439,7 @@ public final class PartitionCursor {
     lossyUntilMs = nowMs;
     partials.sendAll();
     cutAt = keptTo;
-    arrivals.forgetEnd();
+    growth.forgetEnd();
     startAt(Checkpoint.startOf(windowMs));
     partials.add(windowMs, new OffsetSpan(partition, 0, 0, true, true, true));
     partials.sendAll();

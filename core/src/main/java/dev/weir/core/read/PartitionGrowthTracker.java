@@ -26,7 +26,7 @@ final class PartitionGrowthTracker {
   private double eventsPerSecond;
   private double memoryMs = SHORTEST_MEMORY_MS;
   private double recentPerSecond;
-  private double blockOffsets;
+  private double batchOffsets;
 
   /** Notes how far the log could be read at a time. */
   void sawEnd(long offset, long timeMs) {
@@ -44,7 +44,7 @@ final class PartitionGrowthTracker {
     recentPerSecond =
         ExponentialDecay.toward(recentPerSecond, seen, elapsedMs, RECENT_HALF_LIFE_MS);
     // The recent rate has this variance if batches arrive as a Poisson process.
-    double variance = eventsPerSecond * blockOffsets * 1e3 / (2 * RECENT_MEMORY_MS);
+    double variance = eventsPerSecond * batchOffsets * 1e3 / (2 * RECENT_MEMORY_MS);
     if (Math.abs(recentPerSecond - eventsPerSecond) > CHANGE_DEVIATIONS * Math.sqrt(variance)) {
       eventsPerSecond = recentPerSecond;
       memoryMs = SHORTEST_MEMORY_MS;
@@ -56,9 +56,9 @@ final class PartitionGrowthTracker {
     }
   }
 
-  void sawBlock(EventBatch batch) {
+  void sawBatch(EventBatch batch) {
     double offsets = (double) (batch.nextOffset() - batch.baseOffset());
-    blockOffsets = blockOffsets == 0 ? offsets : blockOffsets + (offsets - blockOffsets) / 16;
+    batchOffsets = batchOffsets == 0 ? offsets : batchOffsets + (offsets - batchOffsets) / 16;
   }
 
   /** Forgets the end, since the log has been cut back. */
@@ -71,7 +71,7 @@ final class PartitionGrowthTracker {
     eventsPerSecond = earlier.eventsPerSecond;
     recentPerSecond = earlier.recentPerSecond;
     memoryMs = earlier.memoryMs;
-    blockOffsets = earlier.blockOffsets;
+    batchOffsets = earlier.batchOffsets;
   }
 
   /** The last stable offset, or -1 if it is not known. */
@@ -89,7 +89,7 @@ final class PartitionGrowthTracker {
   }
 
   /** The usual length of a record batch. */
-  double blockOffsets() {
-    return blockOffsets;
+  double batchOffsets() {
+    return batchOffsets;
   }
 }

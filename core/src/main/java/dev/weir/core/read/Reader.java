@@ -420,7 +420,7 @@ public final class Reader {
     if (!setup.keepsOrder()) {
       for (PartitionCursor behind : live.remove(cursor -> cursor.windowMs() < liveMs)) {
         PartitionCursor successor = liveCursor(behind.partition(), Checkpoint.startOf(liveMs));
-        successor.arrivals.continueFrom(behind.arrivals);
+        successor.growth.continueFrom(behind.growth);
         live.add(successor);
         leaveForLater(behind, liveMs);
       }

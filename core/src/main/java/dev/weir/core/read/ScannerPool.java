@@ -26,7 +26,7 @@ final class ScannerPool implements SampleAllocation {
 
   final ThroughputEstimator throughput = new ThroughputEstimator();
 
-  final SamplingWarmUp rehearsal;
+  final SamplingWarmUp warmUp;
   final Predicate<EventBatch> decodableNow;
 
   private final BatchScanner.Setup setup;
@@ -58,7 +58,7 @@ final class ScannerPool implements SampleAllocation {
   ScannerPool(BatchScanner.Setup setup, Predicate<EventBatch> decodableNow) {
     this.decodableNow = decodableNow;
     this.setup = setup;
-    rehearsal = new SamplingWarmUp(setup);
+    warmUp = new SamplingWarmUp(setup);
     allocation = new LatestSamplePlans(setup.compiled(), setup.shards());
   }
 

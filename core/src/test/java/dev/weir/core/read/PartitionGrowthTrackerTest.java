@@ -44,7 +44,7 @@ class PartitionGrowthTrackerTest {
   private void grow(double eventsPerSecond, long forMs) {
     for (long untilMs = nowMs + forMs; nowMs < untilMs; ) {
       if (random.nextDouble() < eventsPerSecond / BATCH / 1e3) {
-        tracker.sawBlock(Toy.block(end, end + BATCH, nowMs));
+        tracker.sawBatch(Toy.block(end, end + BATCH, nowMs));
         end += BATCH;
       }
       if (++nowMs % 100 == 0) {

@@ -73,13 +73,13 @@ public final class ArrivalWindowInput implements InputSource {
   public boolean isCutByTimestamps(long windowMs, long windowEndMs) {
     long dueMs = cuts.schedule().missedMs(windowEndMs) + CUT_PROPAGATION_MS;
     long waitMs = Math.min(CUT_PROPAGATION_MS, dueMs - setup.clock().nowMs());
-    AcceptedCuts table = cuts.await(now -> now.reaches(windowEndMs), waitMs);
-    return !table.wasReadAt(windowMs) || !table.wasReadAt(windowEndMs);
+    AcceptedCuts accepted = cuts.await(now -> now.reaches(windowEndMs), waitMs);
+    return !accepted.wasReadAt(windowMs) || !accepted.wasReadAt(windowEndMs);
   }
 
   @Override
   public long lostByMs() {
-    return cuts.table().lossMs() - 1;
+    return cuts.accepted().lossMs() - 1;
   }
 
   @Override

@@ -72,20 +72,20 @@ final class BoundaryCutter implements WorkerThread.Task {
   }
 
   private void awaitTurn() {
-    if (!cuts.table().lastWriter().equals(node)) {
+    if (!cuts.accepted().lastWriter().equals(node)) {
       long waitMs = (schedule.missedMs(boundaryMs) - boundaryMs) / 5;
       long dueMs = boundaryMs + waitMs + ThreadLocalRandom.current().nextLong(waitMs + 1);
-      cuts.await(table -> table.reaches(boundaryMs), dueMs - clock.nowMs());
+      cuts.await(accepted -> accepted.reaches(boundaryMs), dueMs - clock.nowMs());
     }
   }
 
   /** The accepted cuts are read before the ends are, so an end that lies before a partition's last cut proves a loss. */
   private void cut() {
     Description topic = offsets.description();
-    AcceptedCuts table = cuts.table().ofTopic(topic.topicId());
+    AcceptedCuts accepted = cuts.accepted().ofTopic(topic.topicId());
     List<Integer> uncut =
         IntStream.range(0, topic.partitions())
-            .filter(partition -> schedule.nextBoundaryMs(table.of(partition)) == boundaryMs)
+            .filter(partition -> schedule.nextBoundaryMs(accepted.of(partition)) == boundaryMs)
             .boxed()
             .toList();
     Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked =
@@ -95,7 +95,7 @@ final class BoundaryCutter implements WorkerThread.Task {
       while (clock.nowMs() < gatheredMs && !asked.values().stream().allMatch(f -> f.isDone())) {
         WorkerThread.rest(1);
       }
-      List<WindowBoundaryCut.End> ends = takeAnswers(asked, table);
+      List<WindowBoundaryCut.End> ends = takeAnswers(asked, accepted);
       long nowMs = clock.nowMs();
       if (nowMs > schedule.missedMs(boundaryMs)) {
         return;
@@ -110,13 +110,13 @@ final class BoundaryCutter implements WorkerThread.Task {
   }
 
   private static List<WindowBoundaryCut.End> takeAnswers(
-      Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked, AcceptedCuts table) {
+      Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked, AcceptedCuts accepted) {
     List<WindowBoundaryCut.End> ends = new ArrayList<>();
     for (int partition : List.copyOf(asked.keySet())) {
       if (asked.get(partition).isDone()) {
         var answer = asked.remove(partition);
         if (!answer.isCompletedExceptionally()) {
-          ends.add(endOf(partition, answer.join(), table.of(partition)));
+          ends.add(endOf(partition, answer.join(), accepted.of(partition)));
         }
       }
     }

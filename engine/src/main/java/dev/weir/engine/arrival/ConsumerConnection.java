@@ -77,7 +77,7 @@ final class ConsumerConnection implements InputConnection, UntimedInputLog {
 
   @Override
   public AcceptedCuts cuts() {
-    return cuts.table();
+    return cuts.accepted();
   }
 
   @Override

@@ -24,7 +24,7 @@ import org.apache.kafka.common.errors.InterruptException;
  * The job's cuts topic: takes proposals, and follows the topic to learn which of them won. Even a node's own proposal counts only once it has been read back from the topic.
  */
 final class CutsTopic implements WorkerThread.Task {
-  /** An entry takes about 50 bytes, so the table takes a twentieth of the heap at most. */
+  /** An entry takes about 50 bytes, so the accepted cuts take a twentieth of the heap at most. */
   private static final long HEAP_BYTES_PER_ENTRY = 1000;
 
   private static final int MOST_ENTRIES = 8 << 20;
@@ -34,7 +34,7 @@ final class CutsTopic implements WorkerThread.Task {
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Producer<byte[], byte[]> producer;
   private final CutSchedule schedule;
-  private volatile AcceptedCuts table = AcceptedCuts.empty(mostEntries());
+  private volatile AcceptedCuts accepted = AcceptedCuts.empty(mostEntries());
 
   /** Whether it began part of the way into the topic and is still at its first boundary, whose winning cut it may therefore have missed. */
   private boolean mayHaveMissedWinner;
@@ -78,11 +78,11 @@ final class CutsTopic implements WorkerThread.Task {
     return (int) Math.min(MOST_ENTRIES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENTRY);
   }
 
-  /** Reads as many of the latest cuts as the table can hold. Call it before the first step. */
+  /** Reads as many of the latest cuts as {@link AcceptedCuts} can hold. Call it before the first step. */
   void catchUp(int inputPartitions) {
     long start = consumer.beginningOffsets(List.of(partition)).get(partition);
     long end = consumer.endOffsets(List.of(partition)).get(partition);
-    long from = Math.max(start, end - table.entriesEach(inputPartitions));
+    long from = Math.max(start, end - accepted.entriesEach(inputPartitions));
     mayHaveMissedWinner = from > 0;
     consumer.seek(partition, from);
     while (consumer.position(partition) < end) {
@@ -93,7 +93,7 @@ final class CutsTopic implements WorkerThread.Task {
 
   @Override
   public void step() {
-    AcceptedCuts next = table;
+    AcceptedCuts next = accepted;
     for (var record : consumer.poll(POLL)) {
       WindowBoundaryCut cut = CutJson.parse(record.value()).orElse(null);
       if (cut != null) {
@@ -106,7 +106,7 @@ final class CutsTopic implements WorkerThread.Task {
   }
 
   private synchronized void publish(AcceptedCuts next) {
-    table = next;
+    accepted = next;
     notifyAll();
   }
 
@@ -116,21 +116,21 @@ final class CutsTopic implements WorkerThread.Task {
   }
 
   /** The cuts that have won so far. For any thread. */
-  AcceptedCuts table() {
-    return table;
+  AcceptedCuts accepted() {
+    return accepted;
   }
 
   /** Waits until the accepted cuts pass a test or the time is up, and returns them. */
   synchronized AcceptedCuts await(Predicate<AcceptedCuts> isEnough, long timeoutMs) {
     long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
     try {
-      while (!isEnough.test(table) && System.nanoTime() < untilNs) {
+      while (!isEnough.test(accepted) && System.nanoTime() < untilNs) {
         TimeUnit.NANOSECONDS.timedWait(this, untilNs - System.nanoTime());
       }
     } catch (InterruptedException e) {
       throw new InterruptException(e);
     }
-    return table;
+    return accepted;
   }
 
   /** For any thread. */

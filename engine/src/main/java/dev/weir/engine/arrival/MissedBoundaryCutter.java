@@ -48,12 +48,12 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     /** Where the last cut was, and a time up to which later boundaries are there too. */
     Stamp at;
 
-    Behind(WindowBoundaryCut.End end, long start, AcceptedCuts table) {
+    Behind(WindowBoundaryCut.End end, long start, AcceptedCuts accepted) {
       this.end = end;
       this.start = start;
-      nextMs = schedule.nextBoundaryMs(table.of(end.partition()));
-      isFirstCut = table.of(end.partition()).isEmpty();
-      at = new Stamp(end.truncated() ? end.offset() : table.of(end.partition()).lastOffset(), -1);
+      nextMs = schedule.nextBoundaryMs(accepted.of(end.partition()));
+      isFirstCut = accepted.of(end.partition()).isEmpty();
+      at = new Stamp(end.truncated() ? end.offset() : accepted.of(end.partition()).lastOffset(), -1);
     }
 
     void search(ListOffsetsResultInfo found) {
@@ -124,9 +124,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private boolean cutSome() {
 
     Description topic = offsets.description();
-    AcceptedCuts table = cuts.table().ofTopic(topic.topicId());
+    AcceptedCuts accepted = cuts.accepted().ofTopic(topic.topicId());
     long lastMs = schedule.lastMissedMs(clock.nowMs());
-    List<Behind> behind = partitionsBehind(topic, table, lastMs);
+    List<Behind> behind = partitionsBehind(topic, accepted, lastMs);
     long firstMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(0);
     Future<?> saved = null;
     long reachedMs = 0;
@@ -154,14 +154,14 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     return true;
   }
 
-  private boolean hasReached(AcceptedCuts table, Behind partition) {
-    return schedule.nextBoundaryMs(table.of(partition.end.partition())) >= partition.nextMs;
+  private boolean hasReached(AcceptedCuts accepted, Behind partition) {
+    return schedule.nextBoundaryMs(accepted.of(partition.end.partition())) >= partition.nextMs;
   }
 
-  private List<Behind> partitionsBehind(Description topic, AcceptedCuts table, long lastMs) {
+  private List<Behind> partitionsBehind(Description topic, AcceptedCuts accepted, long lastMs) {
     List<Integer> partitions =
         IntStream.range(0, topic.partitions())
-            .filter(p -> schedule.nextBoundaryMs(table.of(p)) <= lastMs)
+            .filter(p -> schedule.nextBoundaryMs(accepted.of(p)) <= lastMs)
             .filter(topic.leaders()::containsKey)
             .boxed()
             .toList();
@@ -174,9 +174,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
               (p, start) ->
                   behind.add(
                       new Behind(
-                          BoundaryCutter.endOf(p, ends.get(p), table.of(p)),
+                          BoundaryCutter.endOf(p, ends.get(p), accepted.of(p)),
                           start.offset(),
-                          table)));
+                          accepted)));
     }
     return behind;
   }

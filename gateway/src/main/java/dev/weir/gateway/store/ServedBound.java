@@ -1,18 +1,20 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.estimate.Bound;
+
 /** An estimate and its bound. What JSON writes as null is NaN, or for {@code high} infinity. */
 public record ServedBound(double estimate, double low, double high) {
 
   public static final ServedBound UNDEFINED = new ServedBound(Double.NaN, Double.NaN, Double.POSITIVE_INFINITY);
 
-  static ServedBound of(dev.weir.core.estimate.Bound bound) {
+  static ServedBound of(Bound bound) {
     return Double.isNaN(bound.low())
         ? UNDEFINED
         : new ServedBound(bound.estimate(), bound.low(), bound.high());
   }
 
-  dev.weir.core.estimate.Bound inCore() {
-    return new dev.weir.core.estimate.Bound(estimate, low, high);
+  Bound inCore() {
+    return new Bound(estimate, low, high);
   }
 
   boolean isExact() {
