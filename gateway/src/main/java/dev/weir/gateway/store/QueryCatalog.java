@@ -5,6 +5,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -18,6 +19,12 @@ import java.util.stream.IntStream;
  * belongs to one version, and so says which history is meant. Guarded by the {@link ResultStore}.
  */
 final class QueryCatalog {
+
+  /**
+   * A breakdown's bytes count this many times when choosing what to evict, since breakdowns are
+   * large and seldom read.
+   */
+  private static final int BREAKDOWN_WEIGHT = 8;
 
   private record Version(Job job, long firstWindowMs) {}
 
@@ -105,7 +112,7 @@ final class QueryCatalog {
     return versions.get(number - 1).firstWindowMs;
   }
 
-  /** A query that is none of its own stands for the current one of that name. */
+  /** A query object from no known version stands for the current query of that name. */
   String key(Query query) {
     String key = keys.get(query);
     return key != null ? key : key(query.name(), current);
@@ -129,5 +136,24 @@ final class QueryCatalog {
 
   Collection<QueryResultHistory> all() {
     return byKey.values();
+  }
+
+  long bytes() {
+    return all().stream().mapToLong(QueryResultHistory::bytes).sum();
+  }
+
+  /** Evicts from the heaviest histories until all fit in a budget, or none can shrink further. */
+  void shrinkTo(long budgetBytes) {
+    boolean shrunk = true;
+    while (shrunk && bytes() > budgetBytes) {
+      shrunk =
+          all().stream()
+              .sorted(Comparator.comparingLong(QueryCatalog::weight).reversed())
+              .anyMatch(QueryResultHistory::shrink);
+    }
+  }
+
+  private static long weight(QueryResultHistory history) {
+    return history.bytes() * (history.job().isBreakdown(history.query()) ? BREAKDOWN_WEIGHT : 1);
   }
 }

@@ -6,7 +6,6 @@ import dev.weir.core.job.ResultSchedule;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -22,12 +21,6 @@ import java.util.stream.Stream;
  */
 public final class ResultStore {
 
-  /**
-   * A breakdown's bytes count this many times when choosing what to evict, since breakdowns are
-   * large and seldom read.
-   */
-  private static final int BREAKDOWN_WEIGHT = 8;
-
   /** A window, and the cursor of a subscriber that has received it. */
   public record Step(WindowResult window, ResultsCursor cursor) {}
 
@@ -40,25 +33,15 @@ public final class ResultStore {
   private final RepeatedTotalsCache early = new RepeatedTotalsCache();
   private final RecountRate recountRate = new RecountRate();
   private final QueryCatalog catalog;
+  private final StoreLoadProgress progress;
   private RowCache cache;
-
-  // Every result after the tail and up to the head has been added.
-  private ResultsCursor tail;
-  private ResultsCursor head;
-  private long loadedFromMs;
-
-  // The sums hold every result up to the first of these, and every recount up to the second.
-  private ResultsCursor restored;
-  private ResultsCursor recounted;
-
-  private boolean summed;
-  private boolean expectingRecounts;
   private long version;
   private long recounts;
 
   /** For the first version of a job. */
   public ResultStore(Job job, int shards, long firstWindowMs, long budgetBytes) {
     catalog = new QueryCatalog(job, shards, firstWindowMs);
+    progress = new StoreLoadProgress(shards);
     this.shards = shards;
     this.firstWindowMs = firstWindowMs;
     this.budgetBytes = budgetBytes;
@@ -67,12 +50,7 @@ public final class ResultStore {
 
   /** Forgets everything. */
   public synchronized void clear() {
-    tail = ResultsCursor.start(shards);
-    head = tail;
-    recounted = tail;
-    restored = null;
-    loadedFromMs = Long.MAX_VALUE;
-    summed = false;
+    progress.clear();
     version++;
     recounts++;
     long windowsHeld = RetentionHorizons.ofRowsMs(job()) / job().windowLengthMs();
@@ -186,9 +164,9 @@ public final class ResultStore {
   public synchronized boolean add(ShardResult result) {
     boolean completed = catalog.history(result).add(result);
     catalog.advanceTo(result.committedMs());
-    head = head.with(result.shard(), Math.max(head.offset(result.shard()), result.offset()));
+    progress.addedResult(result);
     version++;
-    fitBudget();
+    catalog.shrinkTo(budgetBytes);
     return completed;
   }
 
@@ -244,11 +222,8 @@ public final class ResultStore {
     }
     version += changes.size();
     recounts += changes.size();
-    for (ShardResult each : all) {
-      recounted =
-          recounted.with(each.shard(), Math.max(recounted.offset(each.shard()), each.offset()));
-    }
-    fitBudget();
+    Stream.of(all).forEach(progress::addedRecount);
+    catalog.shrinkTo(budgetBytes);
     return true;
   }
 
@@ -283,22 +258,21 @@ public final class ResultStore {
   public synchronized DaySumsSnapshot snapshot() {
     List<ShardQuarterHourSums> all =
         catalog.all().stream().flatMap(history -> history.periods().all()).toList();
-    return new DaySumsSnapshot(head, recounted, all);
+    return new DaySumsSnapshot(progress.head(), progress.recounted(), all);
   }
 
   /** Begins from a snapshot, before anything else is added. */
   public synchronized void restore(DaySumsSnapshot snapshot) {
     snapshot.sums().forEach(sums -> periods(sums.key().query()).put(sums));
-    restored = snapshot.results();
-    recounted = snapshot.recounts();
+    progress.restored(snapshot);
     version += snapshot.sums().stream().mapToLong(sums -> sums.entries().size()).sum();
-    fitBudget();
+    catalog.shrinkTo(budgetBytes);
   }
 
   /** Where to read from, to get every result of the windows that start at or after a time. */
   public synchronized long[] firstOffsets(long fromMs) {
     long[] offsets = new long[shards];
-    Arrays.setAll(offsets, shard -> (summed ? head : restored).offset(shard) + 1);
+    Arrays.setAll(offsets, shard -> progress.summedTo().offset(shard) + 1);
     for (QueryResultHistory history : catalog.all()) {
       for (List<WindowIndexEntry> window : history.periods().windows(fromMs, Long.MAX_VALUE)) {
         for (ResultLocation at : window.stream().map(WindowIndexEntry::result).toList()) {
@@ -324,21 +298,7 @@ public final class ResultStore {
   /** Does the work that {@link #add} put off. Call it when nobody is waiting. */
   public synchronized void tidy() {
     catalog.all().forEach(QueryResultHistory::periods);
-    fitBudget();
-  }
-
-  private void fitBudget() {
-    boolean shrunk = true;
-    while (shrunk && bytes() > budgetBytes) {
-      shrunk =
-          catalog.all().stream()
-              .sorted(Comparator.comparingLong(ResultStore::weight).reversed())
-              .anyMatch(QueryResultHistory::shrink);
-    }
-  }
-
-  private static long weight(QueryResultHistory history) {
-    return history.bytes() * (history.job().isBreakdown(history.query()) ? BREAKDOWN_WEIGHT : 1);
+    catalog.shrinkTo(budgetBytes);
   }
 
   /**
@@ -349,12 +309,7 @@ public final class ResultStore {
    *     nothing older is to come
    */
   public synchronized void loaded(ResultsCursor after, long fromMs) {
-    tail = after;
-    loadedFromMs = fromMs;
-    for (int shard = 0; shard < shards; shard++) {
-      head = head.with(shard, Math.max(head.offset(shard), after.offset(shard)));
-    }
-    summed = fromMs == 0 || (restored != null && restored.covers(after));
+    progress.loaded(after, fromMs);
     if (fromMs == 0) {
       catalog.all().forEach(QueryResultHistory::forgetUnread);
     }
@@ -362,38 +317,38 @@ public final class ResultStore {
 
   /** Whether the sums hold every result of the last day, from the log or from a snapshot. */
   public synchronized boolean summed() {
-    return summed;
+    return progress.isSummed();
   }
 
   /** Sets whether the log may hold older recounts that this store has not yet read. */
   public synchronized void expectRecounts(boolean expecting) {
-    expectingRecounts = expecting;
+    progress.expectRecounts(expecting);
   }
 
   /** Whether it can total any range of the last day. */
   public synchronized boolean ready() {
-    return summed && !expectingRecounts;
+    return progress.isReady();
   }
 
   public synchronized boolean rebuilding() {
-    return loadedFromMs > 0;
+    return progress.isRebuilding();
   }
 
   public synchronized long bytes() {
-    return catalog.all().stream().mapToLong(QueryResultHistory::bytes).sum();
+    return catalog.bytes();
   }
 
   /** The newest window that every shard has published. */
   public synchronized Optional<WindowResult> latest(Query query) {
     Optional<WindowResult> latest = catalog.lineage(query).latest();
     // A newer window could be in the part of the log that has not been read.
-    requireLoaded(latest.map(WindowResult::endMs).orElse(firstWindowMs));
+    progress.requireResultsFrom(latest.map(WindowResult::endMs).orElse(firstWindowMs));
     return latest;
   }
 
   /** The complete windows that start in a range, oldest first. */
   public synchronized List<WindowResult> windows(Query query, long fromMs, long toMs) {
-    requireLoaded(fromMs);
+    progress.requireResultsFrom(fromMs);
     List<WindowResult> windows = catalog.lineage(query).windows(fromMs, toMs);
     requireWithinHorizon(query, fromMs);
     return windows;
@@ -406,7 +361,7 @@ public final class ResultStore {
 
   /** The same windows, with the recount in place of each result that has one. */
   public synchronized List<WindowResult> recountedWindows(Query query, long fromMs, long toMs) {
-    requireLoaded(fromMs);
+    progress.requireResultsFrom(fromMs);
     return totalled(query, fromMs).recountedWindows(fromMs, toMs, this::rows);
   }
 
@@ -460,11 +415,7 @@ public final class ResultStore {
 
   /** A query's lineage, if its sums have all that there is from a time on. */
   private QueryAcrossVersions totalled(Query query, long fromMs) {
-    if (!summed) {
-      requireLoaded(fromMs);
-    } else if (expectingRecounts) {
-      throw stillRebuilding();
-    }
+    progress.requireSumsFrom(fromMs);
     requireWithinHorizon(query, fromMs);
     return catalog.lineage(query);
   }
@@ -481,13 +432,13 @@ public final class ResultStore {
   }
 
   public synchronized Head head(Query query) {
-    return new Head(latest(query), catalog.lineage(query).head(tail));
+    return new Head(latest(query), catalog.lineage(query).head(progress.tail()));
   }
 
   /** Throws unless every window after a cursor can still be sent. */
   public synchronized void requireResumable(Query query, ResultsCursor cursor) {
-    if (!catalog.history(query).hasReached(cursor, tail)) {
-      throw rebuilding() ? stillRebuilding() : QueryResultHistory.cannotResume();
+    if (!catalog.history(query).hasReached(cursor, progress.tail())) {
+      throw rebuilding() ? StoreLoadProgress.stillRebuilding() : QueryResultHistory.cannotResume();
     }
     catalog.lineage(query).requireResumable(cursor);
     catalog.lineage(query).requirePastReplaced(cursor, shards);
@@ -495,26 +446,14 @@ public final class ResultStore {
 
   /** Whether a cursor comes from a gateway that has read further than this one. */
   public synchronized boolean isBehind(ResultsCursor cursor) {
-    return !head.covers(cursor);
+    return !progress.head().covers(cursor);
   }
 
   /** The first window after a resumable cursor, if there is one yet. */
   public synchronized Optional<Step> next(Query query, ResultsCursor cursor) {
     return isBehind(cursor)
         ? Optional.empty()
-        : catalog.lineage(query).next(cursor, shards, loadedFromMs);
-  }
-
-  private void requireLoaded(long fromMs) {
-    if (fromMs < loadedFromMs) {
-      throw stillRebuilding();
-    }
-  }
-
-  private static UnanswerableException stillRebuilding() {
-    return new UnanswerableException(
-        UnanswerableException.Why.CATCHING_UP,
-        "This gateway is still reading that far back. Try again soon, or ask another gateway.");
+        : catalog.lineage(query).next(cursor, shards, progress.loadedFromMs());
   }
 
   private DaySums periods(String key) {

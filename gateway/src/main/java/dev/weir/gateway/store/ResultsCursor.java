@@ -42,6 +42,11 @@ public final class ResultsCursor {
     return moved;
   }
 
+  /** This cursor, moved forward to an offset in one shard unless it is past that already. */
+  ResultsCursor atLeast(int shard, long offset) {
+    return with(shard, Math.max(offsets[shard], offset));
+  }
+
   boolean covers(ShardResult result) {
     return result.offset() <= offsets[result.shard()];
   }
