@@ -241,7 +241,7 @@ final class QueryResultHistory {
 
   private void markForgotten(ResultLocation location) {
     int shard = location.shard();
-    forgotten = forgotten.with(shard, Math.max(forgotten.offset(shard), location.lastOffset()));
+    forgotten = forgotten.atLeast(shard, location.lastOffset());
     resultsFromMs = Math.max(resultsFromMs, location.positionMs() + schedule.slideMs());
   }
 
