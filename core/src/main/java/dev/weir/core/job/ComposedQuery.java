@@ -117,7 +117,7 @@ public record ComposedQuery(
     return Stream.concat(aggregates, ratios).distinct().toList();
   }
 
-  /** A column's bound holds when those of all its aggregates do, so they share its misses. */
+  /** The most aggregates that one column reads. Its bound holds when all of theirs do, so its allowed miss rate is divided among them (Bonferroni). */
   private long mostBoundsInAColumn() {
     return columns.stream()
         .map(column -> column.value().measures().mapToObj(stated.measures()::get))
@@ -141,8 +141,7 @@ public record ComposedQuery(
 
   /**
    * How long before the pane in which it is started a job's first pane is, so that the windows
-   * which are open at its start are whole. It owes every query the windows that end after that
-   * start. Those that opened before the first pane even so are flagged as missing input.
+   * which are open at its start are whole. Every window that ends after that start is published. Any that opened even before the first pane is flagged as missing input.
    */
   public static long leadInMs(Job job) {
     long paneMs = job.windowLengthMs();
