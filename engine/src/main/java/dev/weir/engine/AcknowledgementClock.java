@@ -1,5 +1,7 @@
 package dev.weir.engine;
 
+import static dev.weir.engine.ClockOffsetEstimator.monotonicMs;
+
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
@@ -47,7 +49,7 @@ public final class AcknowledgementClock implements LogClock {
 
   @Override
   public long nowMs() {
-    return monotonicMs() + offsetEstimator.offsetMs();
+    return offsetEstimator.nowMs();
   }
 
   @Override
@@ -93,9 +95,5 @@ public final class AcknowledgementClock implements LogClock {
   @Override
   public void finish() {
     producer.close(Duration.ZERO);
-  }
-
-  private static long monotonicMs() {
-    return System.nanoTime() / 1_000_000;
   }
 }

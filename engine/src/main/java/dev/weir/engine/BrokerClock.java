@@ -1,5 +1,7 @@
 package dev.weir.engine;
 
+import static dev.weir.engine.ClockOffsetEstimator.monotonicMs;
+
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -58,7 +60,7 @@ public final class BrokerClock implements LogClock {
 
   @Override
   public long nowMs() {
-    return monotonicMs() + offsetEstimator.offsetMs();
+    return offsetEstimator.nowMs();
   }
 
   @Override
@@ -118,10 +120,6 @@ public final class BrokerClock implements LogClock {
   @Override
   public void finish() {
     brokers.close();
-  }
-
-  private static long monotonicMs() {
-    return System.nanoTime() / 1_000_000;
   }
 
   /** One broker's clock. */

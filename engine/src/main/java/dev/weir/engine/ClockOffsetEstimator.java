@@ -35,6 +35,16 @@ final class ClockOffsetEstimator {
     offsetMs = firstGuessMs;
   }
 
+  /** This node's monotonic clock, by which requests for a stamp are timed. */
+  static long monotonicMs() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  /** The log's time now. */
+  long nowMs() {
+    return monotonicMs() + offsetMs;
+  }
+
   long offsetMs() {
     return offsetMs;
   }

@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -42,9 +43,6 @@ public final class ComposerReplica {
    * late anyway.
    */
   private static final long BACKOFF_MS = 2000;
-
-  /** The most by which a slow log widens the margin before the deadline. */
-  private static final long MOST_COMMIT_ALLOWANCE_MS = 300;
 
   /**
    * What a replica is given.
@@ -232,7 +230,7 @@ public final class ComposerReplica {
       long nowMs = log.nowMs();
       // The commit will take about as long as writing did. The log's stamp counts too, since this
       // machine's clock lags behind it after a suspension.
-      long allowanceMs = Math.min(MOST_COMMIT_ALLOWANCE_MS, nowMs - beganMs);
+      long allowanceMs = Math.min(DeadlineSchedule.MOST_COMMIT_ALLOWANCE_MS, nowMs - beganMs);
       showsMs = Math.max(showsMs, Math.max(nowMs + allowanceMs, stampMs));
       if (ledgerAt(showsMs).equals(ledger)) {
         break;

@@ -51,9 +51,6 @@ public final class MergerReplica {
    */
   private static final long HELD_UP_MS = 1500;
 
-  /** The most by which a slow log widens the margin before the deadline. */
-  private static final long MOST_COMMIT_ALLOWANCE_MS = 300;
-
   private static final long WATCH_MS = 20;
   private static final long IDLE_MS = 500;
 
@@ -304,7 +301,7 @@ public final class MergerReplica {
     long writingMs = nowMs - transaction.beganMs();
     // A commit becomes visible after two replicated writes in a row, so it takes about as long as
     // writing did.
-    long showsMs = nowMs + Math.min(MOST_COMMIT_ALLOWANCE_MS, writingMs);
+    long showsMs = nowMs + Math.min(DeadlineSchedule.MOST_COMMIT_ALLOWANCE_MS, writingMs);
     // After a machine is suspended its clock is behind until it is next set, so the log's stamp is
     // taken into account too.
     commitNoEarlierThanMs = Math.max(commitNoEarlierThanMs, Math.max(showsMs, stampMs));

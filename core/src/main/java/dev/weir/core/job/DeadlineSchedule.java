@@ -19,6 +19,9 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
    */
   public static final long LATE_MARGIN_MS = 100;
 
+  /** The most by which a slow log widens that margin. */
+  public static final long MOST_COMMIT_ALLOWANCE_MS = 300;
+
   private static final long SETTLING_IN_MS = 4000;
   private static final long SHORTEST_ROUND_MS = 100;
   private static final long LONGEST_ROUND_MS = 500;
