@@ -4,10 +4,10 @@ import dev.weir.cli.doctor.ClusterFacts;
 import dev.weir.cli.doctor.ClusterSettingsRules;
 import dev.weir.cli.doctor.DoctorFinding;
 import dev.weir.engine.JobManifest;
-import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.BrokerLiveness;
-import dev.weir.gateway.health.TroubleDetector;
+import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.InputProbeConfig;
+import dev.weir.gateway.health.TroubleDetector;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -47,7 +47,8 @@ final class DoctorCommand implements Callable<Integer> {
     TopicNames topics = jobOptions.topics();
     String likelyInput = topic == null ? JobFile.parse(JobFile.defaultText()).topic() : topic;
     BrokerLiveness state =
-        BrokerLivenessProbe.look(kafka, topics, Optional.of(new InputProbeConfig(likelyInput, true)));
+        BrokerLivenessProbe.look(
+            kafka, topics, Optional.of(new InputProbeConfig(likelyInput, true)));
     List<DoctorFinding> findings = new ArrayList<>();
     if (!state.brokers().isEmpty()) { // Else none of the topics exists yet.
       TroubleDetector.ofBrokers(state).map(DoctorFinding::of).ifPresent(findings::add);
@@ -95,7 +96,9 @@ final class DoctorCommand implements Callable<Integer> {
         findings,
         "%s%n%s finding(s) on %s broker(s) and %s topic(s)."
             .formatted(survival, findings.size(), facts.brokers().size(), facts.topics().size()));
-    return findings.stream().anyMatch(finding -> finding.cost() == DoctorFinding.Cost.FATAL) ? 1 : 0;
+    return findings.stream().anyMatch(finding -> finding.cost() == DoctorFinding.Cost.FATAL)
+        ? 1
+        : 0;
   }
 
   private void print(List<DoctorFinding> findings, String summary) {

@@ -68,7 +68,8 @@ final class RecountCommand implements Callable<Integer> {
       ComposedQuery composition = composed.get().composition().orElseThrow();
       var bill = new ComposedRangeRecount(history, job, composed.get(), askedFromMs, askedToMs);
       ExactTotals totals = bill.recount(settings);
-      List<String> columns = composition.columns().stream().map(ComposedQuery.Column::name).toList();
+      List<String> columns =
+          composition.columns().stream().map(ComposedQuery.Column::name).toList();
       return print(job.groupFields(composition.stated()), columns, bill.periods(totals), totals);
     }
     RecountRangeByJobVersion bill =

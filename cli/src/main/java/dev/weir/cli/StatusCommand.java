@@ -2,8 +2,8 @@ package dev.weir.cli;
 
 import dev.weir.cli.watch.JobStatusSnapshot;
 import dev.weir.engine.JobManifest;
-import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.BrokerLiveness;
+import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import java.util.Optional;

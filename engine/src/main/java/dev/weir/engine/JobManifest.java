@@ -71,7 +71,9 @@ public record JobManifest(
    * @param job this version's
    */
   public boolean isLeadIn(Job job, long paneMs) {
-    return jobVersion == 1 && job.composes() && paneMs < firstWindowMs + ComposedQuery.leadInMs(job);
+    return jobVersion == 1
+        && job.composes()
+        && paneMs < firstWindowMs + ComposedQuery.leadInMs(job);
   }
 
   public boolean byArrival() {

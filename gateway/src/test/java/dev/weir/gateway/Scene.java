@@ -64,9 +64,11 @@ final class Scene implements AutoCloseable {
         IntStream.range(0, 3)
             .mapToObj(
                 id ->
-                    new BrokerLiveness.Broker(id, "kafka-" + id + ":9092", true, nowMs, LEADS.get(id)))
+                    new BrokerLiveness.Broker(
+                        id, "kafka-" + id + ":9092", true, nowMs, LEADS.get(id)))
             .toList();
-    served.cluster.saw(new BrokerLiveness(brokers, false, List.of(), 0, BrokerLiveness.Input.UNKNOWN));
+    served.cluster.saw(
+        new BrokerLiveness(brokers, false, List.of(), 0, BrokerLiveness.Input.UNKNOWN));
     for (int ago = 120; ago >= 0; ago--) {
       for (int node = 0; node < (ago < 10 ? 1 : 2); node++) {
         served.cluster.add(status(node, nowMs - 2000L * ago, ago > 30 && ago < 70));

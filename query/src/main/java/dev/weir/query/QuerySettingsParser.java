@@ -3,8 +3,8 @@ package dev.weir.query;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Measure;
-import dev.weir.core.job.Query;
 import dev.weir.core.job.PostAggregateExpression;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.query.message.SpellingSuggestions;
 import dev.weir.query.sql.SqlException;
@@ -56,7 +56,8 @@ final class QuerySettingsParser {
       return sizeMs;
     }
     long latenessMs = all.stream().mapToLong(each -> each.closeMs(0)).max().orElseThrow();
-    return ComposedQuery.paneLengthMs(all.stream().map(ComposedQuery::windows).toList(), latenessMs);
+    return ComposedQuery.paneLengthMs(
+        all.stream().map(ComposedQuery::windows).toList(), latenessMs);
   }
 
   /** Whether a pane's result is already the query's, so that it needs no second stage. */
@@ -112,7 +113,8 @@ final class QuerySettingsParser {
     return List.copyOf(measures);
   }
 
-  private static Query query(JobFileSetting entry, SqlQuery sql, List<ComposedQuery.Column> columns) {
+  private static Query query(
+      JobFileSetting entry, SqlQuery sql, List<ComposedQuery.Column> columns) {
     return new Query(
         JobFile.name(entry),
         sql.groupBy(),

@@ -22,7 +22,8 @@ public record DoctorFinding(Cost cost, String subject, String setting, String wh
   }
 
   public static DoctorFinding of(Trouble outage) {
-    return new DoctorFinding(Cost.OUTAGE, "cluster", outage.headline(), outage.detail(), outage.advice());
+    return new DoctorFinding(
+        Cost.OUTAGE, "cluster", outage.headline(), outage.detail(), outage.advice());
   }
 
   public String text() {

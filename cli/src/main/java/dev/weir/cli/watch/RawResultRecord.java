@@ -21,7 +21,9 @@ public record RawResultRecord(String text, JsonNode json, long appendedMs) {
   /** Empty for anything else that somebody has written to the topic. */
   public static Optional<RawResultRecord> parse(byte[] value, long appendedMs) {
     return JsonRecords.parse(value, JsonNode.class)
-        .map(json -> new RawResultRecord(new String(value, StandardCharsets.UTF_8), json, appendedMs))
+        .map(
+            json ->
+                new RawResultRecord(new String(value, StandardCharsets.UTF_8), json, appendedMs))
         .filter(RawResultRecord::isWellFormed);
   }
 
@@ -88,7 +90,11 @@ public record RawResultRecord(String text, JsonNode json, long appendedMs) {
 
   /** The same for its first measure alone. */
   double firstArm() {
-    return json.path("measures").valueStream().mapToDouble(RawResultRecord::arm).findFirst().orElse(0);
+    return json.path("measures")
+        .valueStream()
+        .mapToDouble(RawResultRecord::arm)
+        .findFirst()
+        .orElse(0);
   }
 
   /** A row for a person to read. */

@@ -8,7 +8,11 @@ import java.util.function.IntToDoubleFunction;
 /**
  * What a group may have had in a pane in which it has no row.
  *
- * <p>If the group can have been missed only by the chance of sampling, the amount is an <i>allowance</i>. The probability that sampling misses a given amount is the same however many panes it is spread over, so a window needs only the largest of its panes' allowances. If anything else can have hidden the group, such as missing input, the amount is a worst case, and those add up.
+ * <p>If the group can have been missed only by the chance of sampling, the amount is an
+ * <i>allowance</i>. The probability that sampling misses a given amount is the same however many
+ * panes it is spread over, so a window needs only the largest of its panes' allowances. If anything
+ * else can have hidden the group, such as missing input, the amount is a worst case, and those add
+ * up.
  */
 final class AbsentGroupAllowance {
 

@@ -4,9 +4,9 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
-import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Result.Reason;
 import dev.weir.core.signed.SignedSumAnswer;
@@ -24,7 +24,8 @@ import java.util.Set;
 final class ComposedWindowBuilder {
 
   /**
-   * The indexes, among a pane's measures, of a stated measure's numerator, its denominator and their ratio. They apply once the two parts of each signed sum have been put together.
+   * The indexes, among a pane's measures, of a stated measure's numerator, its denominator and
+   * their ratio. They apply once the two parts of each signed sum have been put together.
    *
    * @param bottom -1 if the measure is not a ratio, and then so is {@code ratio}
    * @param isNullable whether a group can have events and yet no value for it
@@ -64,7 +65,8 @@ final class ComposedWindowBuilder {
    *
    * @param drawnOn the panes that can hold its events
    * @param during the panes from its start to its end
-   * @param sinceLast the panes since the previous window closed; for a query's first window, the same as {@code drawnOn}
+   * @param sinceLast the panes since the previous window closed; for a query's first window, the
+   *     same as {@code drawnOn}
    */
   ComposedWindow build(
       long endMs,
@@ -76,7 +78,8 @@ final class ComposedWindowBuilder {
     SignedSumAnswer whole = SignedSumAnswer.of(columns.job, paneAnswer(totals, unseen, drawnOn));
     List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
     for (Result.Row row : whole.answer().rows()) {
-      candidates.add(new HavingAndTopNSelector.Candidate(evaluator(row), row.measures().get(0).low() > 0));
+      candidates.add(
+          new HavingAndTopNSelector.Candidate(evaluator(row), row.measures().get(0).low() > 0));
     }
     PostAggregateEvaluator ofUnseen = candidates.remove(candidates.size() - 1).row();
     List<HavingAndTopNSelector.Selected> selected =
@@ -146,7 +149,10 @@ final class ComposedWindowBuilder {
     return any.bounds(eventsMissing);
   }
 
-  /** The window as a merger would give it if it were one pane. An extra last row bounds any group that was never seen. */
+  /**
+   * The window as a merger would give it if it were one pane. An extra last row bounds any group
+   * that was never seen.
+   */
   private Result.Answer paneAnswer(
       SliceTotals totals, List<Bound> unseen, PaneInputCounts drawnOn) {
     List<Result.Row> rows = new ArrayList<>();
@@ -197,7 +203,8 @@ final class ComposedWindowBuilder {
     for (ComposedQuery.Column column : composition.columns()) {
       Bound bound = selected.value(column).toBound();
       bounds.add(bound);
-      onTarget &= column.value() instanceof PostAggregateExpression.Rank || isOnTarget(bound, column);
+      onTarget &=
+          column.value() instanceof PostAggregateExpression.Rank || isOnTarget(bound, column);
     }
     Result.Basis basis = Result.Basis.SAMPLED;
     if (drawnOn.unopened > 0 || drawnOn.missing > 0) {
@@ -213,7 +220,10 @@ final class ComposedWindowBuilder {
     return bound.isWithin(stated.target()) || bound.arm() <= column.absoluteTarget();
   }
 
-  /** Fills in the bounds on unlisted groups. Only plain sums and counts get them, since no other column adds up over groups. */
+  /**
+   * Fills in the bounds on unlisted groups. Only plain sums and counts get them, since no other
+   * column adds up over groups.
+   */
   private void boundUnlisted(
       SignedSumAnswer whole, Map<String, Result.Unlisted> most, Map<String, Double> least) {
     for (ComposedQuery.Column column : composition.columns()) {

@@ -19,12 +19,15 @@ import java.util.Map;
  */
 public final class Composer {
 
-  /** The memory for all queries' slices. It is fixed, since heaps differ and every node must keep the same groups. */
+  /**
+   * The memory for all queries' slices. It is fixed, since heaps differ and every node must keep
+   * the same groups.
+   */
   private static final long MOST_BYTES = 96 << 20;
 
   /**
-   * The most heap that a composer takes. Beside its slices it holds either their sums and those windows'
-   * rows, or two copies of a snapshot, and none of those is larger than the slices are.
+   * The most heap that a composer takes. Beside its slices it holds either their sums and those
+   * windows' rows, or two copies of a snapshot, and none of those is larger than the slices are.
    */
   public static final long PEAK_BYTES = 3 * MOST_BYTES;
 

@@ -37,12 +37,14 @@ public interface ComposerLog {
   void poll(long timeoutMs, Listener listener);
 
   /**
-   * Fences every earlier leader, and then delivers all that they published. Rivals' claims from before its own are not delivered.
+   * Fences every earlier leader, and then delivers all that they published. Rivals' claims from
+   * before its own are not delivered.
    */
   void claim(Listener listener);
 
   /**
-   * Begins a transaction, and writes some windows and the new ledger. It returns the log's stamp on them, once they are all acknowledged and only the commit is left.
+   * Begins a transaction, and writes some windows and the new ledger. It returns the log's stamp on
+   * them, once they are all acknowledged and only the commit is left.
    */
   long write(List<ComposedWindow> windows, ComposerLedger ledger);
 

@@ -35,7 +35,10 @@ public final class ComposerReplica {
    */
   private static final long LEADER_PATIENCE_MS = 400;
 
-  /** The time that a standby needs to claim and publish. It waits for the leader until this long before the deadline. */
+  /**
+   * The time that a standby needs to claim and publish. It waits for the leader until this long
+   * before the deadline.
+   */
   private static final long TAKEOVER_MS = 700;
 
   /**
@@ -198,7 +201,10 @@ public final class ComposerReplica {
     return log.nowMs() < rivalClaimedMs + BACKOFF_MS;
   }
 
-  /** Whether a standby should take over a window that the leader has not published. It waits as long as it can, since fencing a leader that is merely slow adds to the delay. */
+  /**
+   * Whether a standby should take over a window that the leader has not published. It waits as long
+   * as it can, since fencing a leader that is merely slow adds to the delay.
+   */
   private boolean isOverdue() {
     if (inHand.isEmpty()) {
       return false;
@@ -219,7 +225,8 @@ public final class ComposerReplica {
   }
 
   /**
-   * Publishes the windows in hand. Just before the commit it checks again which are late, and starts over if that has changed, so that no earlier pause can leave a late window unmarked.
+   * Publishes the windows in hand. Just before the commit it checks again which are late, and
+   * starts over if that has changed, so that no earlier pause can leave a late window unmarked.
    */
   private void publish() {
     long beganMs = log.nowMs();

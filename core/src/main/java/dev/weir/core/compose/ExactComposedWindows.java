@@ -56,7 +56,10 @@ public final class ExactComposedWindows {
         && composition.having().equals(PostAggregateCondition.ALWAYS);
   }
 
-  /** Classifies each event by the first and last of these windows in which it counts. Their indexes are the high and the low half of the class's number. */
+  /**
+   * Classifies each event by the first and last of these windows in which it counts. Their indexes
+   * are the high and the low half of the class's number.
+   */
   public ExactTotals.Classifier classifier(ComposedQuery ofVersion) {
     boolean addsUp = addsUp();
     return (paneMs, event) -> {
@@ -89,7 +92,9 @@ public final class ExactComposedWindows {
     return Math.floorDiv(endMs - firstEndMs, windows.slideMs());
   }
 
-  /** Builds the rows from the stated query's totals, which were kept by {@link #classifier} class. */
+  /**
+   * Builds the rows from the stated query's totals, which were kept by {@link #classifier} class.
+   */
   public List<Period> periods(Job job, ExactTotals totals) {
     if (addsUp()) {
       return List.of(
@@ -117,7 +122,8 @@ public final class ExactComposedWindows {
           candidates.add(new HavingAndTopNSelector.Candidate(row, true));
         });
     Map<List<String>, List<BigDecimal>> rows = new HashMap<>();
-    for (var selected : new HavingAndTopNSelector(composition).select(candidates, Optional.empty())) {
+    for (var selected :
+        new HavingAndTopNSelector(composition).select(candidates, Optional.empty())) {
       rows.put(
           selected.row().group(),
           composition.columns().stream()

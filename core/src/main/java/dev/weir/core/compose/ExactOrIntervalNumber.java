@@ -25,7 +25,8 @@ record ExactOrIntervalNumber(
       new ExactOrIntervalNumber(null, Double.NaN, Double.NaN, Double.NaN, true);
 
   static final ExactOrIntervalNumber UNKNOWN =
-      new ExactOrIntervalNumber(null, Double.NaN, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, true);
+      new ExactOrIntervalNumber(
+          null, Double.NaN, Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY, true);
 
   /** Doubles hold every whole number of up to so many bits. */
   private static final int EXACT_BITS = 53;
@@ -109,7 +110,10 @@ record ExactOrIntervalNumber(
     return rounded(estimate * other.estimate, least, most, mayBeNull || other.mayBeNull);
   }
 
-  /** Multiplies by a constant without widening the interval, so a MAX that is at least 1250 hundredths is reported as at least 12.5. */
+  /**
+   * Multiplies by a constant without widening the interval, so a MAX that is at least 1250
+   * hundredths is reported as at least 12.5.
+   */
   ExactOrIntervalNumber times(RationalFactor factor) {
     if (isNull() || factor.equals(RationalFactor.ONE)) {
       return this;
@@ -183,7 +187,10 @@ record ExactOrIntervalNumber(
         mayBeNull || other.mayBeNull);
   }
 
-  /** Widens an interval by two ulps at each end, to cover the rounding of one operation and of any constant in it. */
+  /**
+   * Widens an interval by two ulps at each end, to cover the rounding of one operation and of any
+   * constant in it.
+   */
   private static ExactOrIntervalNumber rounded(
       double estimate, double low, double high, boolean mayBeNull) {
     return new ExactOrIntervalNumber(

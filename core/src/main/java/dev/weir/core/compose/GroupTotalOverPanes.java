@@ -117,7 +117,10 @@ final class GroupTotalOverPanes {
     BoundAccumulator.add(sums, measure, term, ofTerm, armOfVariance);
   }
 
-  /** Adds a pane's ratio. The identity in the class comment holds for any r, so r is taken to be 0 where the pane's ratio has no finite bound. */
+  /**
+   * Adds a pane's ratio. The identity in the class comment holds for any r, so r is taken to be 0
+   * where the pane's ratio has no finite bound.
+   */
   private void addRatio(int index, Bound ratio, Bound top, Bound bottom, Kind kind) {
     boolean isBounded = Double.isFinite(ratio.estimate() + ratio.high());
     double r = isBounded ? ratio.estimate() : 0;
@@ -190,7 +193,10 @@ final class GroupTotalOverPanes {
     return Arrays.asList(bounds);
   }
 
-  /** Raises the upper end of a bound over missing input, until it is either outside the target or has room for the worst case. */
+  /**
+   * Raises the upper end of a bound over missing input, until it is either outside the target or
+   * has room for the worst case.
+   */
   private Bound offTarget(Bound sum, double worstCase) {
     double leastHigh = sum.estimate() * (1 + UnreadInputBounds.leastArm(columns.query.target()));
     double high = Math.max(sum.high(), Math.min(leastHigh, sum.high() + worstCase));

@@ -39,7 +39,10 @@ final class HavingAndTopNSelector {
   }
 
   private record Ranked(
-      Selected selected, TopNSortPosition first, TopNSortPosition estimated, TopNSortPosition last) {}
+      Selected selected,
+      TopNSortPosition first,
+      TopNSortPosition estimated,
+      TopNSortPosition last) {}
 
   private final ComposedQuery composition;
 
@@ -55,7 +58,8 @@ final class HavingAndTopNSelector {
   List<Selected> select(List<Candidate> candidates, Optional<PostAggregateEvaluator> unseen) {
     List<Selected> passing = new ArrayList<>();
     for (Candidate candidate : candidates) {
-      PostAggregateEvaluator.Verdict verdict = candidate.row().test(composition.having(), ExactOrIntervalNumber.NULL);
+      PostAggregateEvaluator.Verdict verdict =
+          candidate.row().test(composition.having(), ExactOrIntervalNumber.NULL);
       if (verdict.possibly()) {
         boolean uncertain = !verdict.surely() || (selects() && !candidate.exists());
         passing.add(new Selected(candidate.row(), ExactOrIntervalNumber.NULL, uncertain));
@@ -83,11 +87,14 @@ final class HavingAndTopNSelector {
 
   /** Whether the query has a {@code HAVING} or a top-N. */
   boolean selects() {
-    return composition.top().isPresent() || !composition.having().equals(PostAggregateCondition.ALWAYS);
+    return composition.top().isPresent()
+        || !composition.having().equals(PostAggregateCondition.ALWAYS);
   }
 
   /**
-   * Whether a group that was never seen might deserve a row. A top-N can rule that out only if it has no {@code PARTITION BY}, since otherwise the group might be first in a partition of its own.
+   * Whether a group that was never seen might deserve a row. A top-N can rule that out only if it
+   * has no {@code PARTITION BY}, since otherwise the group might be first in a partition of its
+   * own.
    */
   boolean mayQualify(PostAggregateEvaluator unseen, List<Candidate> candidates) {
     if (!unseen.test(composition.having(), ExactOrIntervalNumber.NULL).possibly()) {
@@ -121,7 +128,9 @@ final class HavingAndTopNSelector {
   private List<TopN.SortKey> sortKeys() {
     Stream<TopN.SortKey> tieBreakers =
         composition.stated().groupBy().stream()
-            .map(field -> new TopN.SortKey(new PostAggregateExpression.GroupValue(field), false, true));
+            .map(
+                field ->
+                    new TopN.SortKey(new PostAggregateExpression.GroupValue(field), false, true));
     return Stream.concat(composition.top().orElseThrow().orderBy().stream(), tieBreakers).toList();
   }
 
@@ -143,7 +152,10 @@ final class HavingAndTopNSelector {
     return partitions.values();
   }
 
-  /** The rows of one partition that may be in the top N. A row's best rank counts the rows that surely precede it, and its worst rank those that may. */
+  /**
+   * The rows of one partition that may be in the top N. A row's best rank counts the rows that
+   * surely precede it, and its worst rank those that may.
+   */
   private List<Selected> first(
       List<Ranked> rows, Optional<TopNSortPosition> firstUnseen, boolean isExact) {
     int limit = composition.top().orElseThrow().limit();
@@ -177,7 +189,9 @@ final class HavingAndTopNSelector {
     return rows.map(end).sorted().toList();
   }
 
-  /** How many positions precede one. No two rows share a position, so there are no ties to count. */
+  /**
+   * How many positions precede one. No two rows share a position, so there are no ties to count.
+   */
   private static int countBefore(List<TopNSortPosition> sorted, TopNSortPosition position) {
     int found = Collections.binarySearch(sorted, position);
     return found >= 0 ? found : -found - 1;

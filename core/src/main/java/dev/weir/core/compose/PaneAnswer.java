@@ -27,7 +27,10 @@ final class PaneAnswer {
   /** By {@linkplain PaneColumns#wholeOf whole}, what a part without a row may have. */
   private final Map<List<String>, List<AbsentGroupAllowance>> ofParts = new LinkedHashMap<>();
 
-  /** By group and measure, the sum of the {@linkplain #spread spreads} of the group's rows. It is filled only if offsets were skipped and one window can hold several event-time slots. */
+  /**
+   * By group and measure, the sum of the {@linkplain #spread spreads} of the group's rows. It is
+   * filled only if offsets were skipped and one window can hold several event-time slots.
+   */
   private final Map<List<String>, double[]> spreads = new HashMap<>();
 
   PaneAnswer(PaneColumns columns, Result result, Result.Answer answer) {
@@ -56,7 +59,10 @@ final class PaneAnswer {
     }
   }
 
-  /** Allows for a group's missing events being in slots where it has no row. The widths of its rows' bounds already cover all that it may have in the missing input, so they serve as the amount. */
+  /**
+   * Allows for a group's missing events being in slots where it has no row. The widths of its rows'
+   * bounds already cover all that it may have in the missing input, so they serve as the amount.
+   */
   private void allowForOtherSlots() {
     for (Result.Row row : answer.rows()) {
       List<Bound> bounds = row.measures();
@@ -87,7 +93,9 @@ final class PaneAnswer {
   }
 
   /**
-   * The arm that a row's variance alone would give a sum, or NaN. A group's rows in several slots come from the same draw, so their errors may be perfectly correlated. Each arm is therefore enlarged, so that adding them in squares gives the plain sum of the original arms.
+   * The arm that a row's variance alone would give a sum, or NaN. A group's rows in several slots
+   * come from the same draw, so their errors may be perfectly correlated. Each arm is therefore
+   * enlarged, so that adding them in squares gives the plain sum of the original arms.
    */
   double armOfVariance(Result.Row row, int measure) {
     Bound bound = row.measures().get(measure);
@@ -97,7 +105,10 @@ final class PaneAnswer {
         : Math.sqrt(spread(bound) * ofGroup[measure]);
   }
 
-  /** The allowances that every whole starts with. Where the slot is part of the stratum, a whole that was seen in some slots may still have been missed altogether in others. */
+  /**
+   * The allowances that every whole starts with. Where the slot is part of the stratum, a whole
+   * that was seen in some slots may still have been missed altogether in others.
+   */
   private List<AbsentGroupAllowance> newAbsences() {
     return new ArrayList<>(columns.hasSlotInStratum() ? List.of(ofAnyGroup) : List.of());
   }
@@ -119,7 +130,9 @@ final class PaneAnswer {
   }
 
   /**
-   * How a measure's error is added over panes. That goes by the measure's own bound and not by the row's flag, since a MAX or a sum of zeros is always off target, and would turn the row's other measures into worst cases.
+   * How a measure's error is added over panes. That goes by the measure's own bound and not by the
+   * row's flag, since a MAX or a sum of zeros is always off target, and would turn the row's other
+   * measures into worst cases.
    */
   Kind kindOf(Result.Row row, int measure) {
     Bound bound = row.measures().get(measure);

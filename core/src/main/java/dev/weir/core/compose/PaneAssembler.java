@@ -15,7 +15,10 @@ import java.util.stream.IntStream;
  */
 final class PaneAssembler {
 
-  /** How long to wait for a pane's recount. By then the panes topic has deleted the pane that asked for it. */
+  /**
+   * How long to wait for a pane's recount. By then the panes topic has deleted the pane that asked
+   * for it.
+   */
   private static final long RECOUNT_PATIENCE_MS = 7 * 24 * 3_600_000L;
 
   private final int shards;

@@ -92,7 +92,8 @@ final class PaneColumns {
   }
 
   /**
-   * The <i>whole</i> that a group is a part of: its values of those {@code GROUP BY} fields that are stratum fields. A breakdown or an event-time slot divides a whole into parts.
+   * The <i>whole</i> that a group is a part of: its values of those {@code GROUP BY} fields that
+   * are stratum fields. A breakdown or an event-time slot divides a whole into parts.
    */
   List<String> wholeOf(List<String> group) {
     List<String> whole = new ArrayList<>();

@@ -44,7 +44,10 @@ final class PaneInputHistory {
     return columns.job.windowOf(composition.openMs(endMs));
   }
 
-  /** Whether runs must stay apart at a time, because a window opens or starts there, or one that ends at {@code fromEndMs} or later ends or closes there. */
+  /**
+   * Whether runs must stay apart at a time, because a window opens or starts there, or one that
+   * ends at {@code fromEndMs} or later ends or closes there.
+   */
   private boolean isBoundary(long timeMs, long fromEndMs) {
     long latenessMs = composition.closeMs(0);
     long earlinessMs = windows.startOf(windows.endAfter(0)) - firstPaneMs(windows.endAfter(0));
@@ -59,7 +62,10 @@ final class PaneInputHistory {
     return between(firstRunMs(endMs), composition.closeMs(endMs));
   }
 
-  /** The start of the run that holds a window's first pane. It is earlier than that pane only if the job's panes have changed in length. */
+  /**
+   * The start of the run that holds a window's first pane. It is earlier than that pane only if the
+   * job's panes have changed in length.
+   */
   private long firstRunMs(long endMs) {
     return Objects.requireNonNullElse(runs.floorKey(firstPaneMs(endMs)), firstPaneMs(endMs));
   }

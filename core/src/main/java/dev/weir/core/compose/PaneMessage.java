@@ -10,7 +10,10 @@ import dev.weir.core.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
 
-/** A {@link PaneResult} as it is sent through the panes topic, behind a header by which it can be ordered without parsing its rows. */
+/**
+ * A {@link PaneResult} as it is sent through the panes topic, behind a header by which it can be
+ * ordered without parsing its rows.
+ */
 public final class PaneMessage {
 
   private static final int VERSION = 1;
@@ -43,7 +46,10 @@ public final class PaneMessage {
     return new PaneMessage(versionMs, pane.result().windowMs(), Need.NONE, 0, pane.toBytes());
   }
 
-  /** Any sampled pane counts as degraded, since a window that holds it may be degraded even if the pane is not. */
+  /**
+   * Any sampled pane counts as degraded, since a window that holds it may be degraded even if the
+   * pane is not.
+   */
   private static Need needOf(Result result) {
     if (result.eventsMissing().orElse(1) > 0) {
       return Need.OPEN;
@@ -52,7 +58,8 @@ public final class PaneMessage {
   }
 
   /**
-   * A copy which states that the shard has already sent all of this version's panes before a time. That time is capped at this pane's start, since later panes may belong to another version.
+   * A copy which states that the shard has already sent all of this version's panes before a time.
+   * That time is capped at this pane's start, since later panes may belong to another version.
    */
   public PaneMessage settledBefore(long timeMs) {
     return new PaneMessage(versionMs, paneMs, need, Math.min(timeMs, paneMs), pane);

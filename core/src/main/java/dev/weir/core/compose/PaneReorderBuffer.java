@@ -66,7 +66,10 @@ final class PaneReorderBuffer {
     }
   }
 
-  /** The pane that is wanted next. It is empty if that has not come, or is of a version of the job that the composer has not yet heard of. */
+  /**
+   * The pane that is wanted next. It is empty if that has not come, or is of a version of the job
+   * that the composer has not yet heard of.
+   */
   Optional<PaneMessage> wanted() {
     return Optional.ofNullable(held.get(wantedMs))
         .map(Held::message)
@@ -84,7 +87,10 @@ final class PaneReorderBuffer {
     return held.containsKey(wantedMs) && bytes > mostBytes / 2;
   }
 
-  /** Sets the pane that is wanted next, and forgets earlier ones. If that pane may have been dropped for lack of room, it returns the offset from which to read again. */
+  /**
+   * Sets the pane that is wanted next, and forgets earlier ones. If that pane may have been dropped
+   * for lack of room, it returns the offset from which to read again.
+   */
   OptionalLong want(long versionMs, long paneMs) {
     wantedVersionMs = versionMs;
     settledBeforeMs.keySet().removeIf(earlier -> earlier < versionMs);

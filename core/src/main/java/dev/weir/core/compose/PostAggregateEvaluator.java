@@ -84,10 +84,15 @@ record PostAggregateEvaluator(
             BigDecimal.valueOf(Long.parseLong(units), job.fields().get(field).scale()));
   }
 
-  /** Evaluates a {@code CASE}. If its test rests on bounds the value is never exact, since a bound can be wrong. */
-  private ExactOrIntervalNumber choose(PostAggregateExpression.Case choice, ExactOrIntervalNumber rank) {
+  /**
+   * Evaluates a {@code CASE}. If its test rests on bounds the value is never exact, since a bound
+   * can be wrong.
+   */
+  private ExactOrIntervalNumber choose(
+      PostAggregateExpression.Case choice, ExactOrIntervalNumber rank) {
     Verdict verdict = test(choice.when(), rank);
-    ExactOrIntervalNumber chosen = value(verdict.probably() ? choice.then() : choice.otherwise(), rank);
+    ExactOrIntervalNumber chosen =
+        value(verdict.probably() ? choice.then() : choice.otherwise(), rank);
     boolean isDecided = verdict.surely() || !verdict.possibly();
     boolean isRankExact = rank.isExact();
     if (isDecided
@@ -123,7 +128,9 @@ record PostAggregateEvaluator(
   }
 
   private static Verdict compare(
-      ExactOrIntervalNumber left, PostAggregateCondition.Relation relation, ExactOrIntervalNumber right) {
+      ExactOrIntervalNumber left,
+      PostAggregateCondition.Relation relation,
+      ExactOrIntervalNumber right) {
     if (left.isNull() || right.isNull()) {
       return Verdict.of(false);
     }

@@ -41,7 +41,10 @@ final class QueryComposer {
   /** The end of the last pane that it will be given, once that has come. */
   private long untilMs = Long.MAX_VALUE;
 
-  /** The sum of all of the next hopping window but its last slide, worked out ahead of its close; or null. */
+  /**
+   * The sum of all of the next hopping window but its last slide, worked out ahead of its close; or
+   * null.
+   */
   private SliceTotals olderPart;
 
   QueryComposer(PaneColumns columns, int shards, long mostBytes, long sinceMs, long startedMs) {
@@ -62,7 +65,8 @@ final class QueryComposer {
   }
 
   /**
-   * Continues the query of the same name in the previous version. Whatever has changed, it publishes exactly the windows that end after the last one that the previous version closed.
+   * Continues the query of the same name in the previous version. Whatever has changed, it
+   * publishes exactly the windows that end after the last one that the previous version closed.
    */
   void succeed(QueryComposer before) {
     if (columns.meansTheSameAs(before.columns)) {
@@ -163,7 +167,10 @@ final class QueryComposer {
     return windows.kind() == WindowSpec.Kind.CUMULATE;
   }
 
-  /** Chooses the slices that are charged with a pane's allowance for absent groups. Each window that can take the pane's events holds exactly one of them, so it is charged once. */
+  /**
+   * Chooses the slices that are charged with a pane's allowance for absent groups. Each window that
+   * can take the pane's events holds exactly one of them, so it is charged once.
+   */
   private List<Long> oneSliceOfEachWindow(long paneMs) {
     if (composition.eventTime().isEmpty()) {
       return List.of(windows.sliceOf(paneMs));

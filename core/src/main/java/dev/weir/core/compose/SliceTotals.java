@@ -15,14 +15,21 @@ import java.util.Set;
 /**
  * The groups' totals for a stretch of a query's time.
  *
- * <p>It also keeps totals that stand for any group that it has not met, and that hold only the allowances for having missed one. There is such a total for each shard, one for a group whose shard is not known and, in a breakdown, one for the unseen parts of each {@linkplain PaneColumns#wholeOf whole}. A group that turns up later starts from a copy of the one that stood for it.
+ * <p>It also keeps totals that stand for any group that it has not met, and that hold only the
+ * allowances for having missed one. There is such a total for each shard, one for a group whose
+ * shard is not known and, in a breakdown, one for the unseen parts of each {@linkplain
+ * PaneColumns#wholeOf whole}. A group that turns up later starts from a copy of the one that stood
+ * for it.
  *
  * <p>Its size is limited by a count of bytes that is the same on every node, so that replay drops
  * the same groups. What it drops becomes a worst case for every group that it does not hold.
  */
 final class SliceTotals {
 
-  /** The limit on any one instance, since a window's rows take as much again while they are published. */
+  /**
+   * The limit on any one instance, since a window's rows take as much again while they are
+   * published.
+   */
   private static final long LARGEST_BYTES = 64 << 20;
 
   private static final int BYTES_PER_VALUE = 48;
@@ -97,7 +104,9 @@ final class SliceTotals {
     return columns.breakdown ? columns.wholeOf(group) : group;
   }
 
-  /** The starting total for a group that it does not hold. It does not yet allow for dropped rows. */
+  /**
+   * The starting total for a group that it does not hold. It does not yet allow for dropped rows.
+   */
   private GroupTotalOverPanes unmet(List<String> whole, int shard) {
     return otherParts.getOrDefault(whole, otherGroups[shard]).copy();
   }
@@ -145,7 +154,10 @@ final class SliceTotals {
     answer.allowForAbsent(null, otherGroups[anyShard]);
   }
 
-  /** Forgets which shard and whole each group belongs to, since a new version of the job may divide them differently. */
+  /**
+   * Forgets which shard and whole each group belongs to, since a new version of the job may divide
+   * them differently.
+   */
   void forgetShards() {
     otherParts.values().forEach(otherGroups[anyShard]::add);
     otherParts.clear();
@@ -205,7 +217,8 @@ final class SliceTotals {
   }
 
   /**
-   * The totals of some slices, which it leaves as they are. It sums each half and then adds the two, which is quicker because every addition visits all the groups of both sides.
+   * The totals of some slices, which it leaves as they are. It sums each half and then adds the
+   * two, which is quicker because every addition visits all the groups of both sides.
    */
   static SliceTotals sum(PaneColumns columns, int shards, List<SliceTotals> slices) {
 

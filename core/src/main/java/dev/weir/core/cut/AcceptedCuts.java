@@ -6,8 +6,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The cuts that hold: for each partition and boundary, the first that any node proposed. They are a pure function of the cuts topic, so every node has the same ones.
- * Immutable, and bounded: a partition's oldest cuts are forgotten first.
+ * The cuts that hold: for each partition and boundary, the first that any node proposed. They are a
+ * pure function of the cuts topic, so every node has the same ones. Immutable, and bounded: a
+ * partition's oldest cuts are forgotten first.
  *
  * @param mostEntries how many entries all partitions may hold together
  * @param topicId the topic that the offsets are of; empty before the first cut
@@ -49,7 +50,8 @@ public record AcceptedCuts(
         writer = cut.node();
       }
     }
-    WindowBoundaryCut.End nothing = new WindowBoundaryCut.End(0, 0, EventBatch.UNKNOWN_EPOCH, false);
+    WindowBoundaryCut.End nothing =
+        new WindowBoundaryCut.End(0, 0, EventBatch.UNKNOWN_EPOCH, false);
     return new AcceptedCuts(
         mostEntries,
         topicId,
@@ -64,7 +66,9 @@ public record AcceptedCuts(
     return Math.max(FEWEST_ENTRIES_EACH, mostEntries / Math.max(1, partitionCount));
   }
 
-  /** These cuts, or a fresh start at offset 0 if the input has been created again with another id. */
+  /**
+   * These cuts, or a fresh start at offset 0 if the input has been created again with another id.
+   */
   public AcceptedCuts ofTopic(String id) {
     if (id.equals(topicId)) {
       return this;

@@ -35,7 +35,8 @@ public final class BoundaryOffsetSearch {
   }
 
   /**
-   * The first offset, from a given one on, that seems to have arrived at or after a boundary. Every later boundary up to the returned timestamp has the same answer, and so needs no search.
+   * The first offset, from a given one on, that seems to have arrived at or after a boundary. Every
+   * later boundary up to the returned timestamp has the same answer, and so needs no search.
    *
    * @param hint what the broker's search found, or null if no record is stamped so late
    */

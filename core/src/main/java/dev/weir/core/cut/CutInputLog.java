@@ -1,7 +1,7 @@
 package dev.weir.core.cut;
 
-import dev.weir.core.cut.UntimedInputLog.Extent;
 import dev.weir.core.cut.PartitionCuts.Stretch;
+import dev.weir.core.cut.UntimedInputLog.Extent;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
@@ -18,7 +18,10 @@ import java.util.function.Consumer;
  * split at the cuts and given a time inside their window. At a cut, a batch of no offsets has the
  * boundary's time, which closes windows in an idle partition as a later record would.
  *
- * <p>A reader cannot wait for a window's cut before it reads the window. An offset that was already readable well before a boundary must lie before that boundary's cut. So such offsets are handed over at once, and later ones are held back until the cut is known. If a clock was so wrong that this fails, {@link #recordedOffset} shows it, and the window is flagged.
+ * <p>A reader cannot wait for a window's cut before it reads the window. An offset that was already
+ * readable well before a boundary must lie before that boundary's cut. So such offsets are handed
+ * over at once, and later ones are held back until the cut is known. If a clock was so wrong that
+ * this fails, {@link #recordedOffset} shows it, and the window is flagged.
  *
  * <p>One thread owns an instance.
  */
@@ -45,7 +48,9 @@ public final class CutInputLog implements InputLog {
   }
 
   /**
-   * The leader's epoch is the latest that has been heard of. A reader assumes that no offset which it skips has a later epoch, and its next fetch has the broker check that. The last cut's epoch would not do, since a newer leader may have written those offsets.
+   * The leader's epoch is the latest that has been heard of. A reader assumes that no offset which
+   * it skips has a later epoch, and its next fetch has the broker check that. The last cut's epoch
+   * would not do, since a newer leader may have written those offsets.
    */
   @Override
   public Optional<Leader> leaderOf(int partition) {
@@ -121,7 +126,9 @@ public final class CutInputLog implements InputLog {
         : new Sighting(boundaryMs, cuts.lastOffset(), 0);
   }
 
-  /** Notes that the partition has been seen to reach an offset, if the next cut is still well ahead. */
+  /**
+   * Notes that the partition has been seen to reach an offset, if the next cut is still well ahead.
+   */
   private Sighting saw(int partition, PartitionCuts cuts, long end) {
     Sighting known = sighting(partition, cuts);
     if (end > known.end() && isWellBeforeCut(cuts)) {
@@ -182,7 +189,9 @@ public final class CutInputLog implements InputLog {
     search(connection.broker(), cut, handler);
   }
 
-  /** The cuts are read before the log's end is, so an end that lies before a cut proves truncation. */
+  /**
+   * The cuts are read before the log's end is, so an end that lies before a cut proves truncation.
+   */
   @Override
   public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
     AcceptedCuts accepted = log.cuts();

@@ -43,7 +43,8 @@ public record CutSchedule(long firstWindowMs, LongUnaryOperator paneLengthAt) {
   }
 
   /**
-   * From this time on, a reader no longer assumes that newly seen offsets lie before a boundary. The margin allows for its clock to differ from that of the node which cuts.
+   * From this time on, a reader no longer assumes that newly seen offsets lie before a boundary.
+   * The margin allows for its clock to differ from that of the node which cuts.
    */
   public long guardFromMs(long boundaryMs) {
     return boundaryMs - Math.min(LONGEST_GUARD_MS, paneLengthAt.applyAsLong(boundaryMs - 1) / 10);

@@ -16,7 +16,8 @@ public final class PartitionCuts {
   static final PartitionCuts NONE = new PartitionCuts(new Entry[0], 0, null);
 
   /**
-   * The offset at every boundary later than the previous entry's, up to and including {@code untilMs}.
+   * The offset at every boundary later than the previous entry's, up to and including {@code
+   * untilMs}.
    *
    * @param followsLoss whether records or cuts were lost since the previous entry
    */
@@ -27,7 +28,8 @@ public final class PartitionCuts {
    * The offsets [from, to) that arrived in the window that starts at {@code windowMs}.
    *
    * @param to {@link Long#MAX_VALUE} if the window has not been cut off yet
-   * @param leaderEpoch the latest that its records can have. A record with a later epoch has replaced one that the log lost.
+   * @param leaderEpoch the latest that its records can have. A record with a later epoch has
+   *     replaced one that the log lost.
    * @param isLost whether the offsets may be those of several windows, or of none
    */
   record Stretch(long windowMs, long from, long to, int leaderEpoch, boolean isLost) {}

@@ -77,7 +77,10 @@ public final class CompiledJob {
     for (int channel = 0; channel < channels(); channel++) {
       terms.add(new Term(channel, Condition.ALWAYS, channel == 0));
     }
-    outputs = job.queries().stream().map(query -> compile(PositiveOrNegativePart.split(job, query))).toList();
+    outputs =
+        job.queries().stream()
+            .map(query -> compile(PositiveOrNegativePart.split(job, query)))
+            .toList();
     shardFields =
         job.keyFields().stream()
             .filter(field -> job.queries().stream().allMatch(q -> q.groupBy().contains(field)))

@@ -54,7 +54,12 @@ public record ComposedQuery(
                         stated.measures().get(i).absoluteTarget()))
             .toList();
     return new ComposedQuery(
-        stated, windows, Optional.empty(), columns, PostAggregateCondition.ALWAYS, Optional.empty());
+        stated,
+        windows,
+        Optional.empty(),
+        columns,
+        PostAggregateCondition.ALWAYS,
+        Optional.empty());
   }
 
   /**
@@ -117,7 +122,10 @@ public record ComposedQuery(
     return Stream.concat(aggregates, ratios).distinct().toList();
   }
 
-  /** The most aggregates that one column reads. Its bound holds when all of theirs do, so its allowed miss rate is divided among them (Bonferroni). */
+  /**
+   * The most aggregates that one column reads. Its bound holds when all of theirs do, so its
+   * allowed miss rate is divided among them (Bonferroni).
+   */
   private long mostBoundsInAColumn() {
     return columns.stream()
         .map(column -> column.value().measures().mapToObj(stated.measures()::get))
@@ -141,7 +149,8 @@ public record ComposedQuery(
 
   /**
    * How long before the pane in which it is started a job's first pane is, so that the windows
-   * which are open at its start are whole. Every window that ends after that start is published. Any that opened even before the first pane is flagged as missing input.
+   * which are open at its start are whole. Every window that ends after that start is published.
+   * Any that opened even before the first pane is flagged as missing input.
    */
   public static long leadInMs(Job job) {
     long paneMs = job.windowLengthMs();

@@ -48,7 +48,8 @@ public sealed interface PostAggregateCondition {
   }
 
   /** IS NOT NULL or, negated, IS NULL. */
-  record Present(PostAggregateExpression operand, boolean negated) implements PostAggregateCondition {
+  record Present(PostAggregateExpression operand, boolean negated)
+      implements PostAggregateCondition {
     @Override
     public IntStream measures() {
       return operand.measures();

@@ -57,7 +57,8 @@ public sealed interface PostAggregateExpression {
   }
 
   /** {@code ROUND}, {@code FLOOR}, {@code CEIL}, {@code TRUNCATE} or a {@code CAST}. */
-  record Round(PostAggregateExpression operand, int digits, RoundingMode mode) implements PostAggregateExpression {
+  record Round(PostAggregateExpression operand, int digits, RoundingMode mode)
+      implements PostAggregateExpression {
     @Override
     public IntStream measures() {
       return operand.measures();
@@ -73,7 +74,8 @@ public sealed interface PostAggregateExpression {
   }
 
   /** {@code CASE WHEN}, and so also {@code COALESCE}, {@code NULLIF} and {@code ABS}. */
-  record Case(PostAggregateCondition when, PostAggregateExpression then, PostAggregateExpression otherwise)
+  record Case(
+      PostAggregateCondition when, PostAggregateExpression then, PostAggregateExpression otherwise)
       implements PostAggregateExpression {
     @Override
     public IntStream measures() {

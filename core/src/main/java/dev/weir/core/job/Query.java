@@ -69,7 +69,9 @@ public record Query(
   /** Whether HAVING or a top-N may leave a group that has events without a row. */
   public boolean isSelective() {
     return ranking().isPresent()
-        || composition.filter(whole -> !whole.having().equals(PostAggregateCondition.ALWAYS)).isPresent();
+        || composition
+            .filter(whole -> !whole.having().equals(PostAggregateCondition.ALWAYS))
+            .isPresent();
   }
 
   /** Its top-N, unless that is a bare ORDER BY, which neither drops a row nor numbers one. */

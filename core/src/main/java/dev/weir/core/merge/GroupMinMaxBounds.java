@@ -28,7 +28,8 @@ final class GroupMinMaxBounds {
   private Map<List<String>, Long> seen;
   private OptionalLong perhaps;
 
-  GroupMinMaxBounds(CompiledJob compiled, CompiledJob.Output output, Measure measure, WindowSums sums) {
+  GroupMinMaxBounds(
+      CompiledJob compiled, CompiledJob.Output output, Measure measure, WindowSums sums) {
     this.compiled = compiled;
     this.measure = measure;
     CompiledJob.Extreme extreme = compiled.extremeOf(output.query(), measure.numerator());

@@ -39,7 +39,12 @@ public final class ResultBuilder {
    * @param extremes null unless it is a MIN or a MAX
    */
   private record Formula(
-      int measure, int top, int values, int bottom, RationalFactor scale, GroupMinMaxBounds extremes) {}
+      int measure,
+      int top,
+      int values,
+      int bottom,
+      RationalFactor scale,
+      GroupMinMaxBounds extremes) {}
 
   private final CompiledJob compiled;
   private final CompiledJob.Output output;

@@ -5,7 +5,8 @@ import java.util.Optional;
 import java.util.regex.Pattern;
 
 /**
- * Where the next owner of a partition starts. The window's earlier offsets are all in partials that the log has acknowledged, so the next owner's partials adjoin those without overlapping them.
+ * Where the next owner of a partition starts. The window's earlier offsets are all in partials that
+ * the log has acknowledged, so the next owner's partials adjoin those without overlapping them.
  *
  * @param offset {@link #UNLOCATED} if the window's first offset must be looked up
  * @param opens whether the offset is the window's first

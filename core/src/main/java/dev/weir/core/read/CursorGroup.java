@@ -14,7 +14,9 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
- * Cursors that share one {@link LoadShedder} and report together, in one partial for each window. So the work of closing a window grows with the number of readers times the number of groups, and not with the number of partitions.
+ * Cursors that share one {@link LoadShedder} and report together, in one partial for each window.
+ * So the work of closing a window grows with the number of readers times the number of groups, and
+ * not with the number of partitions.
  *
  * <p>A partial is sent when the last cursor closes its window, at a fixed time after the close
  * whatever it holds, and every few seconds in between. Each one is also a checkpoint, so more of
@@ -92,7 +94,10 @@ public final class CursorGroup {
     members.add(cursor);
   }
 
-  /** Removes the cursors that pass a test, and returns them. It first sends all that has been read, unless those cursors have nothing left to report. */
+  /**
+   * Removes the cursors that pass a test, and returns them. It first sends all that has been read,
+   * unless those cursors have nothing left to report.
+   */
   List<PartitionCursor> remove(Predicate<PartitionCursor> goes) {
     List<PartitionCursor> going = cursors.stream().filter(goes).toList();
     if (going.stream().anyMatch(cursor -> !cursor.isSpent())) {
@@ -275,7 +280,8 @@ public final class CursorGroup {
   }
 
   /**
-   * Sends the partials of the windows that have closed. It sends the others too if they were only waiting for the open circular samples to end.
+   * Sends the partials of the windows that have closed. It sends the others too if they were only
+   * waiting for the open circular samples to end.
    */
   public void sendDue(long nowMs) {
     partials.sendClosed();
@@ -287,7 +293,10 @@ public final class CursorGroup {
     }
   }
 
-  /** Whether the wait for the open circular samples to end is over. That wait lasts up to two rounds, or five for a sample that has barely begun. */
+  /**
+   * Whether the wait for the open circular samples to end is over. That wait lasts up to two
+   * rounds, or five for a sample that has barely begun.
+   */
   private boolean isDrained(long nowMs) {
     if (drainingSinceMs == NEVER) {
       return false;
@@ -305,7 +314,8 @@ public final class CursorGroup {
   }
 
   /**
-   * Runs an action once the open circular samples have ended, since cutting one short would leave its range thinly sampled.
+   * Runs an action once the open circular samples have ended, since cutting one short would leave
+   * its range thinly sampled.
    */
   void whenDrained(Runnable action) {
     awaitingDrain.add(action);
@@ -346,7 +356,10 @@ public final class CursorGroup {
   }
 
   /**
-   * Whether to send partials before their window has closed. Periods are aligned to the clock, so that reader threads send together and share requests. It also sends when a partition's leader falls silent, because that broker may come back without some of what was read. Only a partial could then show a later recount how far the window had reached.
+   * Whether to send partials before their window has closed. Periods are aligned to the clock, so
+   * that reader threads send together and share requests. It also sends when a partition's leader
+   * falls silent, because that broker may come back without some of what was read. Only a partial
+   * could then show a later recount how far the window had reached.
    */
   private boolean isCheckpointDue(long nowMs) {
     boolean isPeriodOver = nowMs / periodMs != tickedMs / periodMs;
@@ -371,7 +384,10 @@ public final class CursorGroup {
     return ready.stream().anyMatch(cursor -> cursor.windowEndMs() <= nowMs + Reader.TICK_MS);
   }
 
-  /** Tells mergers to keep waiting while a reader that never sheds is held up by an open transaction. */
+  /**
+   * Tells mergers to keep waiting while a reader that never sheds is held up by an open
+   * transaction.
+   */
   private void remindIfStuck(Collection<PartitionCursor> waiting, long nowMs) {
     for (PartitionCursor cursor : waiting) {
       boolean isStuck = cursor.isLocated() && cursor.backlog() == 0 && !isSilent(cursor, nowMs);

@@ -14,12 +14,15 @@ import java.util.stream.IntStream;
  * time. It is the whole of Weir's load shedder.
  *
  * <p>Cursors take turns, and a round of turns is about as much work as the reader has lately done
- * in a fifth of a second. At each turn a cursor's keep probability is a ratio: the offsets that it can still read before its window is due, divided by the offsets that are left of that window. Its speed is measured by the clock and for each cursor, so a slow CPU, broker or link and a pause all
+ * in a fifth of a second. At each turn a cursor's keep probability is a ratio: the offsets that it
+ * can still read before its window is due, divided by the offsets that are left of that window. Its
+ * speed is measured by the clock and for each cursor, so a slow CPU, broker or link and a pause all
  * have the same effect, and only on the partitions that they touch. A wrong guess is put right at
  * the next turn, and the last turn takes whatever is left.
  *
- * <p>An estimate's variance grows with the mean of 1/p, where p is the keep probability. So a steady p gives far narrower bounds than one that swings about the same mean. Rates and speeds are averaged over seconds for
- * that reason. {@code journal/level-keep.md} has the measurements.
+ * <p>An estimate's variance grows with the mean of 1/p, where p is the keep probability. So a
+ * steady p gives far narrower bounds than one that swings about the same mean. Rates and speeds are
+ * averaged over seconds for that reason. {@code journal/level-keep.md} has the measurements.
  *
  * <p>Before it skips any offset, a reader that is short of CPU stops decoding every event.
  */
@@ -61,11 +64,16 @@ final class LoadShedder {
   /** The share of the lag allowed at a close that a reader in a lasting overload aims at. */
   private static final double USUAL_LAG = 0.33;
 
-  /** The fewest record batches that a turn reads, since each turn also fetches about a batch and a half that it does not use. */
+  /**
+   * The fewest record batches that a turn reads, since each turn also fetches about a batch and a
+   * half that it does not use.
+   */
   private static final double LEAST_BATCHES = 2;
 
   /**
-   * The same limit for a job that decodes every event that it reads. Fetching is then a small part of the cost, and decoding a whole batch of each partition could take a starved reader past the cutoff.
+   * The same limit for a job that decodes every event that it reads. Fetching is then a small part
+   * of the cost, and decoding a whole batch of each partition could take a starved reader past the
+   * cutoff.
    */
   private static final double LEAST_BATCHES_IF_DECODED = 0.25;
 
@@ -111,7 +119,10 @@ final class LoadShedder {
     return skippedMs > timeMs;
   }
 
-  /** Whether one cursor has skipped lately. One that skipped only a little of the last window does not count, so that it tries to read the next in full. */
+  /**
+   * Whether one cursor has skipped lately. One that skipped only a little of the last window does
+   * not count, so that it tries to read the next in full.
+   */
   private boolean isSkipping(PartitionCursor cursor, long nowMs) {
     double perWindow = cursor.eventsPerSecond() * (double) schedule.windowLengthMs() / 1e3;
     return nowMs - cursor.timeShare.skippedMs < 10 * schedule.roundMs()
@@ -155,10 +166,11 @@ final class LoadShedder {
   }
 
   /**
-   * Divides the reader's speed among partitions with hashed keys, in three steps. Every partition gets a floor. Then the ordinary ones, which
-   * hold most of the groups, are raised together until they are read in full. What is left goes to
-   * the lightest of the heavy ones. Those that have begun to skip count as heavier, so that two of
-   * about the same rate do not swap places and both end up sampled.
+   * Divides the reader's speed among partitions with hashed keys, in three steps. Every partition
+   * gets a floor. Then the ordinary ones, which hold most of the groups, are raised together until
+   * they are read in full. What is left goes to the lightest of the heavy ones. Those that have
+   * begun to skip count as heavier, so that two of about the same rate do not swap places and both
+   * end up sampled.
    */
   private void favourLight(List<PartitionCursor> ready, double[] needs, double speed, long nowMs) {
     ToDoubleFunction<Integer> weight = i -> needs[i] * (isSkipping(ready.get(i), nowMs) ? 1.2 : 1);
@@ -264,7 +276,10 @@ final class LoadShedder {
   }
 
   /**
-   * The keep probability below which a cursor skips. The first skip of a window costs every group its exact counts, while lag costs nothing until the close. So a cursor with little lag skips only if it is far too slow, and the limit rises as its lag nears the most that it could still make good.
+   * The keep probability below which a cursor skips. The first skip of a window costs every group
+   * its exact counts, while lag costs nothing until the close. So a cursor with little lag skips
+   * only if it is far too slow, and the limit rises as its lag nears the most that it could still
+   * make good.
    */
   private double skipsBelow(PartitionCursor cursor, long nowMs) {
     if (fixedDueMs != null || isSkipping(cursor, nowMs)) {
@@ -279,7 +294,9 @@ final class LoadShedder {
   }
 
   /**
-   * Whether a cursor may wait for more input, so that its next range is longer. A circular sample fetches about a batch and a half that it does not use, so a very short one is not worth its cost.
+   * Whether a cursor may wait for more input, so that its next range is longer. A circular sample
+   * fetches about a batch and a half that it does not use, so a very short one is not worth its
+   * cost.
    */
   private boolean mayAwaitMorePassable(PartitionCursor cursor, long nowMs) {
     return cursor.expectsMorePassable()
@@ -288,7 +305,9 @@ final class LoadShedder {
   }
 
   /**
-   * A cursor's keep probability: the share of the rest of its window that it can read in time, allowing for the speed that it will gain as reservoirs fill. For a cursor that is already skipping, it is lowered further if need be, to keep the backlog short.
+   * A cursor's keep probability: the share of the rest of its window that it can read in time,
+   * allowing for the speed that it will gain as reservoirs fill. For a cursor that is already
+   * skipping, it is lowered further if need be, to keep the backlog short.
    */
   private double keep(PartitionCursor cursor, double quota, long nowMs) {
     // The prior is heavier for a cursor that is not skipping, so one slow round cannot start it.
@@ -341,7 +360,10 @@ final class LoadShedder {
         + (double) (nowMs - cursor.growth.heardMs());
   }
 
-  /** Each round has a fixed cost, which in shorter rounds would use up a small node's time just before a close. */
+  /**
+   * Each round has a fixed cost, which in shorter rounds would use up a small node's time just
+   * before a close.
+   */
   private double shortestRoundMs() {
     return schedule.roundMs() / 2.0;
   }

@@ -32,13 +32,18 @@ final class OpenPartials {
     double level(long windowMs, long eventsRead);
   }
 
-  /** A partial is ended early if a new one's reservoirs would start at this many times its level. */
+  /**
+   * A partial is ended early if a new one's reservoirs would start at this many times its level.
+   */
   private static final double WORTH_A_NEW_PARTIAL = 1.25;
 
   /** Limits the open windows, since each may hold a table of all strata. */
   private static final int MOST_WINDOWS = 4;
 
-  /** A partial is worth sending once it has this many events for each stratum, since sending and merging a stratum costs about as much as reading a few events. */
+  /**
+   * A partial is worth sending once it has this many events for each stratum, since sending and
+   * merging a stratum costs about as much as reading a few events.
+   */
   private static final int EVENTS_WORTH_A_STRATUM = 300;
 
   // The most blocks into which a window's sampled ranges are grouped. More give narrower bounds,

@@ -272,8 +272,8 @@ public final class PartitionCursor {
   }
 
   /**
-   * Takes the result of the leader's search for a window's end. The offsets before that end may be skipped
-   * without being fetched.
+   * Takes the result of the leader's search for a window's end. The offsets before that end may be
+   * skipped without being fetched.
    *
    * @param until the first offset stamped at or after the end, or the visible end if there is none
    * @param isProof whether the record that was found may close the window without being fetched
@@ -409,7 +409,10 @@ public final class PartitionCursor {
   }
 
   /**
-   * Closes windows without a batch, given proof that nothing from {@code offset} on is stamped before {@code clockMs}. In an idle partition the log's end is such an offset, provided that the broker's clock had passed that time before it reported the end, and that it was the leader throughout.
+   * Closes windows without a batch, given proof that nothing from {@code offset} on is stamped
+   * before {@code clockMs}. In an idle partition the log's end is such an offset, provided that the
+   * broker's clock had passed that time before it reported the end, and that it was the leader
+   * throughout.
    */
   public void provenEnd(long offset, long clockMs) {
     while (position == offset && circularSample == null && windowEndMs() <= clockMs && !isDone()) {
@@ -496,7 +499,9 @@ public final class PartitionCursor {
   }
 
   /**
-   * Notes that everything before the current span has been sent. If input may have been lost, or the window's first offset is not proven, the checkpoint is the window's start, so that the next owner finds that out for itself.
+   * Notes that everything before the current span has been sent. If input may have been lost, or
+   * the window's first offset is not proven, the checkpoint is the window's start, so that the next
+   * owner finds that out for itself.
    */
   void markReported() {
     reported =

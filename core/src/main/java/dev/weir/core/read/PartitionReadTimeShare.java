@@ -55,7 +55,10 @@ final class PartitionReadTimeShare {
     skippedWindowMs = windowMs;
   }
 
-  /** Whether it has skipped any offset of this window, or more than {@code offsetsOfEarlier} in the last window in which it skipped. */
+  /**
+   * Whether it has skipped any offset of this window, or more than {@code offsetsOfEarlier} in the
+   * last window in which it skipped.
+   */
   boolean hasSkipped(long windowMs, double offsetsOfEarlier) {
     return windowMs == skippedWindowMs || (double) skippedInWindow > offsetsOfEarlier;
   }

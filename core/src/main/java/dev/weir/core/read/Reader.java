@@ -19,11 +19,11 @@ import java.util.function.Predicate;
  * Reads some partitions, and finishes each window by the clock. It is handed the time and does no
  * I/O, so the same code runs on Kafka and in the simulator. One thread owns an instance.
  *
- * <p>It has three {@link CursorGroup}s. The <i>live</i> one has a cursor for each
- * partition. When such a cursor's window can no longer be on time, it joins the <i>late</i> cursor
- * group, which gets whatever time is spare, and a new live cursor starts at the present. So a
- * backlog never makes a live window late. The <i>rescue</i> cursor group finishes one window for
- * readers that have gone silent.
+ * <p>It has three {@link CursorGroup}s. The <i>live</i> one has a cursor for each partition. When
+ * such a cursor's window can no longer be on time, it joins the <i>late</i> cursor group, which
+ * gets whatever time is spare, and a new live cursor starts at the present. So a backlog never
+ * makes a live window late. The <i>rescue</i> cursor group finishes one window for readers that
+ * have gone silent.
  */
 public final class Reader {
 
@@ -85,10 +85,15 @@ public final class Reader {
   /** Late cursors stay this close to the oldest unpublished window, to spare mergers' memory. */
   private static final int LATE_WINDOWS_AHEAD = 30;
 
-  /** The most spans that are read past an open transaction, since each costs a partial. Any others are left missing. */
+  /**
+   * The most spans that are read past an open transaction, since each costs a partial. Any others
+   * are left missing.
+   */
   private static final int MOST_SPANS_PAST = 50;
 
-  /** The wait before a stuck window is read again. Mergers wait much longer for a window with a gap. */
+  /**
+   * The wait before a stuck window is read again. Mergers wait much longer for a window with a gap.
+   */
   private static final long REREAD_AFTER_MS = 6000;
 
   private final Setup setup;
@@ -211,7 +216,8 @@ public final class Reader {
   }
 
   /**
-   * Makes it wait until just after a window has begun, when the job changes there. That leaves the CPU to the previous version's reader while it finishes its last window.
+   * Makes it wait until just after a window has begun, when the job changes there. That leaves the
+   * CPU to the previous version's reader while it finishes its last window.
    */
   public void beginAt(long windowMs) {
     beginMs = windowMs + Math.min(schedule.readerLagMs(), schedule.windowLengthMs() / 20);
@@ -295,7 +301,10 @@ public final class Reader {
     allowForLateWindow(nowMs);
   }
 
-  /** Sets when the oldest late window is due. It gets four fifths of a window's length, and that time starts again if no batch has come for a while. */
+  /**
+   * Sets when the oldest late window is due. It gets four fifths of a window's length, and that
+   * time starts again if no batch has come for a while.
+   */
   private void allowForLateWindow(long nowMs) {
     long oldestMs =
         late.ready().stream().mapToLong(PartitionCursor::windowMs).min().orElse(lateWindowMs);
@@ -323,7 +332,9 @@ public final class Reader {
   }
 
   /**
-   * Whether a cursor should wait until the previous window is published. An overloaded reader would take half of the core that it shares with the publisher. Waiting costs it nothing, since the core has the same work to do in either order.
+   * Whether a cursor should wait until the previous window is published. An overloaded reader would
+   * take half of the core that it shares with the publisher. Waiting costs it nothing, since the
+   * core has the same work to do in either order.
    */
   private boolean givesWay(PartitionCursor cursor, long nowMs) {
     return sharesCoreWithPublisher
@@ -331,7 +342,10 @@ public final class Reader {
         && isOtherWindowClosing(cursor, nowMs);
   }
 
-  /** Whether a cursor whose window is still open has waited long enough to {@link #readPast} an open transaction. */
+  /**
+   * Whether a cursor whose window is still open has waited long enough to {@link #readPast} an open
+   * transaction.
+   */
   public boolean mayReadPast(PartitionCursor cursor, long nowMs) {
     return !setup.keepsOrder()
         && !cursor.suspectsLoss()

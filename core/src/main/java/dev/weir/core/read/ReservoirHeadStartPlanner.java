@@ -4,8 +4,9 @@ import java.util.function.DoubleUnaryOperator;
 
 /**
  * Chooses the head start of an overloaded reader's {@linkplain dev.weir.core.sample.PpsReservoir
- * reservoirs}: the number of the window's events that they assume to have come already, which raises their thresholds. That is how a reader
- * saves decodes before it skips any offset, since skipping costs every group its exact counts.
+ * reservoirs}: the number of the window's events that they assume to have come already, which
+ * raises their thresholds. That is how a reader saves decodes before it skips any offset, since
+ * skipping costs every group its exact counts.
  *
  * <p>Call the events that have been read, or are assumed, the <i>level</i>. Thresholds rise with
  * the level, so the share of events that is decoded is about C/level, where C is measured. The
@@ -84,7 +85,10 @@ final class ReservoirHeadStartPlanner {
             MOST * allRead);
   }
 
-  /** The expected decodes among {@code more} further events. Each is decoded with probability C/level, and the level stays at the assumed one until the events read have passed it. */
+  /**
+   * The expected decodes among {@code more} further events. Each is decoded with probability
+   * C/level, and the level stays at the assumed one until the events read have passed it.
+   */
   private double decodes(double read, double more, double assumed) {
     double capacity = throughput.reservoirCapacity();
     double from = Math.max(Math.max(1, capacity), Math.max(read, assumed));

@@ -21,7 +21,10 @@ final class ScannerPool implements SampleAllocation {
   /** A reservoir decodes about this many times its capacity in a window. */
   private static final double DECODES_PER_CAPACITY = 4;
 
-  /** With no plan, a reservoir's capacity is guessed as if no other reader had any of its stratum. It may be cut to this share of that guess. */
+  /**
+   * With no plan, a reservoir's capacity is guessed as if no other reader had any of its stratum.
+   * It may be cut to this share of that guess.
+   */
   private static final double LEAST_OF_A_GUESS = 0.1;
 
   final ThroughputEstimator throughput = new ThroughputEstimator();

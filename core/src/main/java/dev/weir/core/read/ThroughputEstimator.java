@@ -8,7 +8,8 @@ import dev.weir.core.control.ExponentialDecay;
  *
  * <p>The one cause that it does tell apart is decoding. A reader that samples decodes nearly every
  * event while its reservoirs fill, at the start of each window, and few after that. So work is
- * counted in scans, and a regression of time on the share decoded says how many scans a decode costs.
+ * counted in scans, and a regression of time on the share decoded says how many scans a decode
+ * costs.
  */
 final class ThroughputEstimator {
 
@@ -138,7 +139,8 @@ final class ThroughputEstimator {
   }
 
   /**
-   * The speed that it can expect over the rest of a window. A full reservoir's keep probability falls as 1/n after n events, and the speed is taken at its mean over the time that is left.
+   * The speed that it can expect over the rest of a window. A full reservoir's keep probability
+   * falls as 1/n after n events, and the speed is taken at its mean over the time that is left.
    *
    * @param elapsedShare how much of the window has been read
    */

@@ -3,9 +3,9 @@ package dev.weir.core.signed;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.PositiveOrNegativePart;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
-import dev.weir.core.job.PositiveOrNegativePart;
 import dev.weir.core.merge.Result;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -18,7 +18,8 @@ import java.util.Set;
 
 /**
  * An answer to a query as the job states it, in which each signed sum is put together again from
- * its {@linkplain PositiveOrNegativePart parts}. A difference's bound holds whenever both parts' bounds do.
+ * its {@linkplain PositiveOrNegativePart parts}. A difference's bound holds whenever both parts'
+ * bounds do.
  *
  * @param leastUnlisted by signed sum, the least that the groups without a row can add up to
  */

@@ -44,9 +44,12 @@ class ExactOrIntervalNumberTest {
       int truth = random.nextInt(-6, 7);
       double high = random.nextInt(10) == 0 ? Double.POSITIVE_INFINITY : truth + random.nextInt(3);
       Bound bound = new Bound(truth, truth - random.nextInt(3), high);
-      return new Known(ExactOrIntervalNumber.of(Bound.exact(truth), false), ExactOrIntervalNumber.of(bound, false));
+      return new Known(
+          ExactOrIntervalNumber.of(Bound.exact(truth), false),
+          ExactOrIntervalNumber.of(bound, false));
     }
-    BinaryOperator<ExactOrIntervalNumber> operation = OPERATIONS.get(random.nextInt(OPERATIONS.size()));
+    BinaryOperator<ExactOrIntervalNumber> operation =
+        OPERATIONS.get(random.nextInt(OPERATIONS.size()));
     Known one = expression(depth - 1);
     Known other = expression(depth - 1);
     return new Known(
@@ -56,7 +59,8 @@ class ExactOrIntervalNumberTest {
   @Test
   void exactValuesAreRoundedOnlyOnce() {
     ExactOrIntervalNumber sum =
-        ExactOrIntervalNumber.of(new BigDecimal("0.1")).plus(ExactOrIntervalNumber.of(new BigDecimal("0.2")));
+        ExactOrIntervalNumber.of(new BigDecimal("0.1"))
+            .plus(ExactOrIntervalNumber.of(new BigDecimal("0.2")));
 
     assertThat(sum.toBound()).isEqualTo(Bound.exact(0.3));
   }

@@ -12,7 +12,8 @@ class AcceptedCutsTest {
 
   @Test
   void theFirstWriterWinsInEachPartition() {
-    WindowBoundaryCut onlyFirst = Cuts.of(1, false, "topic", 2, List.of(new WindowBoundaryCut.End(0, 10, 0, false)));
+    WindowBoundaryCut onlyFirst =
+        Cuts.of(1, false, "topic", 2, List.of(new WindowBoundaryCut.End(0, 10, 0, false)));
     AcceptedCuts partly = table(read(0, 0, 0), onlyFirst);
     AcceptedCuts table = partly.plus(read(1, 11, 21)).plus(read(1, 12, 22));
 
@@ -50,7 +51,8 @@ class AcceptedCutsTest {
 
   @Test
   void oneCutByTimestampsMarksItsBoundaryEvenIfNothingArrived() {
-    WindowBoundaryCut missed = Cuts.of(2, true, "topic", 1, List.of(new WindowBoundaryCut.End(0, 5, 0, false)));
+    WindowBoundaryCut missed =
+        Cuts.of(2, true, "topic", 1, List.of(new WindowBoundaryCut.End(0, 5, 0, false)));
     AcceptedCuts table = table(read(0, 0), read(1, 5), missed, read(3, 5));
 
     assertThat(table.wasReadAt(window(1))).isTrue();
@@ -61,7 +63,8 @@ class AcceptedCutsTest {
 
   @Test
   void aTruncatedLogLosesTheWindowsThatReachedFurther() {
-    WindowBoundaryCut truncated = Cuts.of(3, false, "topic", 1, List.of(new WindowBoundaryCut.End(0, 15, 1, true)));
+    WindowBoundaryCut truncated =
+        Cuts.of(3, false, "topic", 1, List.of(new WindowBoundaryCut.End(0, 15, 1, true)));
     AcceptedCuts before = table(read(0, 0), read(1, 10), read(2, 20));
     AcceptedCuts table = before.plus(truncated).plus(read(4, 18));
 
@@ -79,7 +82,8 @@ class AcceptedCutsTest {
 
   @Test
   void aTopicThatIsCreatedAgainBeginsAtOffsetZero() {
-    WindowBoundaryCut again = Cuts.of(2, false, "other", 1, List.of(new WindowBoundaryCut.End(0, 3, 0, false)));
+    WindowBoundaryCut again =
+        Cuts.of(2, false, "other", 1, List.of(new WindowBoundaryCut.End(0, 3, 0, false)));
     AcceptedCuts table = table(read(0, 0), read(1, 10), again, read(2, 20));
 
     assertThat(table.topicId()).isEqualTo("other");

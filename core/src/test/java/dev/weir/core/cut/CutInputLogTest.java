@@ -180,7 +180,8 @@ class CutInputLogTest {
     }
 
     WindowBoundaryCut cutAt(int window) {
-      return Cuts.of(window, false, "topic", 1, List.of(new WindowBoundaryCut.End(0, end, epoch, false)));
+      return Cuts.of(
+          window, false, "topic", 1, List.of(new WindowBoundaryCut.End(0, end, epoch, false)));
     }
 
     @Override

@@ -13,15 +13,21 @@ final class Cuts {
   static WindowBoundaryCut read(int window, long... offsets) {
     List<WindowBoundaryCut.End> ends =
         IntStream.range(0, offsets.length)
-            .mapToObj(partition -> new WindowBoundaryCut.End(partition, offsets[partition], 0, false))
+            .mapToObj(
+                partition -> new WindowBoundaryCut.End(partition, offsets[partition], 0, false))
             .toList();
     return of(window, false, "topic", offsets.length, ends);
   }
 
   static WindowBoundaryCut of(
-      int window, boolean byTimestamps, String topicId, int partitions, List<WindowBoundaryCut.End> ends) {
+      int window,
+      boolean byTimestamps,
+      String topicId,
+      int partitions,
+      List<WindowBoundaryCut.End> ends) {
     long atMs = window(window);
-    return new WindowBoundaryCut(window(window - 1), atMs, atMs, byTimestamps, "node", topicId, partitions, ends);
+    return new WindowBoundaryCut(
+        window(window - 1), atMs, atMs, byTimestamps, "node", topicId, partitions, ends);
   }
 
   static AcceptedCuts table(WindowBoundaryCut... cuts) {

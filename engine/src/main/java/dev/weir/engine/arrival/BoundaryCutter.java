@@ -1,9 +1,9 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.WindowBoundaryCut;
-import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.PartitionCuts;
+import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.LogClock;
@@ -79,7 +79,10 @@ final class BoundaryCutter implements WorkerThread.Task {
     }
   }
 
-  /** The accepted cuts are read before the ends are, so an end that lies before a partition's last cut proves a loss. */
+  /**
+   * The accepted cuts are read before the ends are, so an end that lies before a partition's last
+   * cut proves a loss.
+   */
   private void cut() {
     Description topic = offsets.description();
     AcceptedCuts accepted = cuts.accepted().ofTopic(topic.topicId());
@@ -104,7 +107,8 @@ final class BoundaryCutter implements WorkerThread.Task {
         int count = topic.partitions();
         var unused =
             cuts.propose(
-                new WindowBoundaryCut(afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends));
+                new WindowBoundaryCut(
+                    afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends));
       }
     }
   }
@@ -123,10 +127,15 @@ final class BoundaryCutter implements WorkerThread.Task {
     return ends;
   }
 
-  /** A partition's entry in a cut, from an end offset that was asked for after the cuts {@code before} were known. */
-  static WindowBoundaryCut.End endOf(int partition, ListOffsetsResultInfo latest, PartitionCuts before) {
+  /**
+   * A partition's entry in a cut, from an end offset that was asked for after the cuts {@code
+   * before} were known.
+   */
+  static WindowBoundaryCut.End endOf(
+      int partition, ListOffsetsResultInfo latest, PartitionCuts before) {
     int epoch = latest.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH);
-    return new WindowBoundaryCut.End(partition, latest.offset(), epoch, latest.offset() < before.lastOffset());
+    return new WindowBoundaryCut.End(
+        partition, latest.offset(), epoch, latest.offset() < before.lastOffset());
   }
 
   @Override

@@ -1,7 +1,7 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.CutInputLog;
 import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.CutInputLog;
 import dev.weir.core.cut.UntimedInputLog;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Fetched;
@@ -18,7 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InterruptException;
 
-/** One thread's connection to a topic with windows by arrival, through a consumer of its own and the node's admin client. */
+/**
+ * One thread's connection to a topic with windows by arrival, through a consumer of its own and the
+ * node's admin client.
+ */
 final class ConsumerConnection implements InputConnection, UntimedInputLog {
 
   private final InputSourceConfig setup;

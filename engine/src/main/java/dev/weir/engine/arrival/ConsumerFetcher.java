@@ -173,7 +173,10 @@ final class ConsumerFetcher implements AutoCloseable {
     return true;
   }
 
-  /** Assigns a partition to the consumer, and drops those that have long been unwanted, with what was prefetched of them. */
+  /**
+   * Assigns a partition to the consumer, and drops those that have long been unwanted, with what
+   * was prefetched of them.
+   */
   private Assigned assign(int number) {
     long nowNs = System.nanoTime();
     assigned.values().removeIf(old -> old.read == null && nowNs - old.wantedNs > FORGET_NS);
@@ -214,7 +217,9 @@ final class ConsumerFetcher implements AutoCloseable {
         .find();
   }
 
-  /** Ends a read that failed. It seeks elsewhere, or every later poll would fail in the same way. */
+  /**
+   * Ends a read that failed. It seeks elsewhere, or every later poll would fail in the same way.
+   */
   private void fail(Assigned partition, Fetched<?> answer) {
     if (partition != null) {
       consumer.seek(partition.name, 0);

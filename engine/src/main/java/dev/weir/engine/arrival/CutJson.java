@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A {@link WindowBoundaryCut} as it is in the cuts topic, where anybody may read what a window holds. The lists
- * {@code partitions}, {@code offsets} and {@code leaderEpochs} run in parallel.
+ * A {@link WindowBoundaryCut} as it is in the cuts topic, where anybody may read what a window
+ * holds. The lists {@code partitions}, {@code offsets} and {@code leaderEpochs} run in parallel.
  *
  * @param truncated the partitions that were found to have lost records
  */
@@ -45,7 +45,10 @@ record CutJson(
             ends.stream().map(WindowBoundaryCut.End::partition).toList(),
             ends.stream().map(WindowBoundaryCut.End::offset).toList(),
             ends.stream().map(WindowBoundaryCut.End::leaderEpoch).toList(),
-            ends.stream().filter(WindowBoundaryCut.End::truncated).map(WindowBoundaryCut.End::partition).toList()));
+            ends.stream()
+                .filter(WindowBoundaryCut.End::truncated)
+                .map(WindowBoundaryCut.End::partition)
+                .toList()));
   }
 
   /** Empty for anything else that somebody has written to the topic. */
@@ -68,8 +71,10 @@ record CutJson(
   }
 
   private WindowBoundaryCut toCut() {
-    List<WindowBoundaryCut.End> ends = IntStream.range(0, partitions.size()).mapToObj(this::endAt).toList();
-    return new WindowBoundaryCut(after, boundary, takenAt, byTimestamps, node, topicId, partitionCount, ends);
+    List<WindowBoundaryCut.End> ends =
+        IntStream.range(0, partitions.size()).mapToObj(this::endAt).toList();
+    return new WindowBoundaryCut(
+        after, boundary, takenAt, byTimestamps, node, topicId, partitionCount, ends);
   }
 
   private WindowBoundaryCut.End endAt(int index) {

@@ -1,8 +1,8 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.WindowBoundaryCut;
-import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.CutSchedule;
+import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
@@ -21,7 +21,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 
 /**
- * The job's cuts topic: takes proposals, and follows the topic to learn which of them won. Even a node's own proposal counts only once it has been read back from the topic.
+ * The job's cuts topic: takes proposals, and follows the topic to learn which of them won. Even a
+ * node's own proposal counts only once it has been read back from the topic.
  */
 final class CutsTopic implements WorkerThread.Task {
   /** An entry takes about 50 bytes, so the accepted cuts take a twentieth of the heap at most. */
@@ -36,7 +37,10 @@ final class CutsTopic implements WorkerThread.Task {
   private final CutSchedule schedule;
   private volatile AcceptedCuts accepted = AcceptedCuts.empty(mostEntries());
 
-  /** Whether it began part of the way into the topic and is still at its first boundary, whose winning cut it may therefore have missed. */
+  /**
+   * Whether it began part of the way into the topic and is still at its first boundary, whose
+   * winning cut it may therefore have missed.
+   */
   private boolean mayHaveMissedWinner;
 
   private long firstBoundaryMs = Long.MAX_VALUE;
@@ -78,7 +82,10 @@ final class CutsTopic implements WorkerThread.Task {
     return (int) Math.min(MOST_ENTRIES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENTRY);
   }
 
-  /** Reads as many of the latest cuts as {@link AcceptedCuts} can hold. Call it before the first step. */
+  /**
+   * Reads as many of the latest cuts as {@link AcceptedCuts} can hold. Call it before the first
+   * step.
+   */
   void catchUp(int inputPartitions) {
     long start = consumer.beginningOffsets(List.of(partition)).get(partition);
     long end = consumer.endOffsets(List.of(partition)).get(partition);

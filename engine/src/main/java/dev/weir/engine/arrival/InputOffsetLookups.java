@@ -106,7 +106,9 @@ final class InputOffsetLookups {
   }
 
   /**
-   * Rejects an answer from a deposed leader. An admin client asks the leader that it last knew, and a broker that was cut off or frozen goes on answering for a while after it has been replaced, with an end that readers have long passed.
+   * Rejects an answer from a deposed leader. An admin client asks the leader that it last knew, and
+   * a broker that was cut off or frozen goes on answering for a while after it has been replaced,
+   * with an end that readers have long passed.
    */
   private ListOffsetsResultInfo requireCurrentLeader(int partition, ListOffsetsResultInfo end) {
     int known = leaderEpochs.getOrDefault(new Partition(description.topicId(), partition), 0);
@@ -116,7 +118,9 @@ final class InputOffsetLookups {
     return end;
   }
 
-  /** Like {@link #ask}, with all the answers together. Partitions whose lookup failed are left out. */
+  /**
+   * Like {@link #ask}, with all the answers together. Partitions whose lookup failed are left out.
+   */
   CompletableFuture<Map<Integer, ListOffsetsResultInfo>> list(
       Collection<Integer> partitions, OffsetSpec spec) {
     Map<Integer, ListOffsetsResultInfo> found = new ConcurrentHashMap<>();

@@ -1,10 +1,10 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.WindowBoundaryCut;
-import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
+import dev.weir.core.cut.CutSchedule;
+import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.engine.InputSourceConfig;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.LogClock;
@@ -53,18 +53,22 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       this.start = start;
       nextMs = schedule.nextBoundaryMs(accepted.of(end.partition()));
       isFirstCut = accepted.of(end.partition()).isEmpty();
-      at = new Stamp(end.truncated() ? end.offset() : accepted.of(end.partition()).lastOffset(), -1);
+      at =
+          new Stamp(end.truncated() ? end.offset() : accepted.of(end.partition()).lastOffset(), -1);
     }
 
     void search(ListOffsetsResultInfo found) {
       Stamp hint = found.offset() < 0 ? null : new Stamp(found.offset(), found.timestamp());
       at =
-          new BoundaryOffsetSearch(o -> probe().read(end.partition(), o, end.offset()), end.offset())
+          new BoundaryOffsetSearch(
+                  o -> probe().read(end.partition(), o, end.offset()), end.offset())
               .find(Math.max(start, at.offset()), nextMs, hint);
     }
 
     /**
-     * This partition's entry in the cut at a boundary. Records before the log's start are gone, and may have been in the job's first window. So a first cut at the log's start is moved one offset earlier, where readers will meet the loss and flag it.
+     * This partition's entry in the cut at a boundary. Records before the log's start are gone, and
+     * may have been in the job's first window. So a first cut at the log's start is moved one
+     * offset earlier, where readers will meet the loss and flag it.
      */
     WindowBoundaryCut.End cut(long boundaryMs) {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
@@ -181,7 +185,10 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     return behind;
   }
 
-  /** The cut for the oldest missed boundary and for any later ones with the same offsets. Null if none is left, or if a leader did not answer. */
+  /**
+   * The cut for the oldest missed boundary and for any later ones with the same offsets. Null if
+   * none is left, or if a leader did not answer.
+   */
   private WindowBoundaryCut nextCut(Description topic, List<Behind> behind, long lastMs) {
     long nextMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(Long.MAX_VALUE);
     if (nextMs > lastMs) {

@@ -11,7 +11,10 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Gathers what successive polls return of one partition into batches that adjoin each other. */
 final class PolledBatchCollector {
-  /** Batches are kept small, since a reader checks the time only between them and reads at least one of each sampled range. */
+  /**
+   * Batches are kept small, since a reader checks the time only between them and reads at least one
+   * of each sampled range.
+   */
   private static final int MOST_RECORDS_IN_A_BATCH = 128;
 
   /** What a consumer's objects for one record take, beside its key and value. */

@@ -67,7 +67,8 @@ final class ComposerConsumer implements AutoCloseable {
   }
 
   /**
-   * Replaces the consumer. A deposed broker may go on answering fetches with nothing new, and the old consumer would never leave it.
+   * Replaces the consumer. A deposed broker may go on answering fetches with nothing new, and the
+   * old consumer would never leave it.
    */
   void reconnect() {
     close();
@@ -122,7 +123,10 @@ final class ComposerConsumer implements AutoCloseable {
     readLedgerTo(end(consumer, topics.ledger()), listener);
   }
 
-  /** Reads the ledger up to this replica's own claim. If it had already read past that offset, the topic was replaced or truncated, and it starts again. */
+  /**
+   * Reads the ledger up to this replica's own claim. If it had already read past that offset, the
+   * topic was replaced or truncated, and it starts again.
+   */
   void readLedgerToClaim(long offset, ComposerLog.Listener listener) {
     ownClaimOffset = offset;
     if (consumer.position(topics.ledger(), TIMEOUT) > offset) {
@@ -151,7 +155,10 @@ final class ComposerConsumer implements AutoCloseable {
     return latestClosedMs;
   }
 
-  /** The last whole snapshot. The topic's end is looked up again after each poll, since compaction may erase the snapshot that is being read once a newer one is written. */
+  /**
+   * The last whole snapshot. The topic's end is looked up again after each poll, since compaction
+   * may erase the snapshot that is being read once a newer one is written.
+   */
   Optional<byte[]> latestSnapshot() {
     TopicPartition snapshots = topics.snapshots();
     MessageFragments fragments = new MessageFragments();

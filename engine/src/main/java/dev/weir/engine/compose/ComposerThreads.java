@@ -57,7 +57,8 @@ public final class ComposerThreads implements AutoCloseable {
   }
 
   /**
-   * Refuses a heap that is too small. Keeping fewer groups is not an option, since every node and every replay must keep the same ones. A fifth of the heap is left for the rest of the node.
+   * Refuses a heap that is too small. Keeping fewer groups is not an option, since every node and
+   * every replay must keep the same ones. A fifth of the heap is left for the rest of the node.
    */
   private static void requireHeapFor(int composers) {
     long neededBytes = composers * ComposerTask.PEAK_BYTES * 5 / 4;

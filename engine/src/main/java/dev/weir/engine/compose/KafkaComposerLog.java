@@ -122,7 +122,10 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     }
   }
 
-  /** Finds the last copy of the ledger in the decisions topic, for when the ledger's own topic is new or its last record is unreadable. */
+  /**
+   * Finds the last copy of the ledger in the decisions topic, for when the ledger's own topic is
+   * new or its last record is unreadable.
+   */
   private ComposerLedger recoverLedger() {
     long knownMs =
         Math.max(consumer.latestClosedMs(), context.history().get().first().firstWindowMs());

@@ -46,7 +46,8 @@ public final class JobVersionSealer {
   private final List<Reading> readings;
 
   /** Reads the ledgers of a version. */
-  public JobVersionSealer(KafkaSettings kafka, Admin admin, JobManifest version, Job job, long nowMs) {
+  public JobVersionSealer(
+      KafkaSettings kafka, Admin admin, JobManifest version, Job job, long nowMs) {
     this.kafka = kafka;
     this.admin = admin;
     this.version = version;

@@ -35,9 +35,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Adds a version to a job. One transaction records the version and {@linkplain JobVersionSealer seals}
- * the ledgers of the one before, so either both happen or neither does. Every changer uses one
- * transactional id, so Kafka lets only the last of them commit. One thread owns an instance.
+ * Adds a version to a job. One transaction records the version and {@linkplain JobVersionSealer
+ * seals} the ledgers of the one before, so either both happen or neither does. Every changer uses
+ * one transactional id, so Kafka lets only the last of them commit. One thread owns an instance.
  */
 public final class JobChanger {
 

@@ -28,9 +28,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs one {@link JobVersionPipeline} for each version of the job that still owes results. A pipeline starts
- * as soon as its version is announced, so that it is ready at the boundary, and stops once its last
- * window is published. Only time depends on this: a version's ledger is what ends it.
+ * Runs one {@link JobVersionPipeline} for each version of the job that still owes results. A
+ * pipeline starts as soon as its version is announced, so that it is ready at the boundary, and
+ * stops once its last window is published. Only time depends on this: a version's ledger is what
+ * ends it.
  */
 final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
 

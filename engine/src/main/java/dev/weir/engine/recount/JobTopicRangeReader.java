@@ -103,7 +103,8 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** Shard 0's results, for those of some windows that have one. */
-  NavigableMap<Long, PublishedWindowSummary> results(JobHistory history, NavigableSet<Long> windowsMs) {
+  NavigableMap<Long, PublishedWindowSummary> results(
+      JobHistory history, NavigableSet<Long> windowsMs) {
     NavigableMap<Long, PublishedWindowSummary> found = new TreeMap<>();
     if (!windowsMs.isEmpty()) {
       Job job = history.jobAt(windowsMs.first());

@@ -30,7 +30,8 @@ record PublishedWindowSummary(
   private static final long SKEW_MS = 60_000;
 
   /** Empty for a row, and for anything that no merger wrote. */
-  static Optional<PublishedWindowSummary> of(ConsumerRecord<byte[], byte[]> record, JobHistory history) {
+  static Optional<PublishedWindowSummary> of(
+      ConsumerRecord<byte[], byte[]> record, JobHistory history) {
     if (!text(record).startsWith("{\"kind\":\"window\"")) {
       return Optional.empty();
     }

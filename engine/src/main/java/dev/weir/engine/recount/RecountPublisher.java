@@ -220,9 +220,11 @@ final class RecountPublisher implements AutoCloseable {
 
   private void takeResult(ConsumerRecord<byte[], byte[]> record) {
     int shard = record.partition();
-    Optional<PublishedWindowSummary> window = PublishedWindowSummary.of(record, context.history().covering(record));
+    Optional<PublishedWindowSummary> window =
+        PublishedWindowSummary.of(record, context.history().covering(record));
     if (window.isEmpty()) {
-      hasEstimatedRows[shard] = hasEstimatedRows[shard] || PublishedWindowSummary.isEstimatedRow(record);
+      hasEstimatedRows[shard] =
+          hasEstimatedRows[shard] || PublishedWindowSummary.isEstimatedRow(record);
       return;
     }
     needs[shard] = needs[shard].orWorse(window.get().need(hasEstimatedRows[shard]));

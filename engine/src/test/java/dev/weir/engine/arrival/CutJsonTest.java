@@ -16,8 +16,11 @@ class CutJsonTest {
 
   @Test
   void theStoredFormIsWrittenAndRead() {
-    List<WindowBoundaryCut.End> ends = List.of(new WindowBoundaryCut.End(0, 17, 0, false), new WindowBoundaryCut.End(2, 5, 4, true));
-    WindowBoundaryCut cut = new WindowBoundaryCut(10_000, 20_000, 20_004, false, "a", "id", 3, ends);
+    List<WindowBoundaryCut.End> ends =
+        List.of(
+            new WindowBoundaryCut.End(0, 17, 0, false), new WindowBoundaryCut.End(2, 5, 4, true));
+    WindowBoundaryCut cut =
+        new WindowBoundaryCut(10_000, 20_000, 20_004, false, "a", "id", 3, ends);
 
     assertThat(new String(CutJson.write(cut), UTF_8)).isEqualTo(STORED);
     assertThat(CutJson.parse(STORED.getBytes(UTF_8))).contains(cut);

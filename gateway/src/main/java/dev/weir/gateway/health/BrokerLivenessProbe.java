@@ -55,7 +55,10 @@ public final class BrokerLivenessProbe implements AutoCloseable {
   private long lastStuckMs;
 
   public BrokerLivenessProbe(
-      KafkaSettings kafka, TopicNames own, Optional<InputProbeConfig> inputTopic, LongSupplier clock) {
+      KafkaSettings kafka,
+      TopicNames own,
+      Optional<InputProbeConfig> inputTopic,
+      LongSupplier clock) {
     this.clock = clock;
     // Not the clock topic, which keeps a partition for each broker that the cluster has ever had.
     topics.addAll(List.of(own.results(), own.partials(), own.ledger(), own.status()));

@@ -8,11 +8,11 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
-import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CumulativeSeries;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
+import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.ShardRows;
 import dev.weir.gateway.store.WindowCountsByCertainty;
@@ -165,7 +165,8 @@ final class JsonFormat {
     return ChunkedBody.json(out -> audit(out, query, range, audit));
   }
 
-  private static void audit(JsonGenerator out, Query query, RequestedWindowRange range, CoverageAudit audit)
+  private static void audit(
+      JsonGenerator out, Query query, RequestedWindowRange range, CoverageAudit audit)
       throws IOException {
     out.writeStartObject();
     range(out, query, range);
@@ -274,7 +275,8 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  private static void range(JsonGenerator out, Query query, RequestedWindowRange range) throws IOException {
+  private static void range(JsonGenerator out, Query query, RequestedWindowRange range)
+      throws IOException {
     out.writeStringField("query", query.name());
     out.writeNumberField("from", range.fromMs());
     out.writeNumberField("to", range.toMs());
@@ -296,8 +298,8 @@ final class JsonFormat {
     out.writeEndObject();
   }
 
-  private static void measures(JsonGenerator out, List<String> names, IntFunction<ServedBound> bounds)
-      throws IOException {
+  private static void measures(
+      JsonGenerator out, List<String> names, IntFunction<ServedBound> bounds) throws IOException {
     out.writeObjectFieldStart("measures");
     for (int measure = 0; measure < names.size(); measure++) {
       ServedBound bound = bounds.apply(measure);

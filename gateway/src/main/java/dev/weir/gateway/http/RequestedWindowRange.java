@@ -57,7 +57,8 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
     }
 
     /** Cuts the range to what the job has run for. With no start, it is one window long. */
-    RequestedWindowRange within(long firstMs, long latestEndMs, LongFunction<ResultSchedule> scheduleAt) {
+    RequestedWindowRange within(
+        long firstMs, long latestEndMs, LongFunction<ResultSchedule> scheduleAt) {
       long askedEnd = toMs.orElse(latestEndMs);
       long end = Math.min(scheduleAt.apply(askedEnd).roundUp(askedEnd), latestEndMs);
       long asked =

@@ -180,7 +180,8 @@ final class ResultsApi {
   /** A total as it grew over a range. */
   ChunkedBody cumulative(Query query) {
     RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
-    Optional<Long> step = params.one("step").map(text -> RequestedWindowRange.durationMs("step", text));
+    Optional<Long> step =
+        params.one("step").map(text -> RequestedWindowRange.durationMs("step", text));
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     List<Measure> measures = totalled(query);
     RequestedWindowRange range = resolve(asked, query);

@@ -38,7 +38,9 @@ final class ResultReaderFactory {
       history.covering(version);
       catchUp();
     }
-    return store.job(version).map(job -> new ShardResultParser(job, version, recounts, shard, groups));
+    return store
+        .job(version)
+        .map(job -> new ShardResultParser(job, version, recounts, shard, groups));
   }
 
   /** Tells the store of the versions that the node has heard of. */

@@ -6,9 +6,9 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
-import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.ResultLocation;
+import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.ShardRows;
 import dev.weir.gateway.store.ShardWindowRecord;
@@ -40,7 +40,8 @@ public final class ShardResultParser {
   private static final byte[] STD_ERROR = JsonRecordScanner.name("std_error");
 
   /** What a row says of a measure that it leaves out. */
-  private static final ServedBound UNKNOWN = new ServedBound(Double.NaN, 0, Double.POSITIVE_INFINITY);
+  private static final ServedBound UNKNOWN =
+      new ServedBound(Double.NaN, 0, Double.POSITIVE_INFINITY);
 
   /** Where a query's group fields and measures are among the job's. */
   private static final class Shape {
@@ -94,7 +95,8 @@ public final class ShardResultParser {
   }
 
   /** The same for any version of a job. */
-  public ShardResultParser(Job job, int jobVersion, boolean recounts, int shard, GroupInterner groups) {
+  public ShardResultParser(
+      Job job, int jobVersion, boolean recounts, int shard, GroupInterner groups) {
     this.jobVersion = jobVersion;
     this.job = job;
     this.recounts = recounts;
@@ -166,7 +168,8 @@ public final class ShardResultParser {
       addRow(query, basis, uncertain, offset);
     } else if (query != null && "window".equals(kind)) {
       endWindow(
-          JsonRecords.read(Arrays.copyOfRange(buffer, start, start + length), ShardWindowRecord.class),
+          JsonRecords.read(
+              Arrays.copyOfRange(buffer, start, start + length), ShardWindowRecord.class),
           offset);
     }
   }

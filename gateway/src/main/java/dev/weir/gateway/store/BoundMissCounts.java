@@ -81,7 +81,8 @@ final class BoundMissCounts {
     }
   }
 
-  private void checkRow(ShardResult result, int row, int measure, ServedBound actual, boolean isRatio) {
+  private void checkRow(
+      ShardResult result, int row, int measure, ServedBound actual, boolean isRatio) {
     ServedBound claim = result.rows().bound(row, measure);
     if (claim.isExact()) {
       count(cell(Basis.EXACT), 1, actual.isNull() ? claim.isNull() : holds(claim, actual));

@@ -28,7 +28,8 @@ final class OtherVersionContribution implements ShardContribution {
   }
 
   /** Turns the pieces of one version into those of another. */
-  static UnaryOperator<ShardContribution> converter(QueryResultHistory from, QueryResultHistory to) {
+  static UnaryOperator<ShardContribution> converter(
+      QueryResultHistory from, QueryResultHistory to) {
     Set<String> shared = to.meaning().measuresSharedWith(from.meaning());
     List<String> names = from.rules().slotNames();
     boolean isSureEnough = from.query().stated().confidence() >= to.query().stated().confidence();

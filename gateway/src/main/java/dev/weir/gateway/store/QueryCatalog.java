@@ -15,8 +15,9 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * The versions of a job, and a {@link QueryResultHistory} for each query of each. A {@link Query} object
- * belongs to one version, and so says which history is meant. Guarded by the {@link ResultStore}.
+ * The versions of a job, and a {@link QueryResultHistory} for each query of each. A {@link Query}
+ * object belongs to one version, and so says which history is meant. Guarded by the {@link
+ * ResultStore}.
  */
 final class QueryCatalog {
 
@@ -77,7 +78,8 @@ final class QueryCatalog {
                   job(number - 1), version.job, query, version.firstWindowMs);
       var history = new QueryResultHistory(version.job, query, shards, number, firstEndMs);
       String key = key(query.name(), number);
-      QueryAcrossVersions earlier = number == 1 ? null : lineages.get(key(query.name(), number - 1));
+      QueryAcrossVersions earlier =
+          number == 1 ? null : lineages.get(key(query.name(), number - 1));
       byKey.put(key, history);
       keys.put(query, key);
       lineages.put(

@@ -228,7 +228,8 @@ public final class ResultStore {
   }
 
   /** The rows at some places in the log, in order. */
-  private synchronized List<ShardResult> rows(QueryResultHistory history, List<ResultLocation> wanted) {
+  private synchronized List<ShardResult> rows(
+      QueryResultHistory history, List<ResultLocation> wanted) {
     Iterator<ShardResult> others =
         cache.get(wanted.stream().filter(each -> history.rows(each).isEmpty()).toList()).iterator();
     return wanted.stream().map(each -> history.rows(each).orElseGet(others::next)).toList();

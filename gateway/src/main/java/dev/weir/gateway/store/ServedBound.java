@@ -5,7 +5,8 @@ import dev.weir.core.estimate.Bound;
 /** An estimate and its bound. What JSON writes as null is NaN, or for {@code high} infinity. */
 public record ServedBound(double estimate, double low, double high) {
 
-  public static final ServedBound UNDEFINED = new ServedBound(Double.NaN, Double.NaN, Double.POSITIVE_INFINITY);
+  public static final ServedBound UNDEFINED =
+      new ServedBound(Double.NaN, Double.NaN, Double.POSITIVE_INFINITY);
 
   static ServedBound of(Bound bound) {
     return Double.isNaN(bound.low())

@@ -118,7 +118,8 @@ class ResultStoreTest {
     }
 
     double all = (day + 3) * 1_000_000_007.0;
-    assertThat(spend(store, 2 * HOUR, 2 * HOUR + day + 3)).isEqualTo(new ServedBound(all, all, all));
+    assertThat(spend(store, 2 * HOUR, 2 * HOUR + day + 3))
+        .isEqualTo(new ServedBound(all, all, all));
     assertThat(store.windows(PACING, START + (day + HOUR + 5) * WINDOW, Long.MAX_VALUE))
         .hasSize(HOUR);
     assertRefused(UnanswerableException.Why.FORGOTTEN, () -> spend(store, 2 * HOUR + 1, day));

@@ -2,10 +2,10 @@ package dev.weir.lab.alternatives;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.BurstSchedule;
 import dev.weir.tools.traffic.EventWriter;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.Traffic;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;

@@ -176,7 +176,8 @@ final class BurstTrial {
   private ReplayComparison rerun(ContenderProcesses entrant, KafkaSettings kafka) {
     TopicNames topics = entrant.topics();
     return options.replay && entrant.contender().engine() == EngineKind.WEIR
-        ? ReplayComparison.of(kafka, topics, folder.resolve(topics.namespace()).resolve("replay.log"))
+        ? ReplayComparison.of(
+            kafka, topics, folder.resolve(topics.namespace()).resolve("replay.log"))
         : ReplayComparison.NOT_TRIED;
   }
 

@@ -85,7 +85,10 @@ final class TrialScorer {
   }
 
   private ContenderMeasurement score(
-      ContenderProcesses processes, AuditedResults audited, long burstEvents, ReplayComparison rerun) {
+      ContenderProcesses processes,
+      AuditedResults audited,
+      long burstEvents,
+      ReplayComparison rerun) {
     List<AuditedResults.Window> burst =
         audited.windows().stream()
             .filter(w -> w.startMs() >= schedule.firstBurstWindowMs())

@@ -175,7 +175,8 @@ public final class FaultsCommand implements Callable<Integer> {
     String jobText = jobFile == null ? profile.usualJob() : Files.readString(jobFile);
     jobText += "\nshards: " + shards + "\n";
     Job job = JobFile.parse(jobText);
-    if (job.windowLengthMs() != FaultSequence.WINDOW_MS || job.deadlineMs() != FaultRunObservations.DEADLINE_MS) {
+    if (job.windowLengthMs() != FaultSequence.WINDOW_MS
+        || job.deadlineMs() != FaultRunObservations.DEADLINE_MS) {
       throw new SetupException(
           "Faults are aimed for a 10 s window and a 2 s deadline. Give a --job that has those.");
     }

@@ -190,7 +190,8 @@ final class PowerCutsCommand implements Callable<Integer> {
   }
 
   private void hear(ConsumerRecord<byte[], byte[]> record) {
-    RawResultRecord result = RawResultRecord.parse(record.value(), record.timestamp()).orElseThrow();
+    RawResultRecord result =
+        RawResultRecord.parse(record.value(), record.timestamp()).orElseThrow();
     if (!result.isRow()) {
       long events = result.json().path("events").asLong();
       boolean isExact =

@@ -68,7 +68,8 @@ final class ResultsClient implements AutoCloseable {
    * else a sum of hashes would not change if two groups swapped their bounds.
    */
   static long hashOfRow(JsonNode row) {
-    List<PublishedBound> bounds = row.path("measures").valueStream().map(ResultsClient::bound).toList();
+    List<PublishedBound> bounds =
+        row.path("measures").valueStream().map(ResultsClient::bound).toList();
     return new SplittableRandom(Objects.hash(row.path("group"), bounds, row.path("reasons")))
         .nextLong();
   }

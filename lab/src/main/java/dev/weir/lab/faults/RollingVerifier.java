@@ -209,7 +209,9 @@ final class RollingVerifier {
       shards.put(windowMs, manifest.shards());
       outcomes.put(
           windowMs,
-          windowMs < deletedByFaultBeforeMs ? WindowReplayOutcome.INPUT_DELETED : WindowReplayOutcome.ABSENT);
+          windowMs < deletedByFaultBeforeMs
+              ? WindowReplayOutcome.INPUT_DELETED
+              : WindowReplayOutcome.ABSENT);
     }
 
     boolean isDone(long windowMs) {

@@ -2,9 +2,9 @@ package dev.weir.lab.firehose;
 
 import dev.weir.core.job.SetupException;
 import dev.weir.tools.generate.InputTopicSpec;
-import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.traffic.BurstSchedule;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package dev.weir.lab.firehose;
 
 import dev.weir.kafka.produce.ProduceConnection;
-import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.EventWriter;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,7 @@
 package dev.weir.lab.firehose;
 
-import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.EventWriter;
+import dev.weir.tools.traffic.GeneratedAdEvent;
 import dev.weir.tools.traffic.Traffic;
 import java.util.ArrayList;
 import java.util.Collection;

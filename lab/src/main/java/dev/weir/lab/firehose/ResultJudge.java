@@ -3,8 +3,8 @@ package dev.weir.lab.firehose;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
-import dev.weir.tools.verify.audit.StrictResultParser;
 import dev.weir.tools.verify.audit.ParsedResultRecord;
+import dev.weir.tools.verify.audit.StrictResultParser;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -46,7 +46,8 @@ public final class ResultJudge implements AutoCloseable {
   }
 
   private final int pumps;
-  private final StrictResultParser parser = new StrictResultParser(JobFile.parse(JobFile.defaultText()));
+  private final StrictResultParser parser =
+      new StrictResultParser(JobFile.parse(JobFile.defaultText()));
   private final TopicFollower truthFollower;
   private final List<Results> jobs = new ArrayList<>();
   private final NavigableMap<Long, AckedWindowSums> truths = new TreeMap<>();

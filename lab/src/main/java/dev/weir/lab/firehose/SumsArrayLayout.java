@@ -30,7 +30,9 @@ final class SumsArrayLayout {
   /** A group's campaign and region, as results spell them. */
   static List<String> nameOf(int group) {
     int regions = GeneratedAdEvent.REGIONS.size();
-    return List.of(GeneratedAdEvent.campaignId(group / regions), GeneratedAdEvent.REGIONS.get(group % regions));
+    return List.of(
+        GeneratedAdEvent.campaignId(group / regions),
+        GeneratedAdEvent.REGIONS.get(group % regions));
   }
 
   static int at(int group, int measure) {

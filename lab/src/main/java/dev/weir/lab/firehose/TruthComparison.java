@@ -2,9 +2,9 @@ package dev.weir.lab.firehose;
 
 import static dev.weir.lab.firehose.WindowReport.quantile;
 
-import dev.weir.tools.verify.audit.PublishedBound;
 import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
 import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
+import dev.weir.tools.verify.audit.PublishedBound;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -135,7 +135,8 @@ final class TruthComparison {
     spendErrors.add(1.0);
   }
 
-  private void check(List<String> group, String measure, PublishedBound bound, double truth, double slack) {
+  private void check(
+      List<String> group, String measure, PublishedBound bound, double truth, double slack) {
     if (!compares) {
       return;
     }

@@ -1,11 +1,12 @@
 package dev.weir.lab.sim;
 
 import dev.weir.lab.sim.study.AllocationStudy;
+import dev.weir.lab.sim.study.ClimbingVsFlatThresholdStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
 import dev.weir.lab.sim.study.FaultStudy;
 import dev.weir.lab.sim.study.FeedbackLoopsStudy;
-import dev.weir.lab.sim.study.ClimbingVsFlatThresholdStudy;
 import dev.weir.lab.sim.study.FullScaleStudy;
+import dev.weir.lab.sim.study.GatewayTotalsStudy;
 import dev.weir.lab.sim.study.HeavyTailsStudy;
 import dev.weir.lab.sim.study.LoadShedderStudy;
 import dev.weir.lab.sim.study.MutationStudy;
@@ -16,7 +17,6 @@ import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.SmallGroupStarvationStudy;
 import dev.weir.lab.sim.study.SparseTotalsStudy;
 import dev.weir.lab.sim.study.StragglerStudy;
-import dev.weir.lab.sim.study.GatewayTotalsStudy;
 import dev.weir.lab.sim.study.UnreadInputStudy;
 import picocli.CommandLine.Command;
 

@@ -40,7 +40,8 @@ public final class Database implements AutoCloseable {
   private final Connection duck = DriverManager.getConnection("jdbc:duckdb:");
 
   public Database(List<RandomSale> sales, Path folder) throws SQLException, IOException {
-    Path csv = Files.write(folder.resolve("sales.csv"), sales.stream().map(RandomSale::csv).toList());
+    Path csv =
+        Files.write(folder.resolve("sales.csv"), sales.stream().map(RandomSale::csv).toList());
     execute("SET threads = 2");
     execute(
         "CREATE TABLE sales (shop TEXT, region TEXT, paid BOOLEAN, qty BIGINT, price DECIMAL(12, 2), delta BIGINT, tip BIGINT, sold BIGINT, log_time BIGINT)");

@@ -10,8 +10,8 @@ import java.util.Random;
 import java.util.stream.IntStream;
 
 /**
- * A random windowed query over {@link RandomSale}s, as pieces of SQL that Weir and DuckDB both read. Only
- * the windows are not shared: DuckDB has no window functions of Flink's kind.
+ * A random windowed query over {@link RandomSale}s, as pieces of SQL that Weir and DuckDB both
+ * read. Only the windows are not shared: DuckDB has no window functions of Flink's kind.
  *
  * @param groupBy fields of a sale, or the column {@code city} of the lookup table
  * @param join {@code JOIN}, {@code LEFT JOIN}, or empty if the lookup table is not used

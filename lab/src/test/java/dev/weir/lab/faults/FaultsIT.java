@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.kafka.JsonRecords;
-import dev.weir.lab.faults.judge.InjectedFault;
 import dev.weir.lab.faults.judge.FaultRunObservations;
+import dev.weir.lab.faults.judge.InjectedFault;
 import dev.weir.lab.faults.model.Fault;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,7 +36,8 @@ class FaultsIT {
     }
 
     FaultRunObservations runLog =
-        JsonRecords.read(Files.readAllBytes(folder.resolve("logbook.json")), FaultRunObservations.class);
+        JsonRecords.read(
+            Files.readAllBytes(folder.resolve("logbook.json")), FaultRunObservations.class);
     assertThat(runLog.strikes())
         .extracting(InjectedFault::fault)
         .containsExactlyInAnyOrder(

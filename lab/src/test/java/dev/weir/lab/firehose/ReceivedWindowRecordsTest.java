@@ -2,8 +2,8 @@ package dev.weir.lab.firehose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.tools.verify.audit.PublishedBound;
 import dev.weir.tools.verify.audit.ParsedResultRecord;
+import dev.weir.tools.verify.audit.PublishedBound;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

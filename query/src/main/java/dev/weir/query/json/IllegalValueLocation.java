@@ -31,7 +31,8 @@ public final class IllegalValueLocation {
     }
     // A character takes at most three bytes for each of its UTF-16 units.
     int length =
-        Math.min(JsonTokens.scalar(buffer, at, end) - at, 3 * (InvalidEventMessages.LONGEST_VALUE + 2));
+        Math.min(
+            JsonTokens.scalar(buffer, at, end) - at, 3 * (InvalidEventMessages.LONGEST_VALUE + 2));
     return InvalidEventMessages.value(new String(buffer, at, length, UTF_8));
   }
 }

@@ -153,7 +153,8 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
     String text = expression.toString();
     String sql = TOKEN.matcher(text).replaceAll(token -> Matcher.quoteReplacement(respell(token)));
     try {
-      return schema.add(ScalarExpressionCompiler.compile(text, sql, schema.uniquelyNamed(), needed));
+      return schema.add(
+          ScalarExpressionCompiler.compile(text, sql, schema.uniquelyNamed(), needed));
     } catch (ExpressionException e) {
       Matcher unknown = Pattern.compile("Column '(.*)' not found").matcher(e.getMessage());
       if (unknown.find()) {

@@ -22,7 +22,8 @@ final class FunctionsOfAggregates {
           "ABS SQRT ROUND TRUNCATE FLOOR CEIL CEILING COALESCE IFNULL NULLIF GREATEST LEAST"
               .split(" ", -1));
 
-  private static final PostAggregateExpression ZERO = new PostAggregateExpression.Constant(BigDecimal.ZERO);
+  private static final PostAggregateExpression ZERO =
+      new PostAggregateExpression.Constant(BigDecimal.ZERO);
   private static final PostAggregateExpression NULL = new PostAggregateExpression.Null();
 
   /** GREATEST and LEAST repeat their operands, so each one more multiplies the work. */
@@ -35,7 +36,8 @@ final class FunctionsOfAggregates {
   private FunctionsOfAggregates() {}
 
   /** Empty if the function does not take these arguments, of which there is at least one. */
-  static Optional<PostAggregateExpression> call(String name, List<PostAggregateExpression> arguments) {
+  static Optional<PostAggregateExpression> call(
+      String name, List<PostAggregateExpression> arguments) {
     PostAggregateExpression first = arguments.get(0);
     PostAggregateExpression last = arguments.get(arguments.size() - 1);
     boolean one = arguments.size() == 1;
@@ -46,13 +48,15 @@ final class FunctionsOfAggregates {
       case "ABS" -> when(one, new Case(compare(first, Relation.LESS, ZERO), negated(first), first));
       case "SQRT" -> when(one, new PostAggregateExpression.SquareRoot(first));
       case "FLOOR" -> when(one, new PostAggregateExpression.Round(first, 0, RoundingMode.FLOOR));
-      case "CEIL", "CEILING" -> when(one, new PostAggregateExpression.Round(first, 0, RoundingMode.CEILING));
+      case "CEIL", "CEILING" ->
+          when(one, new PostAggregateExpression.Round(first, 0, RoundingMode.CEILING));
       case "ROUND" -> round(arguments, RoundingMode.HALF_UP);
       case "TRUNCATE" -> round(arguments, RoundingMode.DOWN);
       case "NULLIF" ->
           when(arguments.size() == 2, new Case(compare(first, Relation.EQUAL, last), NULL, first));
       case "COALESCE", "IFNULL" ->
-          arguments.stream().reduce((a, b) -> new Case(new PostAggregateCondition.Present(a, false), a, b));
+          arguments.stream()
+              .reduce((a, b) -> new Case(new PostAggregateCondition.Present(a, false), a, b));
       case "GREATEST" -> arguments.stream().reduce((a, b) -> byOrder(a, b, b, a));
       case "LEAST" -> arguments.stream().reduce((a, b) -> byOrder(a, b, a, b));
       default -> Optional.empty();
@@ -72,32 +76,42 @@ final class FunctionsOfAggregates {
   }
 
   static PostAggregateExpression negated(PostAggregateExpression value) {
-    return new PostAggregateExpression.Arithmetic(PostAggregateExpression.Operator.SUBTRACT, ZERO, value);
+    return new PostAggregateExpression.Arithmetic(
+        PostAggregateExpression.Operator.SUBTRACT, ZERO, value);
   }
 
-  private static Optional<PostAggregateExpression> round(List<PostAggregateExpression> arguments, RoundingMode mode) {
+  private static Optional<PostAggregateExpression> round(
+      List<PostAggregateExpression> arguments, RoundingMode mode) {
     PostAggregateExpression digits = arguments.size() == 1 ? ZERO : arguments.get(1);
     return arguments.size() <= 2
             && digits instanceof PostAggregateExpression.Constant constant
             && constant.value().toString().matches("-?\\d{1,2}")
-        ? Optional.of(new PostAggregateExpression.Round(arguments.get(0), constant.value().intValue(), mode))
+        ? Optional.of(
+            new PostAggregateExpression.Round(arguments.get(0), constant.value().intValue(), mode))
         : Optional.empty();
   }
 
   /** Chooses by whether {@code a < b}. As in Flink, the result is null if either is. */
   private static PostAggregateExpression byOrder(
-      PostAggregateExpression a, PostAggregateExpression b, PostAggregateExpression ifLess, PostAggregateExpression otherwise) {
+      PostAggregateExpression a,
+      PostAggregateExpression b,
+      PostAggregateExpression ifLess,
+      PostAggregateExpression otherwise) {
     PostAggregateCondition bothPresent =
         new PostAggregateCondition.All(
-            List.of(new PostAggregateCondition.Present(a, false), new PostAggregateCondition.Present(b, false)));
+            List.of(
+                new PostAggregateCondition.Present(a, false),
+                new PostAggregateCondition.Present(b, false)));
     return new Case(bothPresent, new Case(compare(a, Relation.LESS, b), ifLess, otherwise), NULL);
   }
 
-  private static PostAggregateCondition compare(PostAggregateExpression left, Relation relation, PostAggregateExpression right) {
+  private static PostAggregateCondition compare(
+      PostAggregateExpression left, Relation relation, PostAggregateExpression right) {
     return new PostAggregateCondition.Comparison(left, relation, right);
   }
 
-  private static Optional<PostAggregateExpression> when(boolean fits, PostAggregateExpression value) {
+  private static Optional<PostAggregateExpression> when(
+      boolean fits, PostAggregateExpression value) {
     return fits ? Optional.of(value) : Optional.empty();
   }
 }

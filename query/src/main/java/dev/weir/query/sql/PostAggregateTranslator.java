@@ -144,7 +144,9 @@ final class PostAggregateTranslator {
     }
     Optional<PostAggregateExpression> result = VarianceRewriter.inSums(expression).map(this::value);
     if (expression instanceof CastExpression cast) {
-      result = FunctionsOfAggregates.cast(value(cast.getLeftExpression()), cast.getColDataType().toString());
+      result =
+          FunctionsOfAggregates.cast(
+              value(cast.getLeftExpression()), cast.getColDataType().toString());
     } else if (result.isEmpty() && expression instanceof Function call) {
       result = function(SqlParsing.nameOf(call), SqlParsing.arguments(call));
     }
@@ -164,7 +166,8 @@ final class PostAggregateTranslator {
 
   private PostAggregateExpression choice(CaseExpression choice) {
     Expression otherwise = choice.getElseExpression();
-    PostAggregateExpression result = otherwise == null ? new PostAggregateExpression.Null() : value(otherwise);
+    PostAggregateExpression result =
+        otherwise == null ? new PostAggregateExpression.Null() : value(otherwise);
     for (int i = choice.getWhenClauses().size() - 1; i >= 0; i--) {
       WhenClause branch = choice.getWhenClauses().get(i);
       Expression test =
@@ -172,14 +175,16 @@ final class PostAggregateTranslator {
               ? branch.getWhenExpression()
               : new EqualsTo(choice.getSwitchExpression(), branch.getWhenExpression());
       result =
-          new PostAggregateExpression.Case(condition(test, false), value(branch.getThenExpression()), result);
+          new PostAggregateExpression.Case(
+              condition(test, false), value(branch.getThenExpression()), result);
     }
     return result;
   }
 
   /** The condition that a row passes all of some tests. */
   PostAggregateCondition all(List<Expression> tests) {
-    return new PostAggregateCondition.All(tests.stream().map(test -> condition(test, false)).toList());
+    return new PostAggregateCondition.All(
+        tests.stream().map(test -> condition(test, false)).toList());
   }
 
   /** As in {@link ConditionTranslator}, each NOT is pushed down to the leaves. */
@@ -204,8 +209,10 @@ final class PostAggregateTranslator {
     if (test instanceof Between between && !between.isUsingSymmetric()) {
       boolean outside = between.isNot() != negated;
       Expression tested = between.getLeftExpression();
-      PostAggregateCondition low = compare(tested, ">=", between.getBetweenExpressionStart(), outside);
-      PostAggregateCondition high = compare(tested, "<=", between.getBetweenExpressionEnd(), outside);
+      PostAggregateCondition low =
+          compare(tested, ">=", between.getBetweenExpressionStart(), outside);
+      PostAggregateCondition high =
+          compare(tested, "<=", between.getBetweenExpressionEnd(), outside);
       return joined(!outside, List.of(low, high));
     }
     if (test instanceof InExpression in
@@ -226,7 +233,8 @@ final class PostAggregateTranslator {
     return all ? new PostAggregateCondition.All(parts) : new PostAggregateCondition.Any(parts);
   }
 
-  private PostAggregateCondition compare(Expression left, String operator, Expression right, boolean not) {
+  private PostAggregateCondition compare(
+      Expression left, String operator, Expression right, boolean not) {
     PostAggregateExpression one = value(left);
     PostAggregateExpression other = value(right);
     return switch (operator) {
@@ -240,11 +248,14 @@ final class PostAggregateTranslator {
     };
   }
 
-  private static PostAggregateCondition equal(PostAggregateExpression one, PostAggregateExpression other, boolean negated) {
-    return new PostAggregateCondition.Comparison(one, negated ? Relation.NOT_EQUAL : Relation.EQUAL, other);
+  private static PostAggregateCondition equal(
+      PostAggregateExpression one, PostAggregateExpression other, boolean negated) {
+    return new PostAggregateCondition.Comparison(
+        one, negated ? Relation.NOT_EQUAL : Relation.EQUAL, other);
   }
 
-  private static PostAggregateCondition less(PostAggregateExpression one, PostAggregateExpression other, boolean negated) {
+  private static PostAggregateCondition less(
+      PostAggregateExpression one, PostAggregateExpression other, boolean negated) {
     return negated
         ? new PostAggregateCondition.Comparison(other, Relation.LESS_OR_EQUAL, one)
         : new PostAggregateCondition.Comparison(one, Relation.LESS, other);

@@ -93,7 +93,8 @@ class ComposedQueryTest {
                     List.of(K),
                     List.of(
                         new TopN.SortKey(new PostAggregateExpression.MeasureValue(1), true, false),
-                        new TopN.SortKey(new PostAggregateExpression.GroupValue(1), false, false)))));
+                        new TopN.SortKey(
+                            new PostAggregateExpression.GroupValue(1), false, false)))));
   }
 
   @Test

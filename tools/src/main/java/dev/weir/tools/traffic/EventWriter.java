@@ -36,7 +36,9 @@ public final class EventWriter implements TrafficRecordEncoder {
   private static final byte[][] REGIONS = members("region", GeneratedAdEvent.REGIONS.stream());
   private static final byte[][] DEVICES = members("device", GeneratedAdEvent.DEVICES.stream());
   private static final byte[][] PUBLISHERS =
-      members("publisher", IntStream.range(0, GeneratedAdEvent.PUBLISHERS).mapToObj(GeneratedAdEvent::publisherId));
+      members(
+          "publisher",
+          IntStream.range(0, GeneratedAdEvent.PUBLISHERS).mapToObj(GeneratedAdEvent::publisherId));
 
   /** The top-level members of a value. */
   private enum Member {

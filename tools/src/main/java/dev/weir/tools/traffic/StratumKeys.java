@@ -45,7 +45,11 @@ final class StratumKeys {
 
   private static byte[] spell(long campaign, int region, boolean click) {
     String type = click ? "click" : "impression";
-    return (GeneratedAdEvent.campaignId(campaign) + '|' + GeneratedAdEvent.REGIONS.get(region) + '|' + type)
+    return (GeneratedAdEvent.campaignId(campaign)
+            + '|'
+            + GeneratedAdEvent.REGIONS.get(region)
+            + '|'
+            + type)
         .getBytes(UTF_8);
   }
 }

@@ -53,7 +53,8 @@ public final class InProcessGatewayTotals {
     }
     ShardResultParser parser =
         parsers.computeIfAbsent(
-            new Partition(isRecount, shard), p -> new ShardResultParser(job, isRecount, shard, groups));
+            new Partition(isRecount, shard),
+            p -> new ShardResultParser(job, isRecount, shard, groups));
     try {
       parser.read(value, 0, value.length, offset);
     } catch (IOException junk) {

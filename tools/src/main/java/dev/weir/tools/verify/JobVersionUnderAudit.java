@@ -52,8 +52,10 @@ record JobVersionUnderAudit(JobHistory history, JobManifest manifest) {
 
   /** The same, but a query that carries on its predecessor's open windows began when that did. */
   Map<String, Long> firstEverEndsMs() {
-    Optional<JobVersionUnderAudit> before = previous().map(each -> new JobVersionUnderAudit(history, each));
-    Map<String, Long> earlierEnds = before.map(JobVersionUnderAudit::firstEverEndsMs).orElse(Map.of());
+    Optional<JobVersionUnderAudit> before =
+        previous().map(each -> new JobVersionUnderAudit(history, each));
+    Map<String, Long> earlierEnds =
+        before.map(JobVersionUnderAudit::firstEverEndsMs).orElse(Map.of());
     Map<String, Long> ends = firstEndsMs();
     for (Query query : job().queries()) {
       String name = query.name();

@@ -4,9 +4,9 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.tools.verify.audit.ParsedResultRecord;
 import dev.weir.tools.verify.audit.ResultWithCommitTime;
 import dev.weir.tools.verify.audit.StrictResultParser;
-import dev.weir.tools.verify.audit.ParsedResultRecord;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -144,7 +144,10 @@ final class ResultTopicReader implements AutoCloseable {
   }
 
   private void deliver(
-      TopicPartition partition, List<Appended> records, long end, Consumer<ResultWithCommitTime> sink) {
+      TopicPartition partition,
+      List<Appended> records,
+      long end,
+      Consumer<ResultWithCommitTime> sink) {
     List<Appended> plain = new ArrayList<>();
     List<Appended> composed = new ArrayList<>();
     boolean shared = twoWriters && partition.partition() == 0;
@@ -156,7 +159,8 @@ final class ResultTopicReader implements AutoCloseable {
         long committedMs = commitTime(partition, last);
         for (List<Appended> open : List.of(plain, composed)) {
           if (!open.isEmpty()
-              && !(shared && open.get(open.size() - 1).result() instanceof ParsedResultRecord.Row)) {
+              && !(shared
+                  && open.get(open.size() - 1).result() instanceof ParsedResultRecord.Row)) {
             long transaction = ++transactions;
             open.forEach(
                 each ->
@@ -172,7 +176,8 @@ final class ResultTopicReader implements AutoCloseable {
     // No marker follows these, so each became visible by itself.
     for (Appended record : plain) {
       sink.accept(
-          new ResultWithCommitTime(record.result(), ++transactions, record.stampMs(), record.stampMs()));
+          new ResultWithCommitTime(
+              record.result(), ++transactions, record.stampMs(), record.stampMs()));
     }
   }
 

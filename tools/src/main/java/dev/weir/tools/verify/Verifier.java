@@ -99,10 +99,14 @@ public final class Verifier {
   /** The job is the latest version of the one in {@code given}'s namespace, if there is one. */
   public Verifier(KafkaSettings kafka, Job given, Options options) {
     this(
-        kafka, given, options, history(kafka, given).map(all -> new JobVersionUnderAudit(all, all.latest())));
+        kafka,
+        given,
+        options,
+        history(kafka, given).map(all -> new JobVersionUnderAudit(all, all.latest())));
   }
 
-  private Verifier(KafkaSettings kafka, Job given, Options options, Optional<JobVersionUnderAudit> version) {
+  private Verifier(
+      KafkaSettings kafka, Job given, Options options, Optional<JobVersionUnderAudit> version) {
     this.kafka = kafka;
     this.options = options;
     this.version = version;

@@ -92,7 +92,9 @@ class TrafficTest {
 
   @Test
   void groupScenariosClumpChurnAndFlood() {
-    assertThat(sample(CALM_MS, Scenario.CLUMPED).subList(0, 2_000).stream().map(GeneratedAdEvent::campaign))
+    assertThat(
+            sample(CALM_MS, Scenario.CLUMPED).subList(0, 2_000).stream()
+                .map(GeneratedAdEvent::campaign))
         .containsOnly(sample(CALM_MS, Scenario.CLUMPED).get(0).campaign());
     List<Long> before = campaigns(1_000, Scenario.CHURN);
     assertThat(campaigns(9_000, Scenario.CHURN)).filteredOn(c -> !before.contains(c)).hasSize(10);
@@ -140,7 +142,10 @@ class TrafficTest {
   }
 
   private static double meanCost(long timeMs, Scenario scenario) {
-    return sample(timeMs, scenario).stream().mapToInt(GeneratedAdEvent::costMicros).average().orElseThrow();
+    return sample(timeMs, scenario).stream()
+        .mapToInt(GeneratedAdEvent::costMicros)
+        .average()
+        .orElseThrow();
   }
 
   private static List<Long> campaigns(long timeMs, Scenario scenario) {

@@ -131,7 +131,9 @@ public final class FlinkBaseline implements Callable<Integer> {
         environment
             .fromSource(source, watermarks, topic)
             .transform(
-                "quiet time", Types.POJO(FlinkAdEvent.class), new IdleWatermarkOperator(firstWindowMs));
+                "quiet time",
+                Types.POJO(FlinkAdEvent.class),
+                new IdleWatermarkOperator(firstWindowMs));
     variant
         .sum(events)
         .windowAll(JobVariant.windows())

@@ -55,14 +55,18 @@ final class WeirDecoderDeserializer implements EventDeserializer {
     }
     if (value != null && decoder.decode(pad(value), 0, value.length, fields) == null) {
       String groupKey =
-          keyed ? event.groupKey : new CampaignRegionKey(fields.text(campaign), fields.text(region)).key();
+          keyed
+              ? event.groupKey
+              : new CampaignRegionKey(fields.text(campaign), fields.text(region)).key();
       event.set(groupKey, keyed ? event.kind : kind(), (int) fields.number(cost), false);
     }
     out.collect(event);
   }
 
   private byte kind() {
-    return fields.textLength(type) == "click".length() ? FlinkAdEvent.CLICK : FlinkAdEvent.IMPRESSION;
+    return fields.textLength(type) == "click".length()
+        ? FlinkAdEvent.CLICK
+        : FlinkAdEvent.IMPRESSION;
   }
 
   private byte[] pad(byte[] bytes) {

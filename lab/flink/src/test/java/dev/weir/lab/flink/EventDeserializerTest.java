@@ -27,7 +27,9 @@ class EventDeserializerTest {
   void anyOtherKeyIsIgnored(JobVariant variant) throws Exception {
     for (String key :
         List.of("", "k|s", "|s|click", "k||click", "k|s|view", "k|s|t|click", "\u00ff|s|click")) {
-      assertThat(read(variant, key, VALID)).as(key).containsExactly("c|r", FlinkAdEvent.CLICK, 7, false);
+      assertThat(read(variant, key, VALID))
+          .as(key)
+          .containsExactly("c|r", FlinkAdEvent.CLICK, 7, false);
     }
   }
 

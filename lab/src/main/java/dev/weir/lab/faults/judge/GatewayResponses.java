@@ -57,7 +57,8 @@ public record GatewayResponses(
   private static boolean isFaithful(List<Event> events, WindowOutcome window) {
     boolean late =
         window.arrivals().stream().anyMatch(WindowArrival::late)
-            || (window.committedMs() != null && window.committedMs() > FaultRunObservations.DEADLINE_MS);
+            || (window.committedMs() != null
+                && window.committedMs() > FaultRunObservations.DEADLINE_MS);
     return events.equals(List.of(new Event(window.endMs(), late, true)));
   }
 

@@ -25,7 +25,8 @@ public record InjectedFault(
 
   /** Whether it was in force at any time from a window's start to its deadline. */
   boolean touches(WindowOutcome window) {
-    return startMs <= window.endMs() + FaultRunObservations.DEADLINE_MS && backMs >= window.startMs();
+    return startMs <= window.endMs() + FaultRunObservations.DEADLINE_MS
+        && backMs >= window.startMs();
   }
 
   /** Whether it only writes records, and harms no host. */

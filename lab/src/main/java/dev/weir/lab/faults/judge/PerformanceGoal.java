@@ -176,7 +176,8 @@ public enum PerformanceGoal {
   }
 
   /** The means over the middle third and over the last. The first is for warming up. */
-  private static double[] thirdsMb(List<FaultRunObservations.Vitals> all, ToLongFunction<FaultRunObservations.Vitals> bytes) {
+  private static double[] thirdsMb(
+      List<FaultRunObservations.Vitals> all, ToLongFunction<FaultRunObservations.Vitals> bytes) {
     int third = all.size() / 3;
     double[] means = new double[2];
     for (int i = 0; i < 2; i++) {
@@ -192,7 +193,8 @@ public enum PerformanceGoal {
     return runs.stream().mapToInt(run -> run.strikes().size()).sum();
   }
 
-  static String blame(FaultRunObservations run, InjectedFault injected, List<WindowOutcome> windows) {
+  static String blame(
+      FaultRunObservations run, InjectedFault injected, List<WindowOutcome> windows) {
     return "%s: %s after %s"
         .formatted(
             run.name(), windows.stream().map(WindowOutcome::toText).toList(), injected.toText());

@@ -70,7 +70,9 @@ public final class Verdict {
 
   private CheckedClaim saved() {
     AckOutcomeCounts acks =
-        runs.stream().map(FaultRunObservations::acks).reduce(AckOutcomeCounts.NONE, AckOutcomeCounts::plus);
+        runs.stream()
+            .map(FaultRunObservations::acks)
+            .reduce(AckOutcomeCounts.NONE, AckOutcomeCounts::plus);
     List<String> breaches = new ArrayList<>(breaches(2));
     if (acks.saved() == 0 || acks.expired() > 0) {
       breaches.add("Some acknowledgements went unchecked: " + acks);
@@ -84,7 +86,9 @@ public final class Verdict {
   private CheckedClaim replayed() {
     return CheckedClaim.unless(
         windowCases(
-            w -> w.replayed() == WindowReplayOutcome.DIFFERENT || w.replayed() == WindowReplayOutcome.ABSENT),
+            w ->
+                w.replayed() == WindowReplayOutcome.DIFFERENT
+                    || w.replayed() == WindowReplayOutcome.ABSENT),
         "2. Replay gives the same bytes",
         "%d windows; %d more had their input deleted"
             .formatted(

@@ -41,7 +41,8 @@ public record WindowOutcome(
   }
 
   boolean wasLateUnmarked() {
-    return arrivals.stream().anyMatch(a -> !a.late() && a.delayMs() > FaultRunObservations.DEADLINE_MS);
+    return arrivals.stream()
+        .anyMatch(a -> !a.late() && a.delayMs() > FaultRunObservations.DEADLINE_MS);
   }
 
   boolean missesInput() {

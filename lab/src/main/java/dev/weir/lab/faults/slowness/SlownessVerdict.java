@@ -252,7 +252,8 @@ final class SlownessVerdict {
     return window.onTime() && !window.missesInput();
   }
 
-  private static List<DisturbanceCost> blows(List<SlownessRunObservations> runs, ExperimentKind experiment) {
+  private static List<DisturbanceCost> blows(
+      List<SlownessRunObservations> runs, ExperimentKind experiment) {
     return runs.stream()
         .flatMap(run -> run.fired(experiment).map(e -> DisturbanceCost.of(e, run)))
         .toList();

@@ -39,7 +39,8 @@ public final class PackedDecoder implements Decoder {
   public void peekSizes(byte[] buffer, int start, int length, Event into) {
     long event = word(buffer, start);
     boolean known = peeksSizes && !PackedEvent.is(event, PackedEvent.VAGUE);
-    into.setNumber(SimulatedJobs.COST, known ? PackedEvent.cost(event) : GeneratedAdEvent.COST_CAP_MICROS);
+    into.setNumber(
+        SimulatedJobs.COST, known ? PackedEvent.cost(event) : GeneratedAdEvent.COST_CAP_MICROS);
   }
 
   @Override

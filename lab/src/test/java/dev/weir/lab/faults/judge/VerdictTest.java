@@ -266,7 +266,8 @@ class VerdictTest {
   }
 
   private List<CheckedClaim> findings(PerformanceGoal... goals) {
-    var setup = new FaultRunObservations.Setup("test", 1, 0.005, 4, 0.1, false, List.of(), List.of(goals));
+    var setup =
+        new FaultRunObservations.Setup("test", 1, 0.005, 4, 0.1, false, List.of(), List.of(goals));
     var logbook =
         new FaultRunObservations(
             setup,

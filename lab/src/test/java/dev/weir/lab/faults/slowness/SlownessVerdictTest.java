@@ -96,7 +96,8 @@ class SlownessVerdictTest {
     return run(pauses, 0, 3 * count + 2, n -> n % 3 == 0 && n <= 3 * harmful ? harmed : SOUND);
   }
 
-  private static SlownessRunObservations ladder(double exactCores, int mostReaders, IntFunction<Look> looks) {
+  private static SlownessRunObservations ladder(
+      double exactCores, int mostReaders, IntFunction<Look> looks) {
     List<DisturbanceEpisode> rungs = new ArrayList<>();
     for (int readers : ShrinkingClusterExperiment.rungs(exactCores, mostReaders)) {
       long startMs = 10_000 + 50_000L * rungs.size();

@@ -6,9 +6,9 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
-import dev.weir.tools.verify.audit.PublishedWindow.Shard;
 import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
 import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
+import dev.weir.tools.verify.audit.PublishedWindow.Shard;
 import dev.weir.tools.verify.truth.ExactWindowResult;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -50,7 +50,9 @@ final class AccuracyScorecard {
         groups.stream()
             .filter(rowOf::containsKey)
             .filter(
-                group -> EstimateAndBoundChecks.meetsTarget(rowOf.get(group).measures().get(spend), query));
+                group ->
+                    EstimateAndBoundChecks.meetsTarget(
+                        rowOf.get(group).measures().get(spend), query));
     ToDoubleFunction<List<String>> spendOf =
         group -> columns.get(spend).isRank() ? 0 : truth.value(group, spend);
     double allSpend = sum(groups.stream().mapToDouble(spendOf));

@@ -17,8 +17,9 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 
 /**
- * Checks a job's results against every promise. It is pure: give it each {@link ResultWithCommitTime}, in
- * any order, and then ask for a {@link #report} against an {@link InputCensus}.
+ * Checks a job's results against every promise. It is pure: give it each {@link
+ * ResultWithCommitTime}, in any order, and then ask for a {@link #report} against an {@link
+ * InputCensus}.
  */
 public final class Audit {
 

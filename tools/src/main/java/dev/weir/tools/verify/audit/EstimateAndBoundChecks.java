@@ -191,7 +191,9 @@ final class EstimateAndBoundChecks {
     PublishedBound open = new PublishedBound(0, Double.NaN, Double.NaN);
     return answer.closings().stream()
         .map(closing -> closing.unlisted().getOrDefault(measure.name(), open))
-        .reduce((a, b) -> new PublishedBound(0, Math.min(a.low(), b.low()), Math.max(a.high(), b.high())))
+        .reduce(
+            (a, b) ->
+                new PublishedBound(0, Math.min(a.low(), b.low()), Math.max(a.high(), b.high())))
         .orElseThrow();
   }
 

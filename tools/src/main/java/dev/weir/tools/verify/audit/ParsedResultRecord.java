@@ -33,7 +33,11 @@ public sealed interface ParsedResultRecord {
    * @param measures in the query's order
    */
   record Row(
-      Heading heading, List<String> group, List<PublishedBound> measures, Basis basis, boolean uncertain)
+      Heading heading,
+      List<String> group,
+      List<PublishedBound> measures,
+      Basis basis,
+      boolean uncertain)
       implements WellFormed {}
 
   /** A record of kind {@code window}, which closes a shard's rows. */

@@ -106,7 +106,9 @@ final class PublishedWindow {
                     closing.eventsDecoded() == closing.events()
                         && closing.unlisted().values().stream().allMatch(PublishedBound::isExact))
         && rows().stream()
-            .allMatch(row -> !row.uncertain() && row.measures().stream().allMatch(PublishedBound::isExact));
+            .allMatch(
+                row ->
+                    !row.uncertain() && row.measures().stream().allMatch(PublishedBound::isExact));
   }
 
   Collection<Shard> shards() {

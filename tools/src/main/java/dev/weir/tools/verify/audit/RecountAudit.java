@@ -70,7 +70,9 @@ final class RecountAudit {
   }
 
   private static boolean isExact(PublishedWindow.Shard shard) {
-    return shard.rows.stream().flatMap(row -> row.measures().stream()).allMatch(PublishedBound::isExact)
+    return shard.rows.stream()
+            .flatMap(row -> row.measures().stream())
+            .allMatch(PublishedBound::isExact)
         && shard.rows.stream().noneMatch(ParsedResultRecord.Row::uncertain)
         && shard.closings.stream()
             .allMatch(
@@ -175,7 +177,8 @@ final class RecountAudit {
     QueryTruth truth = new QueryTruth(job, recount.query(), census);
     long endMs = recount.endMs();
     if (truth.isIntact(endMs) && causeOf(List.of(recount)).isEmpty()) {
-      new EstimateAndBoundChecks(recount, found, new BoundCoverage()).check(truth.answer(endMs), true);
+      new EstimateAndBoundChecks(recount, found, new BoundCoverage())
+          .check(truth.answer(endMs), true);
       checks.checkCounts(truth.counts(endMs));
       if (recount.query().isInEventTime()) {
         checks.checkUnplaced(truth.unplaced(truth.reportedBy(endMs, firstEverEndsMs)));

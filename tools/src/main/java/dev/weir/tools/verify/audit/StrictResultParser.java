@@ -108,7 +108,8 @@ public final class StrictResultParser {
     List<PublishedBound> measures = new ArrayList<>(columns.get(heading.query().name()).size());
     for (ResultColumn measure : columns.get(heading.query().name())) {
       JsonNode bound = field(json.path("measures"), measure.name(), JsonNode::isObject);
-      measures.add(new PublishedBound(limit(bound, "estimate"), limit(bound, "low"), limit(bound, "high")));
+      measures.add(
+          new PublishedBound(limit(bound, "estimate"), limit(bound, "low"), limit(bound, "high")));
     }
     return new ParsedResultRecord.Row(
         heading,
@@ -136,7 +137,8 @@ public final class StrictResultParser {
       // A ratio or an extreme need not be bounded for groups that may not exist.
       if (measure.isAdditive() || json.path("unlisted").has(measure.name())) {
         JsonNode bound = field(json.path("unlisted"), measure.name(), JsonNode::isObject);
-        unlisted.put(measure.name(), new PublishedBound(0, limit(bound, "low"), limit(bound, "high")));
+        unlisted.put(
+            measure.name(), new PublishedBound(0, limit(bound, "low"), limit(bound, "high")));
       }
     }
     return new ParsedResultRecord.Closing(

@@ -95,7 +95,8 @@ final class TotalsAudit {
       String kind = name + " by " + names(stated, by);
       truths.forEach(
           (key, truth) -> {
-            Map<String, PublishedBound> bounds = served.listed().getOrDefault(key, served.withoutRows());
+            Map<String, PublishedBound> bounds =
+                served.listed().getOrDefault(key, served.withoutRows());
             for (ResultColumn column : columns) {
               if (bounds.containsKey(column.name())) {
                 Measure measure = column.measure().orElseThrow();

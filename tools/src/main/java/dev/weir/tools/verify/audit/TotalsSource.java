@@ -14,7 +14,9 @@ public interface TotalsSource {
    *
    * @param withoutRows what is said of any key that is not listed
    */
-  record Served(Map<List<String>, Map<String, PublishedBound>> listed, Map<String, PublishedBound> withoutRows) {}
+  record Served(
+      Map<List<String>, Map<String, PublishedBound>> listed,
+      Map<String, PublishedBound> withoutRows) {}
 
   /**
    * Gives a query's totals over some windows that all have a result.

@@ -1,9 +1,9 @@
 package dev.weir.tools.verify.audit;
 
-import dev.weir.tools.verify.audit.PublishedWindow.Shard;
 import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
 import dev.weir.tools.verify.audit.ParsedResultRecord.Heading;
 import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
+import dev.weir.tools.verify.audit.PublishedWindow.Shard;
 import dev.weir.tools.verify.truth.QueryTruth;
 import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.List;
@@ -79,7 +79,10 @@ final class WindowRecordChecks {
   void checkAtomic() {
     for (Shard shard : answer.shards()) {
       if (shard.closings.size() == 1
-          && shard.deliveries.stream().mapToLong(ResultWithCommitTime::transaction).distinct().count()
+          && shard.deliveries.stream()
+                  .mapToLong(ResultWithCommitTime::transaction)
+                  .distinct()
+                  .count()
               > 1) {
         report(ContractBreach.NOT_ATOMIC, shard, "its records are not in one transaction");
       }

@@ -2,9 +2,9 @@ package dev.weir.tools.verify.truth;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Query;
 import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.PostAggregateExpression;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.TopN;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -22,9 +22,11 @@ import org.apache.commons.math3.fraction.BigFraction;
  *
  * @param group each value as results spell it
  */
-record ExactPostAggregateEvaluator(Job job, Query stated, List<String> group, ExactGroupTotals totals) {
+record ExactPostAggregateEvaluator(
+    Job job, Query stated, List<String> group, ExactGroupTotals totals) {
 
-  private static final Comparator<ExactPostAggregateEvaluator> ALL_TIE = Comparator.comparingInt(unused -> 0);
+  private static final Comparator<ExactPostAggregateEvaluator> ALL_TIE =
+      Comparator.comparingInt(unused -> 0);
 
   Optional<BigFraction> evaluate(PostAggregateExpression expression) {
     if (expression instanceof PostAggregateExpression.MeasureValue measure) {
@@ -132,7 +134,9 @@ record ExactPostAggregateEvaluator(Job job, Query stated, List<String> group, Ex
 
   /** Null for a number, so that of a key's two comparisons only one tells rows apart. */
   private String text(PostAggregateExpression expression) {
-    return isText(expression) ? literal(((PostAggregateExpression.GroupValue) expression).field()) : null;
+    return isText(expression)
+        ? literal(((PostAggregateExpression.GroupValue) expression).field())
+        : null;
   }
 
   /** The value of a field that the query groups by. */

@@ -65,7 +65,8 @@ public final class ExactWindowResult {
         .forEach(partition -> rank(partition, ExactPostAggregateEvaluator.order(top.orderBy())));
   }
 
-  private void rank(List<ExactPostAggregateEvaluator> partition, Comparator<ExactPostAggregateEvaluator> order) {
+  private void rank(
+      List<ExactPostAggregateEvaluator> partition, Comparator<ExactPostAggregateEvaluator> order) {
     partition.sort(order);
     rows += Math.min(limit, partition.size());
     int first = 0;

@@ -32,7 +32,11 @@ public final class QueryTruth {
     this.census = census;
     schedule = ResultSchedule.of(job, query);
     earlinessMs =
-        query.composition().flatMap(ComposedQuery::eventTime).map(EventTime::earlinessMs).orElse(0L);
+        query
+            .composition()
+            .flatMap(ComposedQuery::eventTime)
+            .map(EventTime::earlinessMs)
+            .orElse(0L);
   }
 
   /** The panes in which a window's events can arrive. */

@@ -263,6 +263,7 @@ class ComposedAuditTest {
         .forEach(
             record ->
                 audit.add(
-                    new ResultWithCommitTime(parser.parse(JsonRecords.write(record)), atMs, atMs, atMs)));
+                    new ResultWithCommitTime(
+                        parser.parse(JsonRecords.write(record)), atMs, atMs, atMs)));
   }
 }
