@@ -8,14 +8,17 @@ public interface InputSource extends AutoCloseable {
   InputConnection connect();
 
   /**
-   * Whether producers' timestamps placed an edge of a window, or may yet, since no node read the
-   * end offsets there. It waits a moment for a cut that another node has seen first.
+   * Whether no node read the end offsets at one of a window's edges, so that the edge is placed by
+   * the producers' timestamps. It waits a moment for a cut that another node has seen first.
    */
   default boolean isCutByTimestamps(long windowMs, long windowEndMs) {
     return false;
   }
 
-  /** A time by which the log is known to have lost records that no reader may have met, or -1. */
+  /**
+   * The latest time by which the log is known to have lost records, even if no reader has noticed;
+   * or -1.
+   */
   default long lostByMs() {
     return -1;
   }

@@ -118,7 +118,7 @@ public final class JobHistory {
     return new JobHistory(more, finished, jobs);
   }
 
-  /** This history with whatever versions another has besides. */
+  /** The union of this history and another. */
   JobHistory including(JobHistory other) {
     return other.versions.stream().reduce(this, JobHistory::plus, (first, second) -> second);
   }
@@ -146,7 +146,9 @@ public final class JobHistory {
     return versions.get(index);
   }
 
-  /** The start of the first window that is no longer a version's, or {@link #OPEN_END}. */
+  /**
+   * Where a version ends, which is the start of the next one's first window; or {@link #OPEN_END}.
+   */
   public long endMs(JobManifest version) {
     int number = version.jobVersion();
     return number < versions.size() ? versions.get(number).firstWindowMs() : OPEN_END;

@@ -25,7 +25,7 @@ public final class JobHistoryFollower implements WorkerThread.Task, Supplier<Job
 
   private static final Logger LOG = LoggerFactory.getLogger(JobHistoryFollower.class);
 
-  /** Long, so that a node spends nothing on waking. A new record ends the wait. */
+  /** The wait is long, so that an idle node seldom wakes. A new record ends it. */
   private static final int WAIT_MS = 3000;
 
   private static final long RETRY_MS = 500;
@@ -35,7 +35,10 @@ public final class JobHistoryFollower implements WorkerThread.Task, Supplier<Job
   private volatile KafkaConsumer<byte[], byte[]> consumer;
   private volatile JobHistory history;
 
-  /** It connects when it takes its first step. Without steps, it learns only when it must. */
+  /**
+   * It connects at its first step. If no thread runs its steps, it reads the job topic only when it
+   * is asked for a version that it lacks, or to {@link #refresh}.
+   */
   public JobHistoryFollower(KafkaSettings kafka, TopicNames topics, JobHistory known) {
     this.kafka = kafka;
     this.topics = topics;

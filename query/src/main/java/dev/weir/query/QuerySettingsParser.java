@@ -100,7 +100,7 @@ final class QuerySettingsParser {
     return List.copyOf(columns);
   }
 
-  /** A measure that is a column as it is takes that column's absolute target. */
+  /** The query's measures. One that is selected unchanged takes its column's absolute target. */
   private static List<Measure> measures(SqlQuery sql, List<ComposedQuery.Column> columns) {
     List<Measure> measures = new ArrayList<>(sql.measures());
     for (ComposedQuery.Column column : columns) {

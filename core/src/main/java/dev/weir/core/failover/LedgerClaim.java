@@ -14,7 +14,10 @@ public record LedgerClaim(String node) {
   /** The first format of job in which a claim has a version and a checksum. */
   private static final int FIRST_VERSIONED_FORMAT = 2;
 
-  /** In the form that every node of a job in this format can read: at first, the bare name. */
+  /**
+   * The form that every node of a job with this format can read. In format 1 it is the node's bare
+   * name.
+   */
   public byte[] toBytes(int jobFormat) {
     return jobFormat < FIRST_VERSIONED_FORMAT
         ? node.getBytes(UTF_8)

@@ -42,7 +42,7 @@ public record ComposedQuery(
     }
   }
 
-  /** The stated measures as they are, in other windows of the log's clock. */
+  /** A query whose columns are just its measures, over the given windows by the log's clock. */
   public static ComposedQuery of(Query stated, WindowSpec windows) {
     List<Column> columns =
         IntStream.range(0, stated.measures().size())
@@ -148,9 +148,9 @@ public record ComposedQuery(
   }
 
   /**
-   * How long before the pane in which it is started a job's first pane is, so that the windows
-   * which are open at its start are whole. Every window that ends after that start is published.
-   * Any that opened even before the first pane is flagged as missing input.
+   * How much of the log a new job reads from before the pane in which it is started, so that the
+   * windows which are open at its start are whole. Every window that ends after that start is
+   * published. Any that opened even before the first pane is flagged as missing input.
    */
   public static long leadInMs(Job job) {
     long paneMs = job.windowLengthMs();

@@ -29,7 +29,7 @@ public record EventTime(int slotField, long latenessMs, long earlinessMs) {
     if (timeMs < closedToMs - windows.sizeMs() || windows.lastEndHolding(timeMs) <= closedToMs) {
       return LATE;
     }
-    // The open cumulative windows hold all their closed slices alike, so one slot does for those.
+    // Each cumulative window that is still open holds all the closed slices, so they share a slot.
     long firstEndMs = windows.endAfter(timeMs);
     boolean inClosedStep = windows.kind() == WindowSpec.Kind.CUMULATE && firstEndMs <= closedToMs;
     long sliceMs = inClosedStep ? windows.startOf(firstEndMs) : windows.sliceOf(timeMs);

@@ -40,7 +40,9 @@ public record EventTimeSlot(int timeField, WindowSpec windows, long latenessMs, 
     return timeField == RECORD_TIME ? List.of() : List.of(timeField);
   }
 
-  /** Fields alone do not place an event. The decoder, which knows the pane, replaces this value. */
+  /**
+   * A placeholder. The slot also depends on the event's pane, so the decoder sets the real value.
+   */
   @Override
   public Object evaluate(Object[] fields) {
     return EventTime.WILD;

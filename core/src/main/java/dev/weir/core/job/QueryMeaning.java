@@ -12,7 +12,7 @@ import java.util.stream.Collectors;
  * Answers from two versions of a job may be added up where their meanings agree. A target, a
  * deadline, the strata, a field's limits and a lookup table's rows are no part of it.
  *
- * @param groups its groups, and the events that it admits
+ * @param groups a description of its {@code GROUP BY} and {@code WHERE}
  * @param measures what each measure is, by name and in order
  */
 public record QueryMeaning(String groups, List<Map.Entry<String, String>> measures) {
@@ -47,7 +47,7 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
         meaning.groups + " in " + composition.windows() + " by " + time, meaning.measures);
   }
 
-  /** The names of the measures that mean the same in both, which none does if the groups differ. */
+  /** The names of the measures that mean the same in both. There are none if the groups differ. */
   public Set<String> measuresSharedWith(QueryMeaning other) {
     return measures.stream()
         .filter(measure -> groups.equals(other.groups) && other.measures.contains(measure))

@@ -4,7 +4,7 @@ package dev.weir.core.job;
  * Which windows of a query are published, and when each is due, whether it is composed or not.
  *
  * @param latenessMs how long after its end a window still takes events; 0 on the log's clock
- * @param leadInMs the job owes no window that ends within this time of its first pane's start
+ * @param leadInMs no window is published that ends within this time of the job's first pane's start
  */
 public record ResultSchedule(WindowSpec windows, long latenessMs, long deadlineMs, long leadInMs) {
 
@@ -46,7 +46,7 @@ public record ResultSchedule(WindowSpec windows, long latenessMs, long deadlineM
     return windows.endAfter(timeMs - 1);
   }
 
-  /** The end of the first window that is owed by a job whose first pane starts then. */
+  /** The end of the first window that a job publishes, given the start of its first pane. */
   public long firstEndMs(long firstPaneMs) {
     return windows.endAfter(firstPaneMs + leadInMs);
   }

@@ -119,8 +119,8 @@ final class OpenPartials {
     long decodedBefore = scanner.eventsDecoded();
     scanner.read(cursor.partition(), batch, decodesAll);
     count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
-    if (decodesAll) { // A reader that samples has no time to spare, and is running that code
-      // anyway.
+    if (decodesAll) {
+      // A reader that samples has no time to warm that code up, and is running it anyway.
       scanners.warmUp.offer(batch);
     }
   }

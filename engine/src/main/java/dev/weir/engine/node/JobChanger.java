@@ -68,7 +68,8 @@ public final class JobChanger {
   }
 
   /**
-   * Makes a file the job's latest version, in the newest format, for a command that is no node.
+   * Makes a file the job's latest version, in the newest format. This is the work of {@code weir
+   * apply}.
    *
    * @param raisesFormat whether to add a version even if only the format would change
    * @return that version, which is not a new one if there was nothing to change
@@ -166,7 +167,7 @@ public final class JobChanger {
     }
   }
 
-  /** The first time from another on at which windows of both lengths begin. */
+  /** The first time at or after {@code earliestMs} at which windows of both lengths begin. */
   static long boundaryMs(long earliestMs, long lengthMs, long nextLengthMs) {
     long common = BigInteger.valueOf(lengthMs).gcd(BigInteger.valueOf(nextLengthMs)).longValue();
     long stepMs = lengthMs / common * nextLengthMs;
@@ -252,13 +253,17 @@ public final class JobChanger {
     }
     producer.commitTransaction();
     if (isFirstOfItsFormat) {
-      // A build from before versions looks only at the topic's first record. Now that is refused.
+      // A build that predates job versions reads only the topic's first record. Deleting the older
+      // records makes that one a manifest which it refuses to run.
       TopicPartition only = new TopicPartition(topics.job(), 0);
       tidyUp(admin.deleteRecords(Map.of(only, RecordsToDelete.beforeOffset(offset))).all());
     }
   }
 
-  /** Ledgers stay, since they are what stops a node that has slept through the change. */
+  /**
+   * Deletes the working topics of finished versions. Their ledgers stay, since those are what stops
+   * a node that has slept through the change.
+   */
   private void deleteScratch(JobHistory history) {
     List<String> unused =
         history.versions().stream()
@@ -268,7 +273,7 @@ public final class JobChanger {
     tidyUp(admin.deleteTopics(unused).all());
   }
 
-  /** No answer depends on it. */
+  /** Waits for a request and ignores its failure, since no answer depends on it. */
   private static void tidyUp(Future<?> request) {
     try {
       await(request);

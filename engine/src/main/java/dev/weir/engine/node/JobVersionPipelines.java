@@ -30,8 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one {@link JobVersionPipeline} for each version of the job that still owes results. A
  * pipeline starts as soon as its version is announced, so that it is ready at the boundary, and
- * stops once its last window is published. Only time depends on this: a version's ledger is what
- * ends it.
+ * stops once its last window is published. Only timeliness depends on this class, since it is the
+ * seal in a version's ledgers that ends that version.
  */
 final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
 
@@ -39,10 +39,16 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
 
   private static final long STEP_MS = 200;
 
-  /** Later versions wait for these, should changes come faster than their windows are published. */
+  /**
+   * The most pipelines that run at once. Later versions wait, should changes come faster than
+   * windows are published.
+   */
   private static final int MOST_AT_ONCE = 4;
 
-  /** A plan says sooner that a version is finished, but a plan may be lost. */
+  /**
+   * How often to read the ledgers for whether a version is finished. Sample plans say so sooner,
+   * but may be lost.
+   */
   private static final long LEDGER_LOOK_MS = 5000;
 
   /** The longest that a stopping node waits for a result once its window has ended. */
@@ -97,7 +103,7 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
     reconcile();
   }
 
-  /** That of the version which holds now, or else the nearest. For any thread. */
+  /** The pipeline of the version that holds now, or else of the nearest. For any thread. */
   JobVersionPipeline current() {
     List<JobVersionPipeline> all = running;
     long nowMs = node.clock().nowMs();

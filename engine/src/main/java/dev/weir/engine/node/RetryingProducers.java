@@ -7,8 +7,8 @@ import java.util.Map;
 import org.apache.kafka.clients.producer.Producer;
 
 /**
- * Makes the producers that a node's threads share. They retry for ever, and so must not be
- * idempotent. A broker that has lost power has forgotten the producer's sequence numbers, and may
+ * Makes the producers that a node's threads share. They retry for ever, and so must not use Kafka's
+ * idempotence. A broker that has lost power has forgotten the producer's sequence numbers, and may
  * accept a later batch first. It then refuses the earlier one at every retry (KAFKA-14359), and all
  * of a reader thread's partials would wait behind that. Whoever reads these records tolerates
  * repeats.

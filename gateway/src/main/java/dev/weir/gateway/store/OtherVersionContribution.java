@@ -18,7 +18,7 @@ final class OtherVersionContribution implements ShardContribution {
   private final ShardContribution piece;
   private final TotalsRules own;
 
-  /** For each slot of the version that was asked about, the piece's own. */
+  /** For each slot of the version that was asked about, the matching slot of the other version. */
   private final int[] sources;
 
   private OtherVersionContribution(ShardContribution piece, TotalsRules own, int[] sources) {

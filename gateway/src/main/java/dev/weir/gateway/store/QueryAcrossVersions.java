@@ -56,7 +56,7 @@ final class QueryAcrossVersions {
     return versions.get(0).firstPositionMs();
   }
 
-  /** That of the version whose windows cover a time, or else of the nearest. */
+  /** The schedule of the version whose windows cover a time, or else of the nearest. */
   ResultSchedule scheduleAt(long timeMs) {
     return versions.stream()
         .filter(each -> timeMs < each.endPositionMs())
@@ -151,7 +151,10 @@ final class QueryAcrossVersions {
     return spans;
   }
 
-  /** It leaves out the versions whose measures differ from this one's. */
+  /**
+   * How the bounds in a range have held, leaving out versions whose measures differ from those of
+   * {@code as}.
+   */
   CoverageAudit audit(QueryResultHistory as, long fromMs, long toMs) {
     List<BoundMissCounts> checks =
         parts(fromMs, toMs).stream()

@@ -43,7 +43,10 @@ final class SchemaCache {
 
   private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
 
-  /** Longer, so that a decode never has to ask about an id that {@link #hasAnswer} just passed. */
+  /**
+   * How long a decode trusts an answer. That is longer than {@link #ASK_AGAIN_AFTER}, so a decode
+   * never has to ask about an id that {@link #hasAnswer} has just passed.
+   */
   private static final Duration TRUSTED_FOR = Duration.ofSeconds(5);
 
   private static final long RETRY_MS = 250;

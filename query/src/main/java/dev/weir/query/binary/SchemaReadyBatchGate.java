@@ -11,7 +11,7 @@ public final class SchemaReadyBatchGate implements Predicate<EventBatch> {
 
   private final SchemaCache schemas;
 
-  /** Most batches have one id, which this spares a lock. */
+  /** Most batches have a single id, and remembering it spares a lock for each event. */
   private int lastKnownId = ConfluentFormatReader.NO_ID;
 
   public SchemaReadyBatchGate(String registryAddress) {

@@ -33,11 +33,11 @@ final class MemberNamePredictor {
     int length;
     int field;
 
-    // The first of those that have followed it, and how many they are.
+    // The first of the lead-ins that have followed this one, and how many there are.
     LeadIn follower;
     int followers;
 
-    /** Another that has come in its place. */
+    /** The next of the lead-ins that have been seen at the same place. */
     LeadIn alternative;
   }
 

@@ -19,9 +19,9 @@ record LookupColumnFormula(int rowField, Field column, List<Object> values, bool
     implements FieldFormula {
 
   /**
-   * Adds to a query's WHERE that no such column among its groups is empty. That is only the
-   * stand-in for an event without a row, which fails the join anyway. But a merger can test this on
-   * a whole stratum, and so never lists a group for it.
+   * Adds to a query's WHERE that no looked-up text in its GROUP BY is empty. Empty text is only the
+   * stand-in for an event that matched no row, and the join drops that event anyway. But a merger
+   * can apply this test to a whole stratum, and so never lists a group for the stand-in.
    */
   static Condition excludingStandIns(Condition where, List<Integer> groupBy, FieldResolver scope) {
     Condition all = where;

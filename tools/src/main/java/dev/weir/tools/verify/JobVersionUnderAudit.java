@@ -50,7 +50,10 @@ record JobVersionUnderAudit(JobHistory history, JobManifest manifest) {
     return ends;
   }
 
-  /** The same, but a query that carries on its predecessor's open windows began when that did. */
+  /**
+   * Like {@link #firstEndsMs}, but a query that carries on its predecessor's open windows is taken
+   * to have begun when the predecessor did.
+   */
   Map<String, Long> firstEverEndsMs() {
     Optional<JobVersionUnderAudit> before =
         previous().map(each -> new JobVersionUnderAudit(history, each));

@@ -98,8 +98,8 @@ final class EstimateAndBoundChecks {
           && !truth.hasEvents(row.group())
           && row.measures().get(i).estimate() == 0
           && row.measures().get(i).isExact()) {
-        continue; // A sample may list a group none of whose events pass WHERE. It adds up to
-        // nothing.
+        // A sample may list a group none of whose events pass WHERE. It adds up to nothing.
+        continue;
       }
       if (!columns.get(i).isRank()) {
         checkBound(row, i, truth.value(row.group(), i));
