@@ -2,7 +2,7 @@ package dev.weir.query;
 
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
-import dev.weir.query.binary.RecordReaders;
+import dev.weir.query.binary.RecordReaderFactory;
 import java.net.URI;
 import java.net.URISyntaxException;
 import java.util.List;
@@ -58,7 +58,7 @@ final class EncodingSettingsParser {
 
   private static void check(JobFileSetting schema, Encoding encoding, List<Field> members) {
     try {
-      RecordReaders.of(encoding, members);
+      RecordReaderFactory.of(encoding, members);
     } catch (RuntimeException e) {
       throw schema.wrong("%s", String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
     }

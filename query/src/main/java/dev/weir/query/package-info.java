@@ -13,7 +13,7 @@
  *
  * <p>To add a format, add an {@code Encoding.Kind}, read its settings in {@code
  * EncodingSettingsParser}, and write a {@code FullEventReader} for it in {@code Decoders}. That
- * class takes any kind but JSON to have a schema, and {@code RecordReaders} takes any of those but
- * Avro to be Protobuf. The verifier has its own parsers, in {@code tools.verify.truth}.
+ * class takes any kind but JSON to have a schema, and {@code RecordReaderFactory} takes any of
+ * those but Avro to be Protobuf. The verifier has its own parsers, in {@code tools.verify.truth}.
  */
 package dev.weir.query;

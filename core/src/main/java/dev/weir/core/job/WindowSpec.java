@@ -11,7 +11,11 @@ package dev.weir.core.job;
  */
 public record WindowSpec(Kind kind, long sizeMs, long slideMs, long offsetMs) {
 
-  /** Each slice of a hopping window is kept apart, and is added up again at every slide. */
+  /**
+   * Each slice of a hopping window is kept apart, and is added up again at every slide. A slice is
+   * as long as the greatest common divisor of the size and the slide. A window's slices share a
+   * fixed amount of memory, so with more of them, each has room for fewer groups.
+   */
   public static final int MOST_SLICES_IN_A_HOP = 1440;
 
   /** The window functions. */

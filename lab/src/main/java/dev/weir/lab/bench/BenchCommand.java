@@ -73,7 +73,7 @@ public final class BenchCommand {
       throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
     options.defaultScale(0.05);
-    BenchRunner bench = new BenchRunner(options, out);
+    BenchTrialScheduler bench = new BenchTrialScheduler(options, out);
     List<Contender> order = new ArrayList<>(bench.prepare(systems, options.workload(-1, factor)));
     List<ContenderMeasurement> all = new ArrayList<>();
     for (int run = 0; run < runs; run++) {
@@ -138,7 +138,7 @@ public final class BenchCommand {
     }
     PrintWriter out = spec.commandLine().getOut();
     options.defaultScale(0.02);
-    BenchRunner bench = new BenchRunner(options, out);
+    BenchTrialScheduler bench = new BenchTrialScheduler(options, out);
     Workload normal = options.workload(0, 1);
     var systems =
         Stream.of("weir", "exact", "uniform", "flink").map(e -> Contender.parse(e + ":" + cpus));

@@ -70,7 +70,7 @@ final class BoundsVersusCpuCommand implements Callable<Integer> {
   private List<ContenderMeasurement> measure(PrintWriter out)
       throws IOException, InterruptedException {
     options.defaultScale(0.05);
-    BenchRunner bench = new BenchRunner(options, out);
+    BenchTrialScheduler bench = new BenchTrialScheduler(options, out);
     List<Contender> order = new ArrayList<>(bench.prepare(systems, options.workload(-1, factor)));
     List<ContenderMeasurement> all = new ArrayList<>();
     for (int run = 0; run < runs; run++) {

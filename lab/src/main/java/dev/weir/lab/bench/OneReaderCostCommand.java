@@ -65,7 +65,7 @@ final class OneReaderCostCommand implements Callable<Integer> {
     if (options.checkout != null) {
       names.add("checkout:1");
     }
-    BenchRunner bench = new BenchRunner(options, out);
+    BenchTrialScheduler bench = new BenchTrialScheduler(options, out);
     List<Contender> readers =
         bench.prepare(names.stream().map(Contender::parse).toList(), workload(0, FEW_CAMPAIGNS));
     List<Cost> few = new ArrayList<>();

@@ -30,7 +30,7 @@ class BenchIT {
     StringWriter output = new StringWriter();
 
     ContenderMeasurement weir =
-        new BenchRunner(options, new PrintWriter(output))
+        new BenchTrialScheduler(options, new PrintWriter(output))
             .measure("Test", List.of(Contender.parse("weir:1")), options.workload(0, 5))
             .get(0);
 

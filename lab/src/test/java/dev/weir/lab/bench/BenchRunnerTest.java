@@ -40,7 +40,7 @@ class BenchRunnerTest {
   void contendersInAHeatNeverShareACore() {
     var all =
         Stream.of("flink:3", "weir:1.2", "weir:0.4", "exact:2").map(Contender::parse).toList();
-    assertThat(BenchRunner.heats(all, 4))
+    assertThat(BenchTrialScheduler.heats(all, 4))
         .containsExactly(List.of(all.get(0), all.get(2)), List.of(all.get(1), all.get(3)));
   }
 

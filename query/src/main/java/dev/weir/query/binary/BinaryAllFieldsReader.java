@@ -40,7 +40,8 @@ public final class BinaryAllFieldsReader {
         members.addSchema(encoding.kind(), Map.of(), text);
       } else {
         members.addMembers(
-            List.of(), RecordReaders.message(ProtoSchemaParser.parse(Map.of(), text), encoding));
+            List.of(),
+            RecordReaderFactory.message(ProtoSchemaParser.parse(Map.of(), text), encoding));
       }
       return members.reading(encoding);
     } catch (RuntimeException e) {
@@ -130,7 +131,8 @@ public final class BinaryAllFieldsReader {
 
   private BinaryAllFieldsReader reading(Encoding found) {
     encoding = found;
-    reader = RecordReaders.of(found, paths.stream().map(p -> Field.text("any").at(p)).toList());
+    reader =
+        RecordReaderFactory.of(found, paths.stream().map(p -> Field.text("any").at(p)).toList());
     return this;
   }
 

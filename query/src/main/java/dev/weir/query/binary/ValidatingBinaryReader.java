@@ -29,7 +29,7 @@ public final class ValidatingBinaryReader implements FullEventReader {
 
   public ValidatingBinaryReader(Job job) {
     fields = job.members();
-    records = RecordReaders.of(job.encoding(), fields);
+    records = RecordReaderFactory.of(job.encoding(), fields);
     values = new Object[fields.size()];
     missing = fields.stream().map(InvalidEventMessages::missing).toArray(String[]::new);
     rules = fields.stream().map(InvalidEventMessages::rule).toArray(String[]::new);

@@ -48,10 +48,10 @@ public final class FieldReader {
     if (field.type() == Field.Type.INTEGER) {
       return readNumber(buffer, at, end, into);
     }
-    return field.isText() ? readString(buffer, at, end, into) : readOther(buffer, at, end, into);
+    return field.isText() ? readString(buffer, at, end, into) : readNonText(buffer, at, end, into);
   }
 
-  private boolean readOther(byte[] buffer, int at, int end, Event into) {
+  private boolean readNonText(byte[] buffer, int at, int end, Event into) {
     int after = JsonTokens.scalar(buffer, at, end);
     if (after == JsonTokens.BAD) {
       return false;

@@ -12,9 +12,9 @@ import java.util.function.Predicate;
 import org.apache.avro.Schema;
 
 /** Makes the reader for a binary encoding. */
-public final class RecordReaders {
+public final class RecordReaderFactory {
 
-  private RecordReaders() {}
+  private RecordReaderFactory() {}
 
   /**
    * A new reader. It asks a registry nothing until it meets an event.

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Measures any number of contenders, in as few trials as the machine's cores allow. */
-final class BenchRunner {
+final class BenchTrialScheduler {
 
   private static final int ATTEMPTS = 3;
 
@@ -23,7 +23,7 @@ final class BenchRunner {
   private int trials;
   private ProducerAndBrokerCpu lastUpstream;
 
-  BenchRunner(BenchOptions options, PrintWriter out) throws IOException {
+  BenchTrialScheduler(BenchOptions options, PrintWriter out) throws IOException {
     this.options = options;
     this.out = out;
     this.folder = Files.createTempDirectory(Files.createDirectories(options.workDir()), "run-");
