@@ -116,6 +116,14 @@ class ComposedResultsTest {
   }
 
   @Test
+  void rankedRowsComeInTheOrderOfTheirRanks() throws Exception {
+    assertThat(ask("best_items/latest").json().get("rows"))
+        .map(row -> row.get("group").get("item").asText())
+        .containsExactly("tea", "jam", "oil");
+    assertThat(ask("best_items/latest?format=csv").text()).containsSubsequence("tea", "jam", "oil");
+  }
+
+  @Test
   void aTokenSeesItsOwnRowsAndNoRankAmongOthers() throws Exception {
     String[] shop = bearer(Map.of("shop", Set.of("a")));
     String[] item = bearer(Map.of("item", Set.of("tea")));

@@ -51,7 +51,7 @@ public final class CsvFormat {
       boolean late = window.late();
       for (ShardResult result : window.shards()) {
         ShardRows rows = result.rows();
-        int[] picked = rows.select(selection.filter());
+        int[] picked = rows.selectInOrder(selection.filter());
         csv.body.then(
             picked.length,
             (out, index) -> {

@@ -45,7 +45,7 @@ final class JsonFormat {
         });
     for (ShardResult result : window.shards()) {
       ShardRows rows = result.rows();
-      int[] picked = rows.select(selection.filter());
+      int[] picked = rows.selectInOrder(selection.filter());
       body.then(
           picked.length,
           (out, index) -> {

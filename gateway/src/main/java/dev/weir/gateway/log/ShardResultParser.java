@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import dev.weir.core.job.Composition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -47,6 +48,7 @@ public final class ShardResultParser {
   private static final class Shape {
     final String query;
     final long slideMs;
+    final boolean ordered;
     final List<Field> groupFields;
     final int[] fields;
     final int[] measures;
@@ -54,6 +56,7 @@ public final class ShardResultParser {
     Shape(Job job, Query query, List<String> fieldNames, List<String> measureNames) {
       this.query = query.name();
       slideMs = ResultSchedule.of(job, query).slideMs();
+      ordered = query.composition().flatMap(Composition::top).isPresent();
       groupFields = job.groupFields(query.stated());
       fields = groupFields.stream().map(Field::name).mapToInt(fieldNames::indexOf).toArray();
       measures =
@@ -207,7 +210,8 @@ public final class ShardResultParser {
   }
 
   private Begun begun(String query, long offset) {
-    return rowsByQuery.computeIfAbsent(query, name -> new Begun(offset, new ShardRows.Builder()));
+    return rowsByQuery.computeIfAbsent(
+        query, name -> new Begun(offset, new ShardRows.Builder(queries.get(name).ordered)));
   }
 
   private void addRow(Shape shape, Basis basis, boolean uncertain, long offset) {

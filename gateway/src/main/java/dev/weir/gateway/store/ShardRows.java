@@ -3,8 +3,11 @@ package dev.weir.gateway.store;
 import dev.weir.core.merge.Result.Basis;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -20,6 +23,9 @@ public final class ShardRows {
 
   private final ColumnarTable table;
   private final int measures;
+
+  /** Each row's place in the order of publication. Null unless the query has an order. */
+  private final int[] places;
 
   private final List<List<String>> reasons;
   private final long bytes;
@@ -37,7 +43,15 @@ public final class ShardRows {
     reasons = List.copyOf(builder.reasons);
     uncertain = Set.copyOf(builder.uncertain);
     anyExtrapolated = builder.anyExtrapolated;
-    bytes = table.bytes() + builder.newGroupBytes + (long) Long.BYTES * uncertain.size();
+    places =
+        builder.places == null
+            ? null
+            : builder.rows.keySet().stream().mapToInt(builder.places::get).toArray();
+    bytes =
+        table.bytes()
+            + builder.newGroupBytes
+            + (long) Long.BYTES * uncertain.size()
+            + (places == null ? 0 : (long) Integer.BYTES * places.length);
     offTarget = builder.offTarget;
   }
 
@@ -52,6 +66,17 @@ public final class ShardRows {
 
   public int[] select(GroupFilter filter) {
     return table.select(filter);
+  }
+
+  /** The same rows, in the query's order if it has one. */
+  public int[] selectInOrder(GroupFilter filter) {
+    return places == null
+        ? select(filter)
+        : IntStream.of(select(filter))
+            .boxed()
+            .sorted(Comparator.comparingInt(row -> places[row]))
+            .mapToInt(row -> row)
+            .toArray();
   }
 
   public GroupKeyValues group(int row) {
@@ -103,11 +128,17 @@ public final class ShardRows {
     private final SortedMap<GroupKeyValues, double[]> rows = new TreeMap<>();
     private final List<List<String>> reasons = new ArrayList<>();
     private final Set<GroupKeyValues> uncertain = new HashSet<>();
+    private final Map<GroupKeyValues, Integer> places;
     private boolean anyExtrapolated;
     private long newGroupBytes;
     private int offTarget;
     private int measures;
     private boolean hasErrors;
+
+    /** If {@code ordered}, it remembers the order in which rows are added. */
+    public Builder(boolean ordered) {
+      places = ordered ? new HashMap<>() : null;
+    }
 
     /** Adds a row, with any basis, and a bound and any standard error for each measure in order. */
     public Builder add(
@@ -135,6 +166,9 @@ public final class ShardRows {
         hasErrors |= !Double.isNaN(error);
       }
       rows.put(group, cells);
+      if (places != null) {
+        places.put(group, places.size());
+      }
       if (isUncertain) {
         uncertain.add(group);
       }
