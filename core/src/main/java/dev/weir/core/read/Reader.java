@@ -120,7 +120,7 @@ public final class Reader {
     this.setup = setup;
     schedule = new DeadlineSchedule(setup.scanning().compiled().job());
     rescueTimes = new RescueSchedule(schedule);
-    scanners = new ScannerPool(setup.scanning(), setup.decodableNow());
+    scanners = new ScannerPool(setup.scanning(), setup.decodableNow(), !setup.keepsOrder());
     live = cursorGroup(null, true);
     late = cursorGroup(windowMs -> lateDueMs, true);
     rescue = cursorGroup(rescueTimes::dueMs, false);

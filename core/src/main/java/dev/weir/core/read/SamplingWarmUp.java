@@ -25,7 +25,11 @@ final class SamplingWarmUp {
   private long rehearsed;
   private long sized;
 
-  SamplingWarmUp(BatchScanner.Setup real) {
+  /** It does nothing for a reader that never samples. */
+  SamplingWarmUp(BatchScanner.Setup real, boolean maySample) {
+    if (!maySample) {
+      return;
+    }
     BatchScanner.Rejects ignored = (partition, offset, reason) -> {};
     scanner =
         new BatchScanner(new BatchScanner.Setup(real.compiled(), real.decoder(), 0, 1, ignored));

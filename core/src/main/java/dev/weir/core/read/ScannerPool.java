@@ -58,10 +58,10 @@ final class ScannerPool implements SampleAllocation {
   long decoded;
   long stragglers;
 
-  ScannerPool(BatchScanner.Setup setup, Predicate<EventBatch> decodableNow) {
+  ScannerPool(BatchScanner.Setup setup, Predicate<EventBatch> decodableNow, boolean maySample) {
     this.decodableNow = decodableNow;
     this.setup = setup;
-    warmUp = new SamplingWarmUp(setup);
+    rehearsal = new SamplingWarmUp(setup, maySample);
     allocation = new LatestSamplePlans(setup.compiled(), setup.shards());
   }
 
