@@ -5,7 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.JobHistory;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.generate.AckedRange;
@@ -50,6 +53,12 @@ public final class VerifyCommand implements Callable<Integer> {
       description =
           "Default: the pacing example. If Weir has run in its namespace, the job that ran is used.")
   private Path jobFile;
+
+  @Option(
+      names = "--namespace",
+      paramLabel = "NAME",
+      description = "Verify the job that ran in this namespace, with no need for its file.")
+  private String namespace;
 
   @Option(names = "--results", paramLabel = "TOPIC", description = "Default: the job's own.")
   private String results;
@@ -146,7 +155,8 @@ public final class VerifyCommand implements Callable<Integer> {
     if (!merge.isEmpty() && (save != null || !acks.isEmpty())) {
       throw new SetupException("--merge reads no input. Give --save and --acks to each part.");
     }
-    List<Verifier> versions = Verifier.ofEachVersion(kafkaOptions.connect(), job(), options());
+    KafkaSettings kafka = kafkaOptions.connect();
+    List<Verifier> versions = Verifier.ofEachVersion(kafka, job(kafka), options());
     if (versions.size() > 1 && (save != null || !merge.isEmpty())) {
       throw new SetupException(
           "The job was changed during this time. Give --from and --to within one version; 'weir apply --list' has them.");
@@ -172,7 +182,18 @@ public final class VerifyCommand implements Callable<Integer> {
     return noBill || valuesOnly ? report : verifier.withBills(report, census, kafkaOptions);
   }
 
-  private Job job() {
+  private Job job(KafkaSettings kafka) {
+    if (namespace != null && jobFile != null) {
+      throw new SetupException("A job file names its namespace. Give --job or --namespace.");
+    }
+    if (namespace != null) {
+      return JobHistory.read(kafka, new TopicNames(namespace))
+          .map(history -> history.job(history.latest()))
+          .orElseThrow(
+              () ->
+                  new SetupException(
+                      "No job has run in namespace " + namespace + ". Check --namespace."));
+    }
     return JobFile.parse(jobFile == null ? JobFile.defaultText() : JobFile.read(jobFile));
   }
 
