@@ -13,8 +13,10 @@ all assume that an event can only add. Refunds break that, and so does any field
 both do. That is cautious: in `DuckDbTest` signed sums missed 1 of 880 times, and signed means 0 of
 888. Under skipping, a rare large refund is as hard to foresee as a rare large sale.
 
-The gateway's rule for totals floors at zero, so signed sums are left out of totals, where they would
-otherwise be wrong.
+The gateway's rule for totals floors at zero, so signed sums were first left out of totals. But `min` is
+optional, so a price that was declared without one silently had no total. Signed sums now have a rule of
+their own: each window's wider arm adds linearly, on both sides. Adding in squares would be tighter, but
+needs the two signs apart, which a result does not give. Exact windows and recounts add up exactly.
 
 ## Later: an absolute target
 

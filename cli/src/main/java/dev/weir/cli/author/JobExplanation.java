@@ -111,8 +111,8 @@ public final class JobExplanation {
     String indent = label.replaceFirst("\\S.*", "  ");
     if (job.isSigned(measure)) {
       lines.add(
-          ("%s: %s may be negative, so its two signs are sampled and bounded apart. It has no"
-                  + " totals in the API. A min of 0, if true, avoids that and costs less.")
+          ("%s: %s may be negative, so its two signs are sampled and bounded apart. A min of 0,"
+                  + " if true, avoids that and costs less.")
               .formatted(label, job.fields().get(measure.numerator().field()).name()));
     } else if (measure.isExtreme()) {
       lines.add(label + ": " + describeExtreme(measure.numerator()));

@@ -121,6 +121,37 @@ public final class BoundAccumulator {
     }
   }
 
+  /**
+   * Adds a term of a sum that may be negative. Nothing is known of how such errors cancel, so the
+   * wider arm adds linearly. It serves for both sides, as do any ceilings, which frees the place of
+   * the lower arm for the sum of the terms' sizes.
+   */
+  public static void addSigned(double[] sums, int measure, Bound term) {
+    int at = WIDTH * measure;
+    boolean isNull = Double.isNaN(term.estimate());
+    sums[at + (isNull ? NULLS : VALUES)]++;
+    if (!Double.isNaN(term.low())) {
+      double estimate = isNull ? 0 : term.estimate();
+      sums[at + ESTIMATE] += estimate;
+      sums[at + BELOW] += Math.abs(estimate);
+      addCeiling(sums, measure, Math.max(estimate - term.low(), term.high() - estimate));
+    }
+  }
+
+  /** As {@link #bound}, for the terms that {@link #addSigned} took. */
+  public static Bound signedBound(double[] sums, int measure, double exactBelow) {
+    int at = WIDTH * measure;
+    boolean hasNoValue = sums[at + VALUES] == 0 && sums[at + NULLS] > 0;
+    double size = sums[at + BELOW] + sums[at + ABOVE];
+    double arm = Math.ceil(sums[at + ABOVE] + (size < exactBelow ? 0 : size * ROUNDING));
+    double estimate = tidy(sums[at + ESTIMATE]);
+    if (hasNoValue && arm == 0) {
+      return Bound.UNDEFINED;
+    }
+    return new Bound(
+        hasNoValue ? Double.NaN : estimate, Math.max(Bound.NO_LOW, estimate - arm), estimate + arm);
+  }
+
   /** Raises the upper end by a worst case, which adds linearly. */
   public static void addCeiling(double[] sums, int measure, double ceiling) {
     sums[WIDTH * measure + ABOVE] += ceiling;
@@ -213,6 +244,6 @@ public final class BoundAccumulator {
    * truth is a whole number, and rounding to the nearest never carries a bound across one.
    */
   public static double tidy(double value) {
-    return value >= 1e6 ? Math.rint(value) : Math.rint(value * 1000) / 1000;
+    return Math.abs(value) >= 1e6 ? Math.rint(value) : Math.rint(value * 1000) / 1000;
   }
 }

@@ -1,6 +1,7 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.BoundAccumulator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -28,9 +29,9 @@ final class OtherVersionContribution implements ShardContribution {
   }
 
   /** Turns the pieces of one version into those of another. */
-  static UnaryOperator<ShardContribution> converter(
-      QueryResultHistory from, QueryResultHistory to) {
-    Set<String> shared = to.meaning().measuresSharedWith(from.meaning());
+  static UnaryOperator<ShardContribution> converter(QueryHistory from, QueryHistory to) {
+    Set<String> shared = new HashSet<>(to.meaning().measuresSharedWith(from.meaning()));
+    shared.removeIf(name -> from.rules().isSigned(name) != to.rules().isSigned(name));
     List<String> names = from.rules().slotNames();
     boolean isSureEnough = from.query().stated().confidence() >= to.query().stated().confidence();
     if (isSureEnough && names.equals(to.rules().slotNames()) && shared.containsAll(names)) {

@@ -6,6 +6,7 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.RationalFactor;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
@@ -30,6 +31,7 @@ public final class TotalsRules {
 
   static final String MISSING_INPUT = "missing_input";
   private static final String ACCURACY = "accuracy";
+  private static final double NO_LIMIT = Double.POSITIVE_INFINITY;
 
   private final String key;
   private final Query query;
@@ -38,6 +40,10 @@ public final class TotalsRules {
   private final boolean breakdown;
   private final double z;
   private final int[] measureOfSlot;
+
+  /** By slot, whether the sum may be negative. A ceiling on such a sum is a floor as well. */
+  private final boolean[] signed;
+
   private final List<Measure> totalled;
 
   public TotalsRules(Job job, Query query) {
@@ -53,9 +59,12 @@ public final class TotalsRules {
     z = ConfidenceConstants.stated(query.stated().confidence()).z();
     measureOfSlot =
         IntStream.range(0, schedule.overlaps() || query.isSelective() ? 0 : columns.size())
-            .filter(m -> columns.get(m).isAdditive()) // The rule for totals floors at 0.
-            .filter(m -> !job.isSigned(columns.get(m).measure().orElseThrow()))
+            .filter(m -> columns.get(m).isAdditive())
             .toArray();
+    signed = new boolean[measureOfSlot.length];
+    for (int slot = 0; slot < signed.length; slot++) {
+      signed[slot] = job.isSigned(measure(slot));
+    }
     totalled =
         columns.stream()
             .flatMap(column -> column.measure().stream())
@@ -78,8 +87,7 @@ public final class TotalsRules {
     return query.isSelective()
         ? "HAVING or a top-N leaves groups out of this query's windows, so a total would be too"
             + " low. Add a query without it, and total that."
-        : "Only sums and counts that cannot be negative are added up. Select a ratio's numerator"
-            + " and denominator too, and give what they sum a min of 0.";
+        : "Only sums and counts are added up. Select a ratio's numerator and denominator too.";
   }
 
   Query query() {
@@ -93,6 +101,12 @@ public final class TotalsRules {
 
   List<String> slotNames() {
     return IntStream.range(0, slots()).mapToObj(slot -> measure(slot).name()).toList();
+  }
+
+  /** Whether a slot of this name holds a sum that may be negative. */
+  boolean isSigned(String name) {
+    int slot = slotNames().indexOf(name);
+    return slot >= 0 && signed[slot];
   }
 
   ResultSchedule schedule() {
@@ -125,6 +139,10 @@ public final class TotalsRules {
   void addRow(double[] sums, ShardResult result, int row) {
     BoundAccumulator.Kind kind = kind(result, row);
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
+      if (signed[slot]) {
+        BoundAccumulator.addSigned(sums, slot, term(result.rows(), row, slot).inCore());
+        continue;
+      }
       boolean exact = result.rows().bound(row, measureOfSlot[slot]).isExact();
       double error = unscaled(result.rows().standardError(row, measureOfSlot[slot]), slot);
       BoundAccumulator.add(
@@ -182,6 +200,11 @@ public final class TotalsRules {
     boolean drawn = !summary.reasons().contains(MISSING_INPUT);
     for (int slot = 0; slot < ceilings.length; slot++) {
       String name = measure(slot).name();
+      if (signed[slot]) {
+        ceilings[slot] =
+            unscaled(Math.max(summary.unlisted(name), -summary.leastUnlisted(name)), slot);
+        continue;
+      }
       OptionalDouble likely = summary.likelyUnlisted(name);
       double amount = unscaled(likely.orElse(summary.unlisted(name)), slot);
       (drawn && likely.isPresent() ? allowances : ceilings)[slot] = amount;
@@ -189,12 +212,13 @@ public final class TotalsRules {
     return UnlistedAllowance.of(ceilings, allowances);
   }
 
+  /** The most that a part of a row can be. A signed sum sets no limit on its parts. */
   double[] highs(ShardRows rows, int row) {
-    return bySlot(slot -> term(rows, row, slot).orZero().high());
+    return bySlot(slot -> signed[slot] ? NO_LIMIT : term(rows, row, slot).orZero().high());
   }
 
   double[] widths(ShardRows rows, int row) {
-    return bySlot(slot -> term(rows, row, slot).orZero().width());
+    return bySlot(slot -> signed[slot] ? NO_LIMIT : term(rows, row, slot).orZero().width());
   }
 
   void addCeilings(double[] sums, double[] ceilings) {
@@ -225,7 +249,7 @@ public final class TotalsRules {
     Set<String> reasons = new TreeSet<>(windowReasons);
     reasons.remove(ACCURACY);
     if (missingWindows > 0) {
-      addCeilings(sums, bySlot(slot -> Double.POSITIVE_INFINITY));
+      addCeilings(sums, bySlot(slot -> NO_LIMIT));
       reasons.add(MISSING_INPUT);
     }
     List<ServedBound> bounds = totalled.stream().map(measure -> bound(sums, measure)).toList();
@@ -247,6 +271,9 @@ public final class TotalsRules {
       GroupTotal total, double[] bounded, double[] open, double[] peaks, int openWindows) {
     Map<String, Double> pace = new LinkedHashMap<>();
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
+      if (signed[slot]) {
+        continue; // Nobody paces on a sum that can fall.
+      }
       double known = sum(bounded, slot).orZero().high() + BoundAccumulator.estimate(open, slot);
       double assumed =
           measure(slot).factor().apply(BoundAccumulator.tidy(known + openWindows * peaks[slot]), 1);
@@ -270,16 +297,42 @@ public final class TotalsRules {
     if (top.isNull() || bottom.filter(ServedBound::isNull).isPresent()) {
       return ServedBound.UNDEFINED;
     }
-    return ServedBound.of(
+    if (signed[slotOf(measure.numerator())]) {
+      return signedRatio(top, bottom.orElse(new Bound(1, 1, 1)), measure.factor());
+    }
+    return Bound.of(
         bottom.isEmpty()
             ? top.inCore().times(measure.factor())
             : top.inCore().over(bottom.get().inCore(), measure.factor()));
   }
 
+  /** The denominator is never negative. */
+  private static Bound signedRatio(Bound top, Bound bottom, RationalFactor scale) {
+    if (bottom.high() == 0) {
+      return Bound.UNDEFINED;
+    }
+    double estimate = quotient(top.estimate(), bottom.estimate(), scale);
+    double low = quotient(top.low(), top.low() < 0 ? bottom.low() : bottom.high(), scale);
+    double high = quotient(top.high(), top.high() > 0 ? bottom.low() : bottom.high(), scale);
+    boolean rounded = low == high && Math.abs(low) >= 0x1p53;
+    return new Bound(
+        bottom.estimate() == 0 ? Double.NaN : estimate,
+        rounded ? Math.nextDown(low) : low,
+        rounded ? Math.nextUp(high) : high);
+  }
+
+  private static double quotient(double top, double bottom, RationalFactor scale) {
+    double size = scale.apply(Math.abs(top), bottom);
+    return top < 0 ? Math.max(-Double.MAX_VALUE, -size) : size;
+  }
+
   /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */
-  private ServedBound sum(double[] sums, int slot) {
-    return ServedBound.of(
-        BoundAccumulator.bound(sums, slot, measure(slot).scale() == 1 ? 0x1p53 : 0x1p50));
+  private Bound sum(double[] sums, int slot) {
+    double exactBelow = measure(slot).scale() == 1 ? 0x1p53 : 0x1p50;
+    return Bound.of(
+        signed[slot]
+            ? BoundAccumulator.signedBound(sums, slot, exactBelow)
+            : BoundAccumulator.bound(sums, slot, exactBelow));
   }
 
   private ServedBound term(ShardRows rows, int row, int slot) {

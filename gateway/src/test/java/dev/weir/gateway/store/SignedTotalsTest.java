@@ -1,0 +1,104 @@
+package dev.weir.gateway.store;
+
+import static dev.weir.gateway.Log.START;
+import static dev.weir.gateway.Log.WINDOW;
+import static dev.weir.gateway.Log.bound;
+import static dev.weir.gateway.Log.exact;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.job.Job;
+import dev.weir.gateway.log.GroupInterner;
+import dev.weir.gateway.log.ResultParser;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Totals of a sum whose field has no {@code min}, and of its average. */
+class SignedTotalsTest {
+
+  private static final Job JOB =
+      JobFile.parse(
+          """
+          topic: sales
+          fields: {shop: {type: text}, price: {type: decimal, scale: 2}}
+          queries:
+            q:
+              sql: >
+                SELECT shop, SUM(price) AS net, COUNT(*) AS sales, AVG(price) AS mean
+                FROM sales GROUP BY TUMBLE(INTERVAL '10' SECOND), shop
+          """);
+
+  private final ResultStore store = new ResultStore(JOB, 1, START, Long.MAX_VALUE);
+  private int windows;
+
+  SignedTotalsTest() {
+    store.loaded(ResultsCursor.start(1), 0);
+  }
+
+  @Test
+  void exactWindowsAddUpExactlyBelowZero() throws IOException {
+    publish(exact(0.1), exact(0));
+    publish(exact(-12.3), exact(0));
+
+    assertThat(total().bounds())
+        .containsExactly(
+            new Bound(-12.2, -12.2, -12.2), new Bound(4, 4, 4), new Bound(-3.05, -3.05, -3.05));
+    assertThat(total().pace()).containsOnlyKeys("sales");
+  }
+
+  @Test
+  void armsAndUnlistedGroupsWidenBothSides() throws IOException {
+    publish(bound(-10, -12, -9), exact(0));
+    publish(bound(4, 3, 7), bound(0, -15, 1));
+
+    assertThat(total().bounds().get(0)).isEqualTo(new Bound(-6, -26, 14));
+    assertThat(total().bounds().get(2)).isEqualTo(new Bound(-1.5, -6.5, 3.5));
+  }
+
+  @Test
+  void aMissingWindowOpensBothSides() throws IOException {
+    publish(exact(5), exact(0));
+    windows++;
+    publish(exact(5), exact(0));
+
+    Bound net = total().bounds().get(0);
+    assertThat(net.estimate()).isEqualTo(10);
+    assertThat(net.low()).isEqualTo(-Double.MAX_VALUE);
+    assertThat(net.high()).isInfinite();
+  }
+
+  @Test
+  void largeTermsThatCancelAreNotCalledExact() throws IOException {
+    publish(exact(8e13), exact(0));
+    publish(exact(-8e13), exact(0));
+
+    assertThat(total().bounds().get(0).isExact()).isFalse();
+  }
+
+  private GroupTotal total() {
+    long toMs = START + windows * WINDOW;
+    return store.totals(JOB.queries().get(0), START, toMs, GroupFilter.ALL).totals().get(0);
+  }
+
+  private void publish(Map<String, Object> net, Map<String, Object> unlisted) throws IOException {
+    ResultParser parser = new ResultParser(JOB, false, 0, new GroupInterner());
+    var measures = Map.of("net", net, "sales", exact(2));
+    write(parser, Map.of("kind", "row", "group", Map.of("shop", "a"), "measures", measures));
+    var rest = Map.of("net", unlisted, "sales", exact(0));
+    write(parser, Map.of("kind", "window", "rows", 1, "events_missing", 0, "unlisted", rest));
+    parser.commit(START + ++windows * WINDOW).forEach(store::add);
+  }
+
+  private void write(ResultParser parser, Map<String, Object> members) throws IOException {
+    long startMs = START + windows * WINDOW;
+    Map<String, Object> record = new HashMap<>(members);
+    record.putAll(Map.of("query", "q", "shard", 0, "reasons", List.of()));
+    record.putAll(Map.of("window_start", startMs, "window_end", startMs + WINDOW));
+    byte[] json = JsonRecords.write(record);
+    parser.read(json, 0, json.length, 2L * windows + (members.containsKey("rows") ? 1 : 0));
+  }
+}
