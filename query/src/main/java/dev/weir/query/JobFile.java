@@ -37,6 +37,11 @@ public final class JobFile {
   /** Leaves room for escapes within Kafka's usual limit of a megabyte to a record. */
   private static final int MOST_BYTES = 750_000;
 
+  // A key tends to make many strata. Without one there may be a single stratum, and grouping by an
+  // optional field with a few thousand values should still be exact on an idle node.
+  private static final int LABELS_WITH_KEY = 256;
+  private static final int LABELS_WITHOUT_KEY = 4096;
+
   private JobFile() {}
 
   /** The job that runs when none is given: {@code examples/pacing.yaml}. */
@@ -110,7 +115,9 @@ public final class JobFile {
             asked.paneLengthMs(),
             asked.queries(),
             file.find("shards").map(shards -> shards.count(1024)).orElse(0),
-            file.find("labels_per_stratum").map(labels -> labels.count(1_000_000)).orElse(256),
+            file.find("labels_per_stratum")
+                .map(labels -> labels.count(1_000_000))
+                .orElse(keySeparator.isPresent() ? LABELS_WITH_KEY : LABELS_WITHOUT_KEY),
             file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
             file.find("peek").map(JobFileSetting::flag).orElse(true),
             file.find("recounts").map(JobFile::recounts).orElse(Job.Recounts.ALL),

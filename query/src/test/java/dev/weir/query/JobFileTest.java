@@ -99,6 +99,8 @@ class JobFileTest {
     assertThat(job)
         .extracting(Job::namespace, Job::shards, Job::rowsPerStratum, Job::peek, Job::strata)
         .containsExactly("ads", 4, 32, false, List.of(2, 1));
+    assertThat(job.labelsPerStratum()).isEqualTo(256);
+    assertThat(JobFile.parse(PACING.replace(KEY, "")).labelsPerStratum()).isEqualTo(4096);
     assertThat(job.recounts()).isEqualTo(Job.Recounts.OFF);
     assertThat(job.keySeparator()).contains('/');
     assertThat(job.fields().get(1).values()).containsExactly("NO", "SE");

@@ -31,8 +31,9 @@ public final class BreakdownRowReservoir {
     /** Priority sampling has no finite variance with fewer rows. */
     public static final Capacity LEAST = new Capacity(0, 2);
 
+    /** The sample covers every label that is not summed, so it shrinks only once they have. */
     public Capacity halved() {
-      return new Capacity(labels / 2, Math.max(LEAST.rows, rows / 2));
+      return new Capacity(labels / 2, labels > rows ? rows : Math.max(LEAST.rows, rows / 2));
     }
   }
 

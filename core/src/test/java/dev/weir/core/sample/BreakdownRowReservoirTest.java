@@ -50,6 +50,12 @@ class BreakdownRowReservoirTest {
   }
 
   @Test
+  void theSampleShrinksOnlyOnceTheLabelsAreAsFew() {
+    assertThat(new Capacity(512, 256).halved()).isEqualTo(new Capacity(256, 256));
+    assertThat(new Capacity(256, 256).halved()).isEqualTo(new Capacity(128, 128));
+  }
+
+  @Test
   void fewLabelsAreSummedExactlyHoweverManyRowsThereAre() {
     Random random = new Random(1);
     BreakdownRowReservoir merged = new BreakdownRowReservoir(new Capacity(3, ROWS));
