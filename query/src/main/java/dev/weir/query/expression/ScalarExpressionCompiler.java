@@ -60,6 +60,19 @@ public final class ScalarExpressionCompiler {
     }
   }
 
+  /** False also if the expression is wrong, which {@link #compile} explains. */
+  public static boolean isExactNumber(String sql, List<Field> fields) {
+    try {
+      return isExact(new CalciteTranslator(fields).translate(sql).getType());
+    } catch (SqlParseException | RuntimeException | AssertionError wrong) {
+      return false;
+    }
+  }
+
+  private static boolean isExact(RelDataType type) {
+    return SqlTypeUtil.isExactNumeric(type) && type.getScale() <= MOST_SCALE;
+  }
+
   private static Field fieldFor(String name, RexNode node, List<Field> fields) {
     RelDataType type = node.getType();
     if (SqlTypeUtil.isCharacter(type)) {
@@ -75,7 +88,7 @@ public final class ScalarExpressionCompiler {
       throw new ExpressionException(
           "a result cannot hold its type, " + type + ". Cast it to text or to a number.");
     }
-    if (!SqlTypeUtil.isExactNumeric(type) || type.getScale() > MOST_SCALE) {
+    if (!isExact(type)) {
       throw new ExpressionException(
           ("it is a %s, and Weir adds and groups numbers exactly, with at most %d digits after the"
                   + " point. Say how many you want, as in CAST(... AS DECIMAL(18, 4)).")

@@ -144,6 +144,22 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
     return column(expression).orElseGet(() -> compute(SqlParsing.unwrap(expression), needed));
   }
 
+  /** Whether an expression of one event is an integer, or a decimal that can be added exactly. */
+  boolean isExactNumber(Expression expression) {
+    OptionalInt column = column(expression);
+    if (column.isPresent()) {
+      return field(column.getAsInt()).isNumeric();
+    }
+    return !hasAggregate(expression)
+        && ScalarExpressions.isExactNumber(forCalcite(expression), schema.uniquelyNamed());
+  }
+
+  private String forCalcite(Expression expression) {
+    return TOKEN
+        .matcher(expression.toString())
+        .replaceAll(token -> Matcher.quoteReplacement(respell(token)));
+  }
+
   private int compute(Expression expression, Condition needed) {
     if (hasAggregate(expression)) {
       throw new SqlException(
@@ -151,7 +167,7 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
           "Use aggregates only in SELECT, HAVING and ORDER BY, and not inside each other.");
     }
     String text = expression.toString();
-    String sql = TOKEN.matcher(text).replaceAll(token -> Matcher.quoteReplacement(respell(token)));
+    String sql = forCalcite(expression);
     try {
       return schema.add(
           ScalarExpressionCompiler.compile(text, sql, schema.uniquelyNamed(), needed));

@@ -151,7 +151,9 @@ final class MeasureTranslator {
       return Fraction.of(Aggregate.count(filter));
     }
     Condition needed = ConditionTranslator.all(List.of(where, filter));
-    int field = scope.fieldOf(withoutCastToReal(argument), needed);
+    ExactOperand operand = ExactOperand.of(argument, scope);
+    int field = scope.fieldOf(operand.value(), needed);
+    RationalFactor unit = unitOf(scope.field(field)).times(operand.factor());
     Condition present =
         ConditionTranslator.all(List.of(filter, new Condition.Present(field, false)));
     Fraction count = Fraction.of(Aggregate.count(present));
@@ -159,7 +161,7 @@ final class MeasureTranslator {
       return count;
     }
     if (function.equals("MIN") || function.equals("MAX")) {
-      return extreme(new Aggregate(field, filter, Aggregate.Kind.valueOf(function)));
+      return extreme(new Aggregate(field, filter, Aggregate.Kind.valueOf(function)), unit);
     }
     Field summed = scope.field(field);
     checkSummable(summed);
@@ -167,11 +169,11 @@ final class MeasureTranslator {
       scope.schema().add(new PositiveOrNegativePart(field, false).of(summed));
       scope.schema().add(new PositiveOrNegativePart(field, true).of(summed));
     }
-    Fraction sum = new Fraction(unitOf(summed), List.of(new Aggregate(field, filter)), List.of());
+    Fraction sum = new Fraction(unit, List.of(new Aggregate(field, filter)), List.of());
     return function.equals("SUM") ? sum : sum.over(count);
   }
 
-  private Fraction extreme(Aggregate extreme) {
+  private Fraction extreme(Aggregate extreme, RationalFactor unit) {
     Field field = scope.field(extreme.field());
     if (!field.isNumeric() && field.type() != Field.Type.TIMESTAMP) {
       throw new SqlException(
@@ -179,22 +181,11 @@ final class MeasureTranslator {
               .formatted(field.name(), field.type().word(), extreme.kind()),
           "Group by it, or turn it into a number with CASE.");
     }
-    return new Fraction(unitOf(field), List.of(extreme), List.of());
+    return new Fraction(unit, List.of(extreme), List.of());
   }
 
   private static RationalFactor unitOf(Field field) {
     return RationalFactor.of(BigDecimal.ONE.movePointLeft(field.scale()));
-  }
-
-  /** A number is cast to a double only to make its average a fraction, as it always is here. */
-  private Expression withoutCastToReal(Expression argument) {
-    if (SqlParsing.unwrap(argument) instanceof CastExpression cast
-        && REAL_TYPE.matcher(cast.getColDataType().toString()).matches()
-        && scope.column(cast.getLeftExpression()).stream()
-            .anyMatch(f -> scope.field(f).isNumeric())) {
-      return cast.getLeftExpression();
-    }
-    return argument;
   }
 
   private static SqlException otherAggregate(String function) {

@@ -46,6 +46,25 @@ class ExactValuesTest {
     assertThat(exactly(measure, sale(price, null))).isEqualTo(Bound.exact(value));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SUM(price / 100.0), 1250, 25",
+    "SUM(price / 1e6), 5, 0.00001",
+    "SUM(1e-3 * price), 7, 0.014",
+    "MAX(price / 60.0), 90, 1.5",
+    "AVG(price * 9 / 5.0 + 32), 21, 69.8",
+    "AVG((price - 32) / -1.8), 50, -10",
+    "SUM(price / 3.0 - price / 7e0), 21, 8",
+    "SUM(-(price / 8.0)), 1, -0.25",
+    "SUM(price / 2 / 4.0), 5, 1",
+    "SUM(CAST(price AS DOUBLE) * price), 3, 18",
+    "COUNT(tip / 3.0), 3, 0"
+  })
+  void anOperandThatIsExactButForAConstantIsAddedExactly(String measure, long price, double value) {
+    assertThat(exactly(measure, sale(price, null), sale(price, null)))
+        .isEqualTo(Bound.exact(value));
+  }
+
   @Test
   void aSumThatIsScaledPastWhatADoubleHoldsIsNotCalledExact() {
     Bound total = exactly("SUM(price) * 10001", sale(999_999_999_999L, null));

@@ -152,7 +152,7 @@ class SqlQueryTest {
           COUNT() m                                    | cannot bound
           *                                            | Replace * with measures
           SUM(SUM(n)) m                                | not inside each other
-          SUM(n * 1e0) m                               | CAST(... AS DECIMAL(18, 4))
+          SUM(n / 1e0 / n) m                             | CAST(... AS DECIMAL(18, 4))
           SUM(n + m) m                                 | no field 'm' is declared
           SUM(n + RAND()) m                            | no function RAND
           SUM(n + (SELECT 1)) m                        | no subquery

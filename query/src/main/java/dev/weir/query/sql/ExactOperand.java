@@ -1,0 +1,101 @@
+package dev.weir.query.sql;
+
+import dev.weir.core.job.RationalFactor;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.util.Optional;
+import net.sf.jsqlparser.expression.BinaryExpression;
+import net.sf.jsqlparser.expression.CastExpression;
+import net.sf.jsqlparser.expression.Expression;
+import net.sf.jsqlparser.expression.SignedExpression;
+
+/**
+ * An aggregate's operand as an exact number times a constant. SQL types {@code price / 100} or
+ * {@code CAST(price AS DOUBLE) * quantity} as numbers that Weir cannot add exactly. But the first
+ * is a hundredth of {@code price}, and the second needs no double, so neither has to be refused.
+ */
+record ExactOperand(Expression value, RationalFactor factor) {
+
+  /** The operand as it is, if it is exact already or no constant can make it so. */
+  static ExactOperand of(Expression operand, FieldResolver scope) {
+    ExactOperand unchanged = new ExactOperand(operand, RationalFactor.ONE);
+    return scope.isExactNumber(operand) ? unchanged : rewrite(operand, scope).orElse(unchanged);
+  }
+
+  private static Optional<ExactOperand> rewrite(Expression wrapped, FieldResolver scope) {
+    Expression expression = SqlParsing.unwrap(wrapped);
+    Optional<BigDecimal> constant = SqlParsing.number(expression);
+    if (constant.isPresent()) {
+      return Optional.of(constant(constant.get()));
+    }
+    // Integer division is exact, so it is kept here with the remainder that it drops.
+    if (scope.isExactNumber(expression)) {
+      return Optional.of(new ExactOperand(expression, RationalFactor.ONE));
+    }
+    if (expression instanceof CastExpression cast
+        && MeasureTranslator.REAL_TYPE.matcher(cast.getColDataType().toString()).matches()) {
+      return rewrite(cast.getLeftExpression(), scope);
+    }
+    if (expression instanceof SignedExpression signed && signed.getSign() == '-') {
+      return rewrite(signed.getExpression(), scope)
+          .map(operand -> exact("-(" + operand.value + ")", operand.factor));
+    }
+    if (expression instanceof BinaryExpression pair) {
+      return rewrite(pair.getLeftExpression(), scope)
+          .flatMap(
+              left ->
+                  rewrite(pair.getRightExpression(), scope)
+                      .flatMap(right -> left.combine(pair.getStringExpression(), right)));
+    }
+    return Optional.empty();
+  }
+
+  /** The factor is always positive, so the value is the constant's sign. */
+  private static ExactOperand constant(BigDecimal number) {
+    return exact(
+        String.valueOf(number.signum()),
+        number.signum() == 0 ? RationalFactor.ONE : RationalFactor.of(number.abs()));
+  }
+
+  private Optional<ExactOperand> combine(String operator, ExactOperand right) {
+    boolean byConstant = SqlParsing.number(right.value).filter(n -> n.signum() != 0).isPresent();
+    return switch (operator) {
+      case "*" -> Optional.of(times(right.value, right.factor));
+      case "/" ->
+          byConstant ? Optional.of(times(right.value, right.factor.inverse())) : Optional.empty();
+      case "+", "-" -> {
+        // With a common factor, each side is multiplied by a whole number.
+        RationalFactor ratio = factor.times(right.factor.inverse());
+        yield Optional.of(
+            exact(
+                multiple(ratio.numerator())
+                    + " "
+                    + operator
+                    + " "
+                    + right.multiple(ratio.denominator()),
+                factor.times(new RationalFactor(BigInteger.ONE, ratio.numerator()))));
+      }
+      default -> Optional.empty();
+    };
+  }
+
+  private ExactOperand times(Expression other, RationalFactor otherFactor) {
+    RationalFactor product = factor.times(otherFactor);
+    if (isOne(other) || isOne(value)) { // A field that is summed as it is keeps its cheap peek.
+      return new ExactOperand(isOne(other) ? value : other, product);
+    }
+    return exact("(" + value + ") * (" + other + ")", product);
+  }
+
+  private String multiple(BigInteger times) {
+    return "(" + value + ") * CAST(" + times + " AS BIGINT)";
+  }
+
+  private static boolean isOne(Expression expression) {
+    return SqlParsing.number(expression).equals(Optional.of(BigDecimal.ONE));
+  }
+
+  private static ExactOperand exact(String sql, RationalFactor factor) {
+    return new ExactOperand(SqlParsing.expression(sql), factor);
+  }
+}
