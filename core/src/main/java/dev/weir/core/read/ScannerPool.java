@@ -61,7 +61,7 @@ final class ScannerPool implements SampleAllocation {
   ScannerPool(BatchScanner.Setup setup, Predicate<EventBatch> decodableNow, boolean maySample) {
     this.decodableNow = decodableNow;
     this.setup = setup;
-    rehearsal = new SamplingWarmUp(setup, maySample);
+    warmUp = new SamplingWarmUp(setup, maySample);
     allocation = new LatestSamplePlans(setup.compiled(), setup.shards());
   }
 

@@ -1,6 +1,6 @@
 package dev.weir.gateway.log;
 
-import dev.weir.core.job.Composition;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -56,7 +56,7 @@ public final class ShardResultParser {
     Shape(Job job, Query query, List<String> fieldNames, List<String> measureNames) {
       this.query = query.name();
       slideMs = ResultSchedule.of(job, query).slideMs();
-      ordered = query.composition().flatMap(Composition::top).isPresent();
+      ordered = query.composition().flatMap(ComposedQuery::top).isPresent();
       groupFields = job.groupFields(query.stated());
       fields = groupFields.stream().map(Field::name).mapToInt(fieldNames::indexOf).toArray();
       measures =

@@ -29,7 +29,8 @@ final class OtherVersionContribution implements ShardContribution {
   }
 
   /** Turns the pieces of one version into those of another. */
-  static UnaryOperator<ShardContribution> converter(QueryHistory from, QueryHistory to) {
+  static UnaryOperator<ShardContribution> converter(
+      QueryResultHistory from, QueryResultHistory to) {
     Set<String> shared = new HashSet<>(to.meaning().measuresSharedWith(from.meaning()));
     shared.removeIf(name -> from.rules().isSigned(name) != to.rules().isSigned(name));
     List<String> names = from.rules().slotNames();

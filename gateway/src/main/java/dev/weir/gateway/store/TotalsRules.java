@@ -298,24 +298,25 @@ public final class TotalsRules {
       return ServedBound.UNDEFINED;
     }
     if (signed[slotOf(measure.numerator())]) {
-      return signedRatio(top, bottom.orElse(new Bound(1, 1, 1)), measure.factor());
+      return signedRatio(top, bottom.orElse(new ServedBound(1, 1, 1)), measure.factor());
     }
-    return Bound.of(
+    return ServedBound.of(
         bottom.isEmpty()
             ? top.inCore().times(measure.factor())
             : top.inCore().over(bottom.get().inCore(), measure.factor()));
   }
 
   /** The denominator is never negative. */
-  private static Bound signedRatio(Bound top, Bound bottom, RationalFactor scale) {
+  private static ServedBound signedRatio(
+      ServedBound top, ServedBound bottom, RationalFactor scale) {
     if (bottom.high() == 0) {
-      return Bound.UNDEFINED;
+      return ServedBound.UNDEFINED;
     }
     double estimate = quotient(top.estimate(), bottom.estimate(), scale);
     double low = quotient(top.low(), top.low() < 0 ? bottom.low() : bottom.high(), scale);
     double high = quotient(top.high(), top.high() > 0 ? bottom.low() : bottom.high(), scale);
     boolean rounded = low == high && Math.abs(low) >= 0x1p53;
-    return new Bound(
+    return new ServedBound(
         bottom.estimate() == 0 ? Double.NaN : estimate,
         rounded ? Math.nextDown(low) : low,
         rounded ? Math.nextUp(high) : high);
@@ -327,9 +328,9 @@ public final class TotalsRules {
   }
 
   /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */
-  private Bound sum(double[] sums, int slot) {
+  private ServedBound sum(double[] sums, int slot) {
     double exactBelow = measure(slot).scale() == 1 ? 0x1p53 : 0x1p50;
-    return Bound.of(
+    return ServedBound.of(
         signed[slot]
             ? BoundAccumulator.signedBound(sums, slot, exactBelow)
             : BoundAccumulator.bound(sums, slot, exactBelow));

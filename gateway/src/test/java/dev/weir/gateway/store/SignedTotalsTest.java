@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
 import dev.weir.gateway.log.GroupInterner;
-import dev.weir.gateway.log.ResultParser;
+import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -46,7 +46,9 @@ class SignedTotalsTest {
 
     assertThat(total().bounds())
         .containsExactly(
-            new Bound(-12.2, -12.2, -12.2), new Bound(4, 4, 4), new Bound(-3.05, -3.05, -3.05));
+            new ServedBound(-12.2, -12.2, -12.2),
+            new ServedBound(4, 4, 4),
+            new ServedBound(-3.05, -3.05, -3.05));
     assertThat(total().pace()).containsOnlyKeys("sales");
   }
 
@@ -55,8 +57,8 @@ class SignedTotalsTest {
     publish(bound(-10, -12, -9), exact(0));
     publish(bound(4, 3, 7), bound(0, -15, 1));
 
-    assertThat(total().bounds().get(0)).isEqualTo(new Bound(-6, -26, 14));
-    assertThat(total().bounds().get(2)).isEqualTo(new Bound(-1.5, -6.5, 3.5));
+    assertThat(total().bounds().get(0)).isEqualTo(new ServedBound(-6, -26, 14));
+    assertThat(total().bounds().get(2)).isEqualTo(new ServedBound(-1.5, -6.5, 3.5));
   }
 
   @Test
@@ -65,7 +67,7 @@ class SignedTotalsTest {
     windows++;
     publish(exact(5), exact(0));
 
-    Bound net = total().bounds().get(0);
+    ServedBound net = total().bounds().get(0);
     assertThat(net.estimate()).isEqualTo(10);
     assertThat(net.low()).isEqualTo(-Double.MAX_VALUE);
     assertThat(net.high()).isInfinite();
@@ -81,11 +83,14 @@ class SignedTotalsTest {
 
   private GroupTotal total() {
     long toMs = START + windows * WINDOW;
-    return store.totals(JOB.queries().get(0), START, toMs, GroupFilter.ALL).totals().get(0);
+    return store
+        .totals(JOB.queries().get(0), START, toMs, GroupFilter.ALL, new int[0])
+        .totals()
+        .get(0);
   }
 
   private void publish(Map<String, Object> net, Map<String, Object> unlisted) throws IOException {
-    ResultParser parser = new ResultParser(JOB, false, 0, new GroupInterner());
+    ShardResultParser parser = new ShardResultParser(JOB, false, 0, new GroupInterner());
     var measures = Map.of("net", net, "sales", exact(2));
     write(parser, Map.of("kind", "row", "group", Map.of("shop", "a"), "measures", measures));
     var rest = Map.of("net", unlisted, "sales", exact(0));
@@ -93,7 +98,7 @@ class SignedTotalsTest {
     parser.commit(START + ++windows * WINDOW).forEach(store::add);
   }
 
-  private void write(ResultParser parser, Map<String, Object> members) throws IOException {
+  private void write(ShardResultParser parser, Map<String, Object> members) throws IOException {
     long startMs = START + windows * WINDOW;
     Map<String, Object> record = new HashMap<>(members);
     record.putAll(Map.of("query", "q", "shard", 0, "reasons", List.of()));

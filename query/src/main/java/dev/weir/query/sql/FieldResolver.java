@@ -151,7 +151,7 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
       return field(column.getAsInt()).isNumeric();
     }
     return !hasAggregate(expression)
-        && ScalarExpressions.isExactNumber(forCalcite(expression), schema.uniquelyNamed());
+        && ScalarExpressionCompiler.isExactNumber(forCalcite(expression), schema.uniquelyNamed());
   }
 
   private String forCalcite(Expression expression) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Result;
+import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.query.JobFile;
 import dev.weir.query.scan.Sale.Form;
 import java.util.Collections;
@@ -128,7 +129,12 @@ class ExactValuesTest {
     List<Result.Row> rows =
         new Pipeline(compiled, new Random(1))
             .window(sales, () -> budget).stream()
-                .flatMap(result -> result.answers().get(0).rows().stream())
+                .flatMap(
+                    result ->
+                        SignedSumAnswer.of(compiled.job(), result.answers().get(0))
+                            .answer()
+                            .rows()
+                            .stream())
                 .toList();
     assertThat(rows).hasSize(1);
     return rows.get(0);
