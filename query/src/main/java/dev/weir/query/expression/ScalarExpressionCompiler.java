@@ -4,8 +4,13 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -17,6 +22,8 @@ public final class ScalarExpressionCompiler {
 
   /** With more digits after the point, an everyday sum would be too long to be exact. */
   private static final int MOST_SCALE = 9;
+
+  private static final Set<String> ROUNDINGS = Set.of("ROUND", "TRUNCATE", "FLOOR", "CEIL");
 
   private ScalarExpressionCompiler() {}
 
@@ -35,6 +42,11 @@ public final class ScalarExpressionCompiler {
       SqlTypeName type = node.getType().getSqlTypeName();
       if (type == SqlTypeName.DATE || type == SqlTypeName.TIME) {
         node = translator.translate("CAST((" + sql + ") AS VARCHAR)");
+      }
+      OptionalInt digits = isExact(node.getType()) ? OptionalInt.empty() : digitsKeptBy(node);
+      if (digits.isPresent()) {
+        node =
+            translator.translate("CAST((%s) AS DECIMAL(38, %d))".formatted(sql, digits.getAsInt()));
       }
       Field field = fieldFor(name, node, fields);
       var formula = new CompiledExpression(translator, node, fields, field.scale());
@@ -67,6 +79,18 @@ public final class ScalarExpressionCompiler {
     } catch (SqlParseException | RuntimeException | AssertionError wrong) {
       return false;
     }
+  }
+
+  /** A rounded number has only so many digits after its point, though its type allows for more. */
+  private static OptionalInt digitsKeptBy(RexNode node) {
+    if (!(RexUtil.removeCast(node) instanceof RexCall call)
+        || !SqlTypeUtil.isNumeric(call.getType())
+        || !ROUNDINGS.contains(call.getOperator().getName())) {
+      return OptionalInt.empty();
+    }
+    List<RexNode> operands = call.getOperands();
+    return OptionalInt.of(
+        operands.size() == 1 ? 0 : Math.max(0, RexLiteral.intValue(operands.get(1))));
   }
 
   private static boolean isExact(RelDataType type) {

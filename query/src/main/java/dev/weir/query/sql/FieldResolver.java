@@ -98,9 +98,9 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
   }
 
   private int declared(String name) {
-    int index = schema.names().indexOf(name);
+    int index = schema.indexOf(name);
     return index < 0 && name.startsWith(table + ".")
-        ? schema.names().indexOf(name.substring(table.length() + 1))
+        ? schema.indexOf(name.substring(table.length() + 1))
         : index;
   }
 

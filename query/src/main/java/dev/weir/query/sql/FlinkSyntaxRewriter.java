@@ -31,6 +31,9 @@ final class FlinkSyntaxRewriter {
               + "(?i)(?<![\\w@$])(absent|csv|errors|excludes|file|final|force|import|includes|long"
               + "|output|returns|sample|script|settings|short|statement|verify)(?![\\w@$(])");
 
+  /** The parser takes two empty lines for the end of a statement. */
+  private static final Pattern EMPTY_LINE = Pattern.compile(LITERAL + "(\\n)(?=\\n)");
+
   private static final Pattern SESSION = Pattern.compile("(?i)\\bSESSION(_WINDOW)?\\s*\\(");
   private static final Pattern GROUPING_SETS = Pattern.compile("(?i)\\bGROUPING\\s+SETS\\b");
   private static final Pattern OTHER_WINDOW =
@@ -40,7 +43,8 @@ final class FlinkSyntaxRewriter {
 
   static String respell(String sql) {
     String shorter = replace(NEEDLESS, sql, words -> words.replaceAll("\\S", " "));
-    return replace(FOREIGN_KEYWORDS, shorter, name -> '`' + name + '`');
+    String spaced = replace(EMPTY_LINE, shorter, lineEnd -> lineEnd + " ");
+    return replace(FOREIGN_KEYWORDS, spaced, name -> '`' + name + '`');
   }
 
   private static String replace(Pattern pattern, String sql, UnaryOperator<String> spelling) {

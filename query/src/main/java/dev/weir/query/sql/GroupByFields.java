@@ -86,7 +86,7 @@ final class GroupByFields {
       String own = scope.field(field).name();
       String name = names.get(field);
       if (name == null) {
-        name = scope.isColumn(field) ? own : "EXPR$" + unselected++;
+        name = scope.isColumn(field) && !names.containsValue(own) ? own : "EXPR$" + unselected++;
       }
       if (!taken.add(name)) {
         throw new SqlException("two columns are called " + name, "Rename one with AS.");

@@ -64,6 +64,14 @@ public final class SqlTableSchema {
     return declared.stream().map(Field::name).toList();
   }
 
+  /** The declared field with a name or else, as Flink reads a nested row, with that path; or -1. */
+  int indexOf(String name) {
+    int index = names().indexOf(name);
+    return index >= 0 || !name.contains(".")
+        ? index
+        : declared.stream().map(field -> String.join(".", field.path())).toList().indexOf(name);
+  }
+
   /** What to tell someone who used a name that is not declared. */
   public String noSuchField(String name) {
     return "no field '"

@@ -54,7 +54,7 @@ record WindowCall(WindowSpec windows, Expression time) {
 
   // What the two clocks that need no field are called, here and in other engines.
   private static final Set<String> LOG_CLOCK =
-      Set.of(SqlTableSchema.LOG_TIME, "proctime", "proctime()");
+      Set.of(SqlTableSchema.LOG_TIME, "proctime", "proc_time", "proctime()");
   private static final Set<String> RECORD_CLOCK =
       Set.of(SqlTableSchema.RECORD_TIME, "rowtime", "$rowtime");
 

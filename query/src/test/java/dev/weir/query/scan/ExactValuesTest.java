@@ -66,6 +66,18 @@ class ExactValuesTest {
         .isEqualTo(Bound.exact(value));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "SUM(ROUND(10.0 / price, 2)) | 6 | 1.67",
+        "SUM(ROUND(SQRT(price), 3)) | 2 | 1.414",
+        "SUM(FLOOR(LOG10(price))) | 999 | 2"
+      })
+  void aRoundedQuotientOrDoubleNeedsNoCast(String measure, long price, double value) {
+    assertThat(exactly(measure, sale(price, null))).isEqualTo(Bound.exact(value));
+  }
+
   @Test
   void aSumThatIsScaledPastWhatADoubleHoldsIsNotCalledExact() {
     Bound total = exactly("SUM(price) * 10001", sale(999_999_999_999L, null));

@@ -40,6 +40,7 @@ class SqlQueryTest {
   @ValueSource(
       strings = {
         "SELECT site, COUNT(*) c FROM web.logs GROUP BY TUMBLE(INTERVAL '2' MINUTE), site;",
+        "SELECT site, COUNT(*) c FROM web.logs\n\n\nGROUP BY TUMBLE(proc_time, INTERVAL '2' MINUTE), site",
         "select count(1) as c from \"web.logs\" group by `site`, tumble(interval '120 seconds')",
         "SELECT TUMBLE_START(log_time, INTERVAL '2' MINUTE) AS t, COUNT(*) AS \"c\" FROM web.logs"
             + " GROUP BY site, TUMBLE(log_time, INTERVAL '2' MINUTE)",
@@ -61,6 +62,23 @@ class SqlQueryTest {
                 List.of(new ComposedQuery.Column("c", new PostAggregateExpression.MeasureValue(0))),
                 PostAggregateCondition.ALWAYS,
                 Optional.empty()));
+  }
+
+  @Test
+  void aNestedFieldMayBeNamedByItsPath() {
+    var nested = new SqlTableSchema("t", List.of(Field.text("city").at(List.of("geo", "city"))));
+    String sql = "SELECT %1$s, COUNT(*) c FROM t WHERE UPPER(t.%1$s) <> 'X'" + WINDOW + ", %1$s";
+
+    assertThat(SqlQuery.parse(sql.formatted("geo.city"), nested))
+        .isEqualTo(SqlQuery.parse(sql.formatted("city"), nested));
+  }
+
+  @Test
+  void anAliasMayTakeTheNameOfAGroupedFieldThatIsNotSelected() {
+    String sql = "SELECT COALESCE(site, '-') AS site, COUNT(*) c FROM web.logs" + WINDOW + ", site";
+
+    assertThat(SqlQuery.parse(sql, schema).aliases().values())
+        .containsExactlyInAnyOrder("site", "EXPR$2");
   }
 
   @Test
