@@ -10,14 +10,16 @@ import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.UnanswerableException;
 import dev.weir.gateway.store.WindowResult;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Tags;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -39,11 +41,14 @@ final class CoverageAuditMetrics {
           new Figure("held", "Those that held", Score::held),
           new Figure("alarm", "1 if more missed than chance allows", s -> s.alarm() ? 1.0 : 0.0));
 
-  private record Scope(Query query, long rangeMs) {}
+  private record Scope(String query, long rangeMs) {}
 
   private final ResultStore store;
   private final MeterRegistry meters;
-  private final AtomicInteger boundJobVersion = new AtomicInteger();
+
+  // The gauges of one version of the job. The set is the lock for both.
+  private final Set<Meter.Id> wanted = new HashSet<>();
+  private int boundJobVersion;
 
   // Cached, since one scrape reads each audit many times.
   private final Map<Scope, Optional<CoverageAudit>> audits = new HashMap<>();
@@ -54,46 +59,60 @@ final class CoverageAuditMetrics {
     this.store = store;
   }
 
-  /** Registers gauges for the job's queries as they are now, unless it has already. */
+  /**
+   * Registers gauges for the job's queries as they are now, unless it has already. Those that are
+   * still wanted stay, since a scrape fails if it meets a gauge and then its replacement.
+   */
   void followJob() {
-    int jobVersion = store.jobVersion();
-    if (boundJobVersion.getAndSet(jobVersion) == jobVersion) {
-      return;
-    }
-    meters.getMeters().stream()
-        .filter(meter -> meter.getId().getName().startsWith("weir.audit."))
-        .forEach(meters::remove);
-    for (Query query : store.job().queries()) {
-      RANGES_MS.forEach(
-          (range, ms) -> {
-            Scope scope = new Scope(query, ms);
-            bindBases(meters, scope, range);
-            bindMeasures(meters, scope, range, CoverageAudit::byMeasure);
-          });
-      bindMeasures(meters, new Scope(query, RANGES_MS.get("24h")), "recent", CoverageAudit::recent);
+    synchronized (wanted) {
+      int jobVersion = store.jobVersion();
+      if (boundJobVersion != jobVersion) {
+        boundJobVersion = jobVersion;
+        Set<Meter.Id> unwanted = new HashSet<>(wanted);
+        wanted.clear();
+        bindQueries();
+        unwanted.removeAll(wanted);
+        unwanted.forEach(meters::remove);
+      }
     }
   }
 
-  private void bindBases(MeterRegistry meters, Scope scope, String range) {
+  private void bindQueries() {
+    for (Query query : store.job().queries()) {
+      RANGES_MS.forEach(
+          (range, ms) -> {
+            Scope scope = new Scope(query.name(), ms);
+            bindBases(scope, range);
+            bindMeasures(query, scope, range, CoverageAudit::byMeasure);
+          });
+      bindMeasures(
+          query, new Scope(query.name(), RANGES_MS.get("24h")), "recent", CoverageAudit::recent);
+    }
+  }
+
+  private void bindBases(Scope scope, String range) {
     for (Basis basis : Basis.values()) {
-      Tags tags = Tags.of("query", scope.query.name(), "range", range, "basis", tag(basis));
-      bind(meters, "weir.audit.", tags, () -> audit(scope).map(a -> a.byBasis().get(basis)));
+      Tags tags = Tags.of("query", scope.query, "range", range, "basis", tag(basis));
+      bind("weir.audit.", tags, () -> audit(scope).map(a -> a.byBasis().get(basis)));
     }
   }
 
   private void bindMeasures(
-      MeterRegistry meters,
+      Query query,
       Scope scope,
       String range,
       Function<CoverageAudit, Map<String, Map<Slice, Score>>> part) {
-    for (ResultColumn measure : scope.query.columns()) {
+    for (ResultColumn measure : query.columns()) {
       for (Slice slice : Slice.values()) {
         bind(
-            meters,
             "weir.audit.measure.",
-            Tags.of("query", scope.query.name(), "range", range)
+            Tags.of("query", scope.query, "range", range)
                 .and("measure", measure.name(), "slice", tag(slice)),
-            () -> audit(scope).map(part).map(all -> all.get(measure.name()).get(slice)));
+            () ->
+                audit(scope)
+                    .map(part)
+                    .map(all -> all.get(measure.name()))
+                    .map(bySlice -> bySlice.get(slice)));
       }
     }
   }
@@ -102,13 +121,15 @@ final class CoverageAuditMetrics {
     return value.name().toLowerCase(Locale.ROOT);
   }
 
-  private static void bind(
-      MeterRegistry meters, String prefix, Tags tags, Supplier<Optional<Score>> score) {
+  private void bind(String prefix, Tags tags, Supplier<Optional<Score>> score) {
     for (Figure figure : FIGURES) {
-      Gauge.builder(prefix + figure.name, () -> score.get().map(figure.value).orElse(Double.NaN))
-          .description(figure.help)
-          .tags(tags)
-          .register(meters);
+      Gauge gauge =
+          Gauge.builder(
+                  prefix + figure.name, () -> score.get().map(figure.value).orElse(Double.NaN))
+              .description(figure.help)
+              .tags(tags)
+              .register(meters);
+      wanted.add(gauge.getId());
     }
   }
 
@@ -126,8 +147,14 @@ final class CoverageAuditMetrics {
 
   private Optional<CoverageAudit> workOut(Scope scope) {
     try {
-      long toMs = store.latest(scope.query).map(WindowResult::endMs).orElse(0L);
-      return Optional.of(store.audit(scope.query, toMs - scope.rangeMs, toMs));
+      return store.job().queries().stream()
+          .filter(query -> query.name().equals(scope.query))
+          .findAny()
+          .map(
+              query -> {
+                long toMs = store.latest(query).map(WindowResult::endMs).orElse(0L);
+                return store.audit(query, toMs - scope.rangeMs, toMs);
+              });
     } catch (UnanswerableException e) {
       return Optional.empty();
     }
