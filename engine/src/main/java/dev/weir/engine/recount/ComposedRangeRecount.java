@@ -2,6 +2,7 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.compose.ExactComposedWindows;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
@@ -62,12 +63,24 @@ public final class ComposedRangeRecount {
         .filter(each -> QueryMeaning.ofPanes(then, each).equals(QueryMeaning.ofPanes(job, query)))
         .map(each -> each.composition().orElseThrow())
         .findAny()
-        .orElseThrow(
-            () ->
-                new SetupException(
-                    ("The query '%s' was not the same in the version of the job that began at %s,"
-                            + " and these windows draw on that. Recount each side by itself.")
-                        .formatted(query.name(), Instant.ofEpochMilli(version.firstWindowMs()))));
+        .orElseThrow(() -> drawsOnAnotherQuery(version));
+  }
+
+  private SetupException drawsOnAnotherQuery(JobManifest version) {
+    ComposedQuery composed = query.composition().orElseThrow();
+    boolean isEarlier = version.firstWindowMs() <= windows.openMs();
+    long changedMs = isEarlier ? history.endMs(version) : version.firstWindowMs();
+    long earlinessMs = composed.eventTime().map(EventTime::earlinessMs).orElse(0L);
+    long lastStartMs = changedMs - composed.closeMs(composed.windows().sizeMs());
+    return new SetupException(
+        ("The query '%s' was added, changed or removed at %s, and some of these windows take events"
+                + " from the other side of that time. Leave them out with %s.")
+            .formatted(
+                query.name(),
+                Instant.ofEpochMilli(changedMs),
+                isEarlier
+                    ? "--from " + Instant.ofEpochMilli(changedMs + earlinessMs)
+                    : "--to " + Instant.ofEpochMilli(lastStartMs + 1000)));
   }
 
   public List<ExactComposedWindows.Period> periods(ExactTotals totals) {
