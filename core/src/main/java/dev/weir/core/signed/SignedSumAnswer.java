@@ -36,11 +36,13 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
     Map<String, Double> least = new HashMap<>();
     for (Measure sum : query.measures().stream().filter(Measure::isAdditive).toList()) {
       if (job.isSigned(sum)) {
-        double above = split.unlisted().get(PositiveOrNegativePart.nameOf(sum, false)).together();
-        double below = split.unlisted().get(PositiveOrNegativePart.nameOf(sum, true)).together();
-        double high = scaled(above, 1, sum.factor());
-        most.put(sum.name(), new Result.Unlisted(high, high));
-        least.put(sum.name(), scaled(-below, 1, sum.factor()));
+        Result.Unlisted above = split.unlisted().get(PositiveOrNegativePart.nameOf(sum, false));
+        Result.Unlisted below = split.unlisted().get(PositiveOrNegativePart.nameOf(sum, true));
+        double high = scaled(above.together(), 1, sum.factor());
+        // A total allows for it on both sides.
+        double likely = scaled(Math.max(above.likely(), below.likely()), 1, sum.factor());
+        most.put(sum.name(), new Result.Unlisted(high, high, Math.min(high, likely)));
+        least.put(sum.name(), scaled(-below.together(), 1, sum.factor()));
       } else {
         most.put(sum.name(), split.unlisted().get(sum.name()));
       }

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.job.Aggregate;
@@ -200,13 +201,9 @@ public final class TotalsRules {
     boolean drawn = !summary.reasons().contains(MISSING_INPUT);
     for (int slot = 0; slot < ceilings.length; slot++) {
       String name = measure(slot).name();
-      if (signed[slot]) {
-        ceilings[slot] =
-            unscaled(Math.max(summary.unlisted(name), -summary.leastUnlisted(name)), slot);
-        continue;
-      }
       OptionalDouble likely = summary.likelyUnlisted(name);
-      double amount = unscaled(likely.orElse(summary.unlisted(name)), slot);
+      double worst = Math.max(summary.unlisted(name), -summary.leastUnlisted(name));
+      double amount = unscaled(likely.orElse(worst), slot);
       (drawn && likely.isPresent() ? allowances : ceilings)[slot] = amount;
     }
     return UnlistedAllowance.of(ceilings, allowances);
@@ -323,8 +320,8 @@ public final class TotalsRules {
   }
 
   private static double quotient(double top, double bottom, RationalFactor scale) {
-    double size = scale.apply(Math.abs(top), bottom);
-    return top < 0 ? Math.max(-Double.MAX_VALUE, -size) : size;
+    double size = scale.apply(top == Bound.NO_LOW ? NO_LIMIT : Math.abs(top), bottom);
+    return top < 0 ? Math.max(Bound.NO_LOW, -size) : size;
   }
 
   /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */

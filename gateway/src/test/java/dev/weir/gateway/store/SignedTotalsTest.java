@@ -28,7 +28,7 @@ class SignedTotalsTest {
           queries:
             q:
               sql: >
-                SELECT shop, SUM(price) AS net, COUNT(*) AS sales, AVG(price) AS mean
+                SELECT shop, SUM(price) AS net, COUNT(price) AS sales, AVG(price) AS mean
                 FROM sales GROUP BY TUMBLE(INTERVAL '10' SECOND), shop
           """);
 
@@ -59,6 +59,13 @@ class SignedTotalsTest {
 
     assertThat(total().bounds().get(0)).isEqualTo(new ServedBound(-6, -26, 14));
     assertThat(total().bounds().get(2)).isEqualTo(new ServedBound(-1.5, -6.5, 3.5));
+  }
+
+  @Test
+  void aLearnedAllowanceTakesThePlaceOfTheWorstCase() throws IOException {
+    publish(bound(-10, -11, -9), Map.of("low", -1e20, "high", 1e20, "likely", 3));
+
+    assertThat(total().bounds().get(0)).isEqualTo(new ServedBound(-10, -14, -6));
   }
 
   @Test
