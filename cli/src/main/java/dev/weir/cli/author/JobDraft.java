@@ -151,7 +151,10 @@ public final class JobDraft {
     List<JsonMemberProfile> sums =
         names.keySet().stream()
             .filter(JsonMemberProfile::isAmount)
-            .sorted(Comparator.comparing(member -> member.type() != Field.Type.DECIMAL))
+            .sorted(
+                Comparator.comparing(
+                        (JsonMemberProfile member) -> member.type() != Field.Type.DECIMAL)
+                    .thenComparing(JsonMemberProfile::wasNegative))
             .limit(MOST_SUMS)
             .toList();
     List<JsonMemberProfile> used = Stream.concat(group.stream(), sums.stream()).toList();
@@ -237,13 +240,17 @@ public final class JobDraft {
     if (member.type() == Field.Type.DECIMAL) {
       line.append(", scale: ").append(member.scale());
     }
-    if (member.isAmount()) {
+    if (member.isAmount() && !member.wasNegative()) {
       line.append(", min: 0");
     }
     if (!member.path().equals(List.of(name))) {
       line.append(", path: ").append(quotedForYaml(dotted(member)));
     }
-    return line.append(member.present() < objects ? ", optional: true}" : "}").toString();
+    line.append(member.present() < objects ? ", optional: true}" : "}");
+    if (member.misfits() > 0) {
+      line.append(" # Not a number in %d, which would be invalid.".formatted(member.misfits()));
+    }
+    return line.toString();
   }
 
   private String query(

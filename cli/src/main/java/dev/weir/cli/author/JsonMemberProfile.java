@@ -20,6 +20,9 @@ final class JsonMemberProfile {
 
   private static final int MOST_DIGITS = 18;
 
+  /** A member is a number if at least this share of its values are. The rest are broken events. */
+  private static final double LEAST_SHARE_OF_NUMBERS = 0.99;
+
   /** Epoch milliseconds from 2001 to 2100. */
   private static final long EARLIEST_MS = 1_000_000_000_000L;
 
@@ -36,10 +39,12 @@ final class JsonMemberProfile {
   private final Set<String> distinct = new HashSet<>();
   private final EventTimeSuitability times = new EventTimeSuitability();
   private int present;
+  private int numbers;
   private int scale;
   private int wholeDigits;
   private boolean negative;
   private boolean couldBeEpochMs = true;
+  private boolean tooManyDigits;
   private String obstacle;
 
   JsonMemberProfile(List<String> path) {
@@ -68,6 +73,7 @@ final class JsonMemberProfile {
 
   private void addNumber(JsonNode value) {
     types.add(value.isIntegralNumber() ? Field.Type.INTEGER : Field.Type.DECIMAL);
+    numbers++;
     BigDecimal number = value.decimalValue();
     scale = Math.max(scale, number.scale());
     wholeDigits = Math.max(wholeDigits, number.precision() - number.scale());
@@ -75,7 +81,7 @@ final class JsonMemberProfile {
     couldBeEpochMs &= number.doubleValue() >= EARLIEST_MS && number.doubleValue() < LATEST_MS;
     if (scale > MOST_SCALE
         || (wholeDigits + scale > MOST_DIGITS && (scale > 0 || !value.canConvertToLong()))) {
-      obstacle = "it has more digits than a decimal is likely to";
+      tooManyDigits = true;
     }
   }
 
@@ -91,12 +97,25 @@ final class JsonMemberProfile {
     return path;
   }
 
-  /** Why no field would read all that was seen. */
+  private boolean isNumber() {
+    return numbers >= LEAST_SHARE_OF_NUMBERS * present;
+  }
+
+  /** How many of a number's values were something else, and would make their events invalid. */
+  int misfits() {
+    return isNumber() ? present - numbers : 0;
+  }
+
+  /** Why no field would read what was seen. */
   Optional<String> obstacle() {
+    if (isNumber()) {
+      return Optional.of("it has more digits than a decimal is likely to")
+          .filter(why -> tooManyDigits);
+    }
     boolean oneKind =
-        EnumSet.of(Field.Type.INTEGER, Field.Type.DECIMAL).containsAll(types)
-            || EnumSet.of(Field.Type.TEXT, Field.Type.TIMESTAMP).containsAll(types)
-            || types.size() == 1;
+        numbers == 0
+            && (EnumSet.of(Field.Type.TEXT, Field.Type.TIMESTAMP).containsAll(types)
+                || types.size() == 1);
     return Optional.ofNullable(oneKind ? obstacle : "its values are of several types");
   }
 
@@ -107,7 +126,9 @@ final class JsonMemberProfile {
     if (types.contains(Field.Type.INTEGER) && couldBeEpochMs && isNamed(TIME_NAME)) {
       return Field.Type.TIMESTAMP;
     }
-    return types.iterator().next(); // Text comes before timestamp.
+    return isNumber()
+        ? Field.Type.INTEGER
+        : types.iterator().next(); // Text comes before timestamp.
   }
 
   /** At least cents, since a sample of prices may happen to have none. */
@@ -131,7 +152,11 @@ final class JsonMemberProfile {
   /** Whether it looks like an amount that is worth adding up. */
   boolean isAmount() {
     boolean numeric = type() == Field.Type.INTEGER || type() == Field.Type.DECIMAL;
-    return numeric && !negative && !isNamed(LABEL_NAME) && !couldBeEpochMs;
+    return numeric && !isNamed(LABEL_NAME) && !couldBeEpochMs;
+  }
+
+  boolean wasNegative() {
+    return negative;
   }
 
   private boolean isNamed(Pattern pattern) {

@@ -70,6 +70,18 @@ class JobDraftTest {
   }
 
   @Test
+  void anAmountIsSummedThoughItCanBeNegativeOrIsSeldomBroken() {
+    List<byte[]> sales =
+        IntStream.range(0, 200)
+            .mapToObj(i -> "{\"price\":" + (i == 7 ? "\"n/a\"" : (i - 20) + ".5") + "}")
+            .map(json -> json.getBytes(UTF_8))
+            .toList();
+
+    assertThat(JobDraft.of(sample("sales", sales), "weir"))
+        .contains("price: {type: decimal, scale: 2} # Not a number in 1,", "SUM(\"price\")");
+  }
+
+  @Test
   void eventsThatAreNotJsonAreExplained() {
     assertThatThrownBy(
             () -> JobDraft.of(sample("orders", List.of(new byte[] {0, 0, 0, 0, 7})), "weir"))
