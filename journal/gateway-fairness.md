@@ -36,7 +36,7 @@ These were weighed by argument. Only the last was built.
 
 ## The choice
 
-One class, `FairSharePool`, bounds five things: anonymous connections, identified connections, streams,
+One class, `FairShareResourceLimiter`, bounds five things: anonymous connections, identified connections, streams,
 the memory behind unread answers, and waiting requests. [The API's page](../docs/api.md) has the
 sizes. Callers take turns on the workers, also between the chunks of a large answer.
 

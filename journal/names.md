@@ -180,3 +180,7 @@ a query's *history* and its *lineage*.
 | `lab` | bench.ReplayOutcome → `ReplayComparison`, judge.ReplayOutcome → `WindowReplayOutcome`, judge.RunLog → `FaultRunObservations`, slowness.RunRecord → `SlownessRunObservations`, firehose.PublishedWindow → `ReceivedWindowRecords`, flink.AdEvent → `FlinkAdEvent`, flink.GroupKey → `CampaignRegionKey`, cluster.WindowOffsetLookups → `SimulatedWindowOffsetLookups`, study.FlatThresholdStudy → `ClimbingVsFlatThresholdStudy`, study.TotalsStudy → `GatewayTotalsStudy`, study.TotalsTrial → `GatewayTotalsTrial` |
 | `query` | expression.FlinkFunctions → `ScalarFunctionImplementations`, expression.ScalarExpressions → `ScalarExpressionCompiler`, message.InvalidReasons → `InvalidEventMessages`, sql.RowFunctions → `FunctionsOfAggregates`, sql.RowTranslator → `PostAggregateTranslator` |
 | `tools` | traffic.AdEvent → `GeneratedAdEvent`, verify.JobVersion → `JobVersionUnderAudit`, audit.Bound → `PublishedBound`, audit.ResultDelivery → `ResultWithCommitTime`, audit.ResultParser → `StrictResultParser`, audit.ResultRecord → `ParsedResultRecord`, audit.ValueChecks → `EstimateAndBoundChecks`, truth.ExactRowEvaluator → `ExactPostAggregateEvaluator` |
+
+After the fifth trial:
+
+BenchRunner → `BenchTrialScheduler`, RecordReaders → `RecordReaderFactory`, AccuracyScorecard → `WindowUsefulnessScorer`, BrokerLiveness → `KafkaHealthReport`, CalciteKeywordArgumentFix → `CalciteKeywordCodegenFix`, CalciteTranslator → `CalciteExpressionParser`, ConnectionThroughput → `FetchConnectionState`, ContractBreach → `ContractBreachKind`, DashboardPeriodTotals → `DashboardSummaryRenderer`, DistinctMessageLog → `RecentMessagesByKind`, DryRun → `LiveInputDryRun`, EventTimeSlot → `EventTimeSlotFormula`, ExactComposedWindows → `ComposedWindowBill`, FairSharePool → `FairShareResourceLimiter`, Fault → `FaultKind`, GeneratorProcess → `GeneratorLoadSource`, IllegalValueLocation → `LastIllegalValue`, InputSourceConfig → `InputSourceContext`, JobFileSetting → `JobFileYamlNode`, KafkaRowArchive → `KafkaEvictedRowReader`, LargestEvents → `LargestEventsReport`, LastPartialSums → `UnreadOffsetsProjection`, LeaderEpochLookup → `CurrentLeaderEpochPoller`, LedgerClaim → `LedgerClaimRecord`, LoadSource → `LoadSourceWithTruth`, LookupRowFormula → `LookupJoinProbe`, MeteredResponseSender → `FairShareResponseSender`, MissingInputCheck → `FlaggedBoundWidthCheck`, NetworkNamespace → `NetworkNamespaceRelauncher`, NodeMetrics → `MetricsAndStatusReporter`, PaneAnswer → `ShardPaneAnswer`, PartitionCensus → `PartitionCensusBuilder`, PartitionRecountReport → `PartitionRecountOutcome`, PastBreakdownShares → `SmallBreakdownPartDetector`, QueryCatalog → `QueryHistoryCatalog`, RatioVarianceHistory → `GroupSampleSizeEstimator`, ReaderFleet → `ReaderFleetSpec`, RecountScanTask → `RecountScanWorker`, ResultsClient → `ResultsTopicObserver`, RowArchive → `EvictedRowReader`, SheddingStages → `SheddingScenario`, SimulatedProducer → `SimulatedNodeProducer`, SkippedBlockEstimate → `SkippedBlockEstimateCodec`, TableSettingsParser → `LookupTableSettingsParser`, TimestampProbe → `ProducerTimestampReader`, TroubleWording → `TroubleFigureFormatter`, UnsampledJob → `RecountResultBuilder`, ValidatingBinaryReader → `ValidatingBinaryEventReader`, Verdict → `FaultRunJudge`, WarningForwardingStream → `WarningTeeStream`, WindowTimeliness → `TimelinessAndBoundStats`.

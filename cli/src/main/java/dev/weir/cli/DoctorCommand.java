@@ -4,9 +4,9 @@ import dev.weir.cli.doctor.ClusterFacts;
 import dev.weir.cli.doctor.ClusterSettingsRules;
 import dev.weir.cli.doctor.DoctorFinding;
 import dev.weir.engine.JobManifest;
-import dev.weir.gateway.health.BrokerLiveness;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.InputProbeConfig;
+import dev.weir.gateway.health.KafkaHealthReport;
 import dev.weir.gateway.health.TroubleDetector;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
@@ -46,7 +46,7 @@ final class DoctorCommand implements Callable<Integer> {
     KafkaSettings kafka = kafkaOptions.connect();
     TopicNames topics = jobOptions.topics();
     String likelyInput = topic == null ? JobFile.parse(JobFile.defaultText()).topic() : topic;
-    BrokerLiveness state =
+    KafkaHealthReport state =
         BrokerLivenessProbe.look(
             kafka, topics, Optional.of(new InputProbeConfig(likelyInput, true)));
     List<DoctorFinding> findings = new ArrayList<>();

@@ -2,7 +2,7 @@ package dev.weir.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.core.compose.ExactComposedWindows.Period;
+import dev.weir.core.compose.ComposedWindowBill.Period;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;

@@ -95,7 +95,7 @@ final class RunCommand implements Callable<Integer> {
     try (Gateway gateway = listen(meters);
         Node node = Node.start(options, meters, gateway::markWaiting)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
-      System.setErr(new WarningForwardingStream(System.err, node::note));
+      System.setErr(new WarningTeeStream(System.err, node::note));
       if (roles.contains(Node.Role.GATEWAY)) {
         gateway.serve(
             settings,

@@ -2,8 +2,8 @@ package dev.weir.cli;
 
 import dev.weir.cli.watch.JobStatusSnapshot;
 import dev.weir.engine.JobManifest;
-import dev.weir.gateway.health.BrokerLiveness;
 import dev.weir.gateway.health.BrokerLivenessProbe;
+import dev.weir.gateway.health.KafkaHealthReport;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import java.util.Optional;
@@ -38,7 +38,8 @@ final class StatusCommand implements Callable<Integer> {
   }
 
   private JobStatusSnapshot read(KafkaSettings kafka) {
-    BrokerLiveness state = BrokerLivenessProbe.look(kafka, jobOptions.topics(), Optional.empty());
+    KafkaHealthReport state =
+        BrokerLivenessProbe.look(kafka, jobOptions.topics(), Optional.empty());
     if (!state.stuck().isEmpty()) {
       return JobStatusSnapshot.ofOutage(jobOptions.topics().namespace(), state);
     }

@@ -3,8 +3,8 @@ package dev.weir.gateway;
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WindowCloseReport;
-import dev.weir.gateway.health.BrokerLiveness;
 import dev.weir.gateway.health.DeadLetter;
+import dev.weir.gateway.health.KafkaHealthReport;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -128,19 +128,19 @@ enum Incident {
     return Scene.status(node, timeMs, eventsPerSecond, readShare, starved ? 0.1 : 0.9);
   }
 
-  private BrokerLiveness kafka(long nowMs) {
+  private KafkaHealthReport kafka(long nowMs) {
     int dead = this == TWO_BROKERS_DEAD ? 2 : this == BROKER_DEAD ? 1 : 0;
-    return new BrokerLiveness(
+    return new KafkaHealthReport(
         IntStream.range(0, 3)
             .mapToObj(
                 id ->
-                    new BrokerLiveness.Broker(
+                    new KafkaHealthReport.Broker(
                         id, "kafka-" + id + ":9092", id == 0 || id > dead, nowMs - 9000, List.of()))
             .toList(),
         false,
         dead == 2 ? List.of("impressions", "weir.results") : List.of(),
         dead == 2 ? nowMs : 0,
-        new BrokerLiveness.Input(
+        new KafkaHealthReport.Input(
             6,
             this == NO_INPUT || dead == 2 ? nowMs - 20_000 : nowMs,
             0,

@@ -9,7 +9,7 @@ import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WindowCloseReport.Commit;
 import dev.weir.engine.WindowCloseReport.Read;
-import dev.weir.gateway.health.BrokerLiveness;
+import dev.weir.gateway.health.KafkaHealthReport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -64,11 +64,11 @@ final class Scene implements AutoCloseable {
         IntStream.range(0, 3)
             .mapToObj(
                 id ->
-                    new BrokerLiveness.Broker(
+                    new KafkaHealthReport.Broker(
                         id, "kafka-" + id + ":9092", true, nowMs, LEADS.get(id)))
             .toList();
     served.cluster.saw(
-        new BrokerLiveness(brokers, false, List.of(), 0, BrokerLiveness.Input.UNKNOWN));
+        new KafkaHealthReport(brokers, false, List.of(), 0, KafkaHealthReport.Input.UNKNOWN));
     for (int ago = 120; ago >= 0; ago--) {
       for (int node = 0; node < (ago < 10 ? 1 : 2); node++) {
         served.cluster.add(status(node, nowMs - 2000L * ago, ago > 30 && ago < 70));

@@ -133,7 +133,7 @@ class ArchitectureTest {
   @Test
   void theVerifierTakesTheJobAsDataAndSharesNoLogicWithTheEngine() {
     String notEventTimeSettings =
-        "(?!Time\\.(earlinessMs|slotField)\\(|TimeSlot\\.(of|timeField)\\()";
+        "(?!Time\\.(earlinessMs|slotField)\\(|TimeSlotFormula\\.(of|timeField)\\()";
     Pattern shared =
         Pattern.compile(
             "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event"

@@ -5,7 +5,7 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.query.binary.SchemaReadyBatchGate;
-import dev.weir.query.binary.ValidatingBinaryReader;
+import dev.weir.query.binary.ValidatingBinaryEventReader;
 import dev.weir.query.json.NestedJsonReader;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -23,7 +23,7 @@ public final class Decoders {
               : new PeeklessDecoder(job, new NestedJsonReader(job.members()));
 
   private static final Format BINARY =
-      job -> new PeeklessDecoder(job, new ValidatingBinaryReader(job));
+      job -> new PeeklessDecoder(job, new ValidatingBinaryEventReader(job));
 
   private Decoders() {}
 

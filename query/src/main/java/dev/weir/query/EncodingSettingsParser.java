@@ -17,14 +17,14 @@ final class EncodingSettingsParser {
 
   private EncodingSettingsParser() {}
 
-  static Encoding read(JobFileSetting file, List<Field> members) {
+  static Encoding read(JobFileYamlNode file, List<Field> members) {
     Encoding.Kind kind =
         file.find("format").map(EncodingSettingsParser::kind).orElse(Encoding.Kind.JSON);
-    Optional<JobFileSetting> schema = file.find(SCHEMA);
-    Optional<JobFileSetting> registry = file.find("registry");
-    Optional<JobFileSetting> message = file.find("message");
+    Optional<JobFileYamlNode> schema = file.find(SCHEMA);
+    Optional<JobFileYamlNode> registry = file.find("registry");
+    Optional<JobFileYamlNode> message = file.find("message");
     if (kind == Encoding.Kind.JSON) {
-      Optional<JobFileSetting> needless =
+      Optional<JobFileYamlNode> needless =
           Stream.of(schema, registry, message).flatMap(Optional::stream).findFirst();
       if (needless.isPresent()) {
         throw needless.get().wrong("JSON is read without one. Remove it, or set `format`.");
@@ -40,14 +40,14 @@ final class EncodingSettingsParser {
     Encoding encoding =
         new Encoding(
             kind,
-            schema.map(JobFileSetting::text),
-            message.map(JobFileSetting::text),
+            schema.map(JobFileYamlNode::text),
+            message.map(JobFileYamlNode::text),
             registry.map(EncodingSettingsParser::address));
     schema.ifPresent(setting -> check(setting, encoding, members));
     return encoding;
   }
 
-  private static Encoding.Kind kind(JobFileSetting format) {
+  private static Encoding.Kind kind(JobFileYamlNode format) {
     return switch (format.text()) {
       case "json" -> Encoding.Kind.JSON;
       case "avro" -> Encoding.Kind.AVRO;
@@ -56,7 +56,7 @@ final class EncodingSettingsParser {
     };
   }
 
-  private static void check(JobFileSetting schema, Encoding encoding, List<Field> members) {
+  private static void check(JobFileYamlNode schema, Encoding encoding, List<Field> members) {
     try {
       RecordReaderFactory.of(encoding, members);
     } catch (RuntimeException e) {
@@ -64,7 +64,7 @@ final class EncodingSettingsParser {
     }
   }
 
-  private static String address(JobFileSetting registry) {
+  private static String address(JobFileYamlNode registry) {
     URI address;
     try {
       address = new URI(registry.text());
@@ -82,7 +82,7 @@ final class EncodingSettingsParser {
     return registry.text();
   }
 
-  private static RuntimeException notAnAddress(JobFileSetting registry) {
+  private static RuntimeException notAnAddress(JobFileYamlNode registry) {
     return registry.wrong("give an address such as http://localhost:8081.");
   }
 }

@@ -2,12 +2,13 @@ package dev.weir.query;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
-import dev.weir.core.job.EventTimeSlot;
+import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Job;
 
 /**
- * Adds a job's {@linkplain EventTimeSlot event-time slots} to each event that another decoder has
- * peeked at or decoded. It allocates nothing, so a peek stays cheap. One thread owns an instance.
+ * Adds a job's {@linkplain EventTimeSlotFormula event-time slots} to each event that another
+ * decoder has peeked at or decoded. It allocates nothing, so a peek stays cheap. One thread owns an
+ * instance.
  */
 final class EventTimeDecoder implements Decoder {
 
@@ -27,7 +28,7 @@ final class EventTimeDecoder implements Decoder {
   }
 
   private static EventTimeSlotFinder finder(Job job, int field) {
-    EventTimeSlot slot = EventTimeSlot.of(job.fields().get(field)).orElseThrow();
+    EventTimeSlotFormula slot = EventTimeSlotFormula.of(job.fields().get(field)).orElseThrow();
     return new EventTimeSlotFinder(field, slot, job.windowLengthMs());
   }
 

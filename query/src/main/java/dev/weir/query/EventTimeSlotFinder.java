@@ -3,7 +3,7 @@ package dev.weir.query;
 import dev.weir.core.job.Decoder.KafkaRecord;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
-import dev.weir.core.job.EventTimeSlot;
+import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.WindowSpec;
 import java.util.Arrays;
 
@@ -27,7 +27,7 @@ final class EventTimeSlotFinder {
   private long nearFromMs;
   private long nearToMs;
 
-  EventTimeSlotFinder(int field, EventTimeSlot slot, long paneLengthMs) {
+  EventTimeSlotFinder(int field, EventTimeSlotFormula slot, long paneLengthMs) {
     this.paneLengthMs = paneLengthMs;
     rule = slot.rule(field);
     windows = slot.windows();
@@ -45,7 +45,7 @@ final class EventTimeSlotFinder {
   }
 
   void place(Event event, KafkaRecord record) {
-    boolean ofRecord = timeField == EventTimeSlot.RECORD_TIME;
+    boolean ofRecord = timeField == EventTimeSlotFormula.RECORD_TIME;
     long timeMs = ofRecord ? record.timestampMs() : event.number(timeField);
     boolean hasTime = ofRecord ? timeMs != KafkaRecord.NO_TIMESTAMP : event.has(timeField);
     event.setNumber(rule.slotField(), hasTime ? slotOf(timeMs) : EventTime.WILD);

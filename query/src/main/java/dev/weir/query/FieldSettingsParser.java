@@ -12,19 +12,19 @@ final class FieldSettingsParser {
 
   private FieldSettingsParser() {}
 
-  static List<Field> read(JobFileSetting fields) {
+  static List<Field> read(JobFileYamlNode fields) {
     if (fields.entries().size() > MAX_FIELDS) {
       throw fields.wrong("a job reads at most %d. List only those that it needs.", MAX_FIELDS);
     }
     return fields.entries().stream().map(FieldSettingsParser::field).toList();
   }
 
-  private static Field field(JobFileSetting entry) {
+  private static Field field(JobFileYamlNode entry) {
     if (entry.name().equals(SqlTableSchema.LOG_TIME)) {
       throw entry.wrong("%s names the log's clock, so no field can have that name.", entry.name());
     }
     entry.allowOnly("type", "optional", "path", "values", "scale", "min", "max");
-    JobFileSetting type = entry.require("type", "text");
+    JobFileYamlNode type = entry.require("type", "text");
     Field typed =
         switch (type.text()) {
           case "text" -> text(entry);
@@ -38,17 +38,17 @@ final class FieldSettingsParser {
                   type.text());
         };
     Field field = entry.find("path").map(path -> typed.at(path(path))).orElse(typed);
-    return entry.find("optional").map(JobFileSetting::flag).orElse(false)
+    return entry.find("optional").map(JobFileYamlNode::flag).orElse(false)
         ? field.asOptional()
         : field;
   }
 
-  private static String plainName(JobFileSetting entry) {
+  private static String plainName(JobFileYamlNode entry) {
     entry.allowOnly("type", "optional", "path");
     return JobFile.name(entry);
   }
 
-  private static List<String> path(JobFileSetting path) {
+  private static List<String> path(JobFileYamlNode path) {
     List<String> names = List.of(path.text().split("\\.", -1));
     if (!names.stream().allMatch(JobFile::isName)) {
       throw path.wrong(
@@ -58,14 +58,15 @@ final class FieldSettingsParser {
     return names;
   }
 
-  private static Field text(JobFileSetting entry) {
+  private static Field text(JobFileYamlNode entry) {
     entry.allowOnly("type", "optional", "path", "values");
-    List<JobFileSetting> values = entry.find("values").map(JobFileSetting::items).orElse(List.of());
+    List<JobFileYamlNode> values =
+        entry.find("values").map(JobFileYamlNode::items).orElse(List.of());
     return Field.text(
-        JobFile.name(entry), values.stream().map(JobFileSetting::text).toArray(String[]::new));
+        JobFile.name(entry), values.stream().map(JobFileYamlNode::text).toArray(String[]::new));
   }
 
-  private static Field number(JobFileSetting entry, boolean decimal) {
+  private static Field number(JobFileYamlNode entry, boolean decimal) {
     if (!decimal) {
       entry.allowOnly("type", "optional", "path", "min", "max");
     } else {

@@ -72,7 +72,7 @@ public final class JobFile {
    * @throws SetupException naming the first thing that is wrong, and its fix
    */
   public static Job parse(String yaml) {
-    JobFileSetting file = JobFileSetting.parse(requireSmall(yaml));
+    JobFileYamlNode file = JobFileYamlNode.parse(requireSmall(yaml));
     file.allowOnly(
         "topic",
         "format",
@@ -99,7 +99,7 @@ public final class JobFile {
         new SqlTableSchema(
             topic,
             FieldSettingsParser.read(file.require("fields", "{region: {type: text}}")),
-            TableSettingsParser.read(file));
+            LookupTableSettingsParser.read(file));
     Encoding encoding = EncodingSettingsParser.read(file, schema.fields());
 
     QuerySettingsParser.PaneQueries asked = QuerySettingsParser.read(file, schema);
@@ -119,7 +119,7 @@ public final class JobFile {
                 .map(labels -> labels.count(1_000_000))
                 .orElse(keySeparator.isPresent() ? LABELS_WITH_KEY : LABELS_WITHOUT_KEY),
             file.find("rows_per_stratum").map(rows -> rows.count(1_000_000)).orElse(256),
-            file.find("peek").map(JobFileSetting::flag).orElse(true),
+            file.find("peek").map(JobFileYamlNode::flag).orElse(true),
             file.find("recounts").map(JobFile::recounts).orElse(Job.Recounts.ALL),
             file.find("bounds").map(JobFile::bounds).orElse(Job.Bounds.LEARNED),
             encoding);
@@ -138,7 +138,7 @@ public final class JobFile {
     return yaml;
   }
 
-  private static void checkSums(Job job, JobFileSetting file) {
+  private static void checkSums(Job job, JobFileYamlNode file) {
     for (int field : summed(job.queries())) {
       if (job.strata().contains(field)) {
         throw file.wrong(
@@ -155,7 +155,7 @@ public final class JobFile {
     }
   }
 
-  private static Job.Bounds bounds(JobFileSetting setting) {
+  private static Job.Bounds bounds(JobFileYamlNode setting) {
     return switch (setting.text()) {
       case "learned" -> Job.Bounds.LEARNED;
       case "worst-case" -> Job.Bounds.WORST_CASE;
@@ -163,7 +163,7 @@ public final class JobFile {
     };
   }
 
-  private static Job.Recounts recounts(JobFileSetting setting) {
+  private static Job.Recounts recounts(JobFileYamlNode setting) {
     return switch (setting.text()) {
       case "all" -> Job.Recounts.ALL;
       case "degraded" -> Job.Recounts.DEGRADED;
@@ -172,7 +172,7 @@ public final class JobFile {
     };
   }
 
-  private static String topicName(JobFileSetting setting) {
+  private static String topicName(JobFileYamlNode setting) {
     if (!TOPIC.matcher(setting.text()).matches()) {
       throw setting.wrong("use up to 200 letters, digits, dots, dashes and underscores.");
     }
@@ -184,14 +184,14 @@ public final class JobFile {
     return NAME.matcher(name).matches();
   }
 
-  static String name(JobFileSetting entry) {
+  static String name(JobFileYamlNode entry) {
     if (!isName(entry.name())) {
       throw entry.wrong("a name may use up to 100 ASCII letters, digits and the signs _ . @ $ -");
     }
     return entry.name();
   }
 
-  private static char keySeparator(JobFileSetting key) {
+  private static char keySeparator(JobFileYamlNode key) {
     String signs = key.text().replaceAll("[" + NAME_CHARACTERS + "]", "");
     if (signs.chars().distinct().count() > 1 || signs.chars().anyMatch(sign -> sign > 127)) {
       throw key.wrong("join field names with one ASCII sign and no spaces, as in region|type.");
@@ -200,9 +200,9 @@ public final class JobFile {
   }
 
   private static List<Integer> strata(
-      JobFileSetting file, SqlTableSchema schema, List<Query> queries) {
-    Optional<JobFileSetting> key = file.find("key");
-    Optional<JobFileSetting> strata = file.find("strata");
+      JobFileYamlNode file, SqlTableSchema schema, List<Query> queries) {
+    Optional<JobFileYamlNode> key = file.find("key");
+    Optional<JobFileYamlNode> strata = file.find("strata");
     if (key.isPresent() && strata.isPresent()) {
       throw strata.get().wrong("the fields of the key are the strata. Remove `strata` or `key`.");
     }
@@ -211,7 +211,7 @@ public final class JobFile {
       String separator = Pattern.quote(String.valueOf(keySeparator(key.get())));
       chosen = stratumFields(key.get(), List.of(key.get().text().split(separator, -1)), schema);
     } else if (strata.isPresent()) {
-      List<String> names = strata.get().items().stream().map(JobFileSetting::text).toList();
+      List<String> names = strata.get().items().stream().map(JobFileYamlNode::text).toList();
       chosen = stratumFields(strata.get(), names, schema);
     }
     List<Integer> slots =
@@ -228,7 +228,7 @@ public final class JobFile {
   }
 
   private static List<Integer> stratumFields(
-      JobFileSetting setting, List<String> names, SqlTableSchema schema) {
+      JobFileYamlNode setting, List<String> names, SqlTableSchema schema) {
     List<Integer> strata = new ArrayList<>();
     for (String name : names) {
       int field = schema.names().indexOf(name);

@@ -5,8 +5,8 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.json.FieldReader;
-import dev.weir.query.json.IllegalValueLocation;
 import dev.weir.query.json.KeyReader;
+import dev.weir.query.json.LastIllegalValue;
 import dev.weir.query.json.MemberNameSearch;
 import dev.weir.query.json.ValidatingJsonScanner;
 import java.util.Arrays;
@@ -23,7 +23,7 @@ public final class JsonDecoder implements Decoder {
 
   private final List<Field> fields;
   private final FieldReader[] readers;
-  private final IllegalValueLocation illegal = new IllegalValueLocation();
+  private final LastIllegalValue illegal = new LastIllegalValue();
   private final int[] strata;
   private final int[] summed;
   private final boolean peeksSizes;

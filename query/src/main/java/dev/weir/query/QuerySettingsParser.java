@@ -32,11 +32,11 @@ final class QuerySettingsParser {
   private QuerySettingsParser() {}
 
   /** Adds to the schema the fields that the queries compute. */
-  static PaneQueries read(JobFileSetting file, SqlTableSchema schema) {
+  static PaneQueries read(JobFileYamlNode file, SqlTableSchema schema) {
     long latenessMs = wholeSeconds(file, "lateness").orElse(DEFAULT_LATENESS_MS);
     long earlinessMs = wholeSeconds(file, "earliness").orElse(DEFAULT_EARLINESS_MS);
     List<ComposedQuery> all = new ArrayList<>();
-    for (JobFileSetting entry : file.require("queries", "{totals: {sql: SELECT ...}}").entries()) {
+    for (JobFileYamlNode entry : file.require("queries", "{totals: {sql: SELECT ...}}").entries()) {
       SqlQuery sql = sql(entry, schema);
       Optional<EventTime> time =
           sql.timeField().map(f -> schema.addSlot(f, sql.windows(), latenessMs, earlinessMs));
@@ -65,7 +65,7 @@ final class QuerySettingsParser {
     return query.equals(ComposedQuery.of(query.stated(), WindowSpec.tumble(paneMs)));
   }
 
-  private static Optional<Long> wholeSeconds(JobFileSetting file, String name) {
+  private static Optional<Long> wholeSeconds(JobFileYamlNode file, String name) {
     Optional<Long> ms = file.find(name).map(setting -> setting.durationMs(0, DAY_MS));
     if (ms.orElse(0L) % 1000 != 0) {
       throw file.find(name).orElseThrow().wrong("panes are whole seconds, so this must be too.");
@@ -73,9 +73,9 @@ final class QuerySettingsParser {
     return ms;
   }
 
-  private static SqlQuery sql(JobFileSetting entry, SqlTableSchema schema) {
+  private static SqlQuery sql(JobFileYamlNode entry, SqlTableSchema schema) {
     entry.allowOnly("sql", "target", ABSOLUTE_TARGETS, "confidence", "deadline");
-    JobFileSetting sql = entry.require("sql", "SELECT ...");
+    JobFileYamlNode sql = entry.require("sql", "SELECT ...");
     try {
       return SqlQuery.parse(sql.text(), schema);
     } catch (SqlException e) {
@@ -84,11 +84,11 @@ final class QuerySettingsParser {
   }
 
   private static List<ComposedQuery.Column> withTargets(
-      JobFileSetting entry, List<ComposedQuery.Column> selected) {
+      JobFileYamlNode entry, List<ComposedQuery.Column> selected) {
     List<String> names = selected.stream().map(ComposedQuery.Column::name).toList();
     List<ComposedQuery.Column> columns = new ArrayList<>(selected);
-    for (JobFileSetting target :
-        entry.find(ABSOLUTE_TARGETS).map(JobFileSetting::entries).orElse(List.of())) {
+    for (JobFileYamlNode target :
+        entry.find(ABSOLUTE_TARGETS).map(JobFileYamlNode::entries).orElse(List.of())) {
       int index = names.indexOf(target.name());
       if (index < 0) {
         throw target.wrong(
@@ -114,7 +114,7 @@ final class QuerySettingsParser {
   }
 
   private static Query query(
-      JobFileSetting entry, SqlQuery sql, List<ComposedQuery.Column> columns) {
+      JobFileYamlNode entry, SqlQuery sql, List<ComposedQuery.Column> columns) {
     return new Query(
         JobFile.name(entry),
         sql.groupBy(),

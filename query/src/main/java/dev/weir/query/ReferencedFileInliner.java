@@ -15,21 +15,24 @@ final class ReferencedFileInliner {
   /** The job's text, which is unchanged if it names no file. */
   static String inline(String text, Path jobFile) throws IOException {
     if (!text.contains(EncodingSettingsParser.SCHEMA_FILE)
-        && !text.contains(TableSettingsParser.CSV_FILE)) {
+        && !text.contains(LookupTableSettingsParser.CSV_FILE)) {
       return text;
     }
-    JobFileSetting file = JobFileSetting.parse(text);
+    JobFileYamlNode file = JobFileYamlNode.parse(text);
     boolean changed =
         inline(file, EncodingSettingsParser.SCHEMA_FILE, EncodingSettingsParser.SCHEMA, jobFile);
-    for (JobFileSetting table :
-        file.find(TableSettingsParser.TABLES).map(JobFileSetting::entries).orElse(List.of())) {
-      changed |= inline(table, TableSettingsParser.CSV_FILE, TableSettingsParser.CSV, jobFile);
+    for (JobFileYamlNode table :
+        file.find(LookupTableSettingsParser.TABLES)
+            .map(JobFileYamlNode::entries)
+            .orElse(List.of())) {
+      changed |=
+          inline(table, LookupTableSettingsParser.CSV_FILE, LookupTableSettingsParser.CSV, jobFile);
     }
     return changed ? file.yaml() : text;
   }
 
-  private static boolean inline(JobFileSetting in, String ofPath, String ofText, Path jobFile) {
-    Optional<JobFileSetting> named = in.find(ofPath);
+  private static boolean inline(JobFileYamlNode in, String ofPath, String ofText, Path jobFile) {
+    Optional<JobFileYamlNode> named = in.find(ofPath);
     if (named.isEmpty()) {
       return false;
     }

@@ -2,7 +2,7 @@ package dev.weir.cli.author;
 
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
-import dev.weir.core.job.EventTimeSlot;
+import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.PostAggregateExpression;
@@ -59,11 +59,12 @@ final class CompositionExplanation {
   }
 
   private void describeEventTime(EventTime time) {
-    int field = EventTimeSlot.of(job.fields().get(time.slotField())).orElseThrow().timeField();
+    int field =
+        EventTimeSlotFormula.of(job.fields().get(time.slotField())).orElseThrow().timeField();
     lines.add(
         "Events are placed by %s. A window takes them until %s after its end; later ones count in events_late."
             .formatted(
-                field == EventTimeSlot.RECORD_TIME
+                field == EventTimeSlotFormula.RECORD_TIME
                     ? "their record's timestamp"
                     : job.fields().get(field).name(),
                 JobExplanation.duration(time.latenessMs())));

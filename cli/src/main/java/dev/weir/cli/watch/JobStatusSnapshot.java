@@ -6,12 +6,12 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
-import dev.weir.gateway.health.BrokerLiveness;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.HealthEvidence;
 import dev.weir.gateway.health.InputProbeConfig;
+import dev.weir.gateway.health.KafkaHealthReport;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.TroubleDetector;
 import dev.weir.gateway.health.WindowHealth;
@@ -40,7 +40,7 @@ public record JobStatusSnapshot(
     int shards,
     List<NodeStatus> nodes,
     List<WindowSummary> windows,
-    List<BrokerLiveness.Broker> brokers,
+    List<KafkaHealthReport.Broker> brokers,
     List<Trouble> troubles) {
 
   /** Three of a node's reports. */
@@ -54,7 +54,7 @@ public record JobStatusSnapshot(
   /** Reads the job's topics, which takes a Kafka that works. */
   public static JobStatusSnapshot read(KafkaSettings kafka, Job job, JobManifest manifest) {
     TopicNames topics = new TopicNames(job.namespace());
-    BrokerLiveness state =
+    KafkaHealthReport state =
         BrokerLivenessProbe.look(
             kafka, topics, Optional.of(new InputProbeConfig(job.topic(), manifest.byArrival())));
     long nowMs = System.currentTimeMillis();
@@ -103,7 +103,7 @@ public record JobStatusSnapshot(
   }
 
   /** All that can be said while Kafka is too broken for the job's topics to be read. */
-  public static JobStatusSnapshot ofOutage(String namespace, BrokerLiveness state) {
+  public static JobStatusSnapshot ofOutage(String namespace, KafkaHealthReport state) {
     List<Trouble> troubles = TroubleDetector.ofBrokers(state).stream().toList();
     return new JobStatusSnapshot(
         namespace, null, 0, List.of(), List.of(), state.brokers(), troubles);

@@ -3,8 +3,8 @@ package dev.weir.core.compose;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.merge.Result;
+import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
-import dev.weir.core.recount.UnsampledJob;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.Optional;
@@ -52,7 +52,7 @@ public record ComposedWindow(
 
   /** For a window of exact and recounted panes, why it is not exact after all. */
   public Optional<UnrecountableReason> unrecountable() {
-    if (obstacle.isPresent() || UnsampledJob.isExact(answer())) {
+    if (obstacle.isPresent() || RecountResultBuilder.isExact(answer())) {
       return obstacle;
     }
     boolean isCounted = result.eventsMissing().isPresent();

@@ -73,7 +73,7 @@ final class GroupTotalOverPanes {
   }
 
   /** Adds one of an answer's rows. */
-  void addRow(PaneAnswer answer, Result.Row ofPane) {
+  void addRow(ShardPaneAnswer answer, Result.Row ofPane) {
     shard = answer.shard();
     List<Bound> row = ofPane.measures();
 

@@ -3,7 +3,7 @@ package dev.weir.core.compose;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.RecountBacklog.Need;
-import dev.weir.core.recount.UnsampledJob;
+import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -54,7 +54,9 @@ public final class PaneMessage {
     if (result.eventsMissing().orElse(1) > 0) {
       return Need.OPEN;
     }
-    return result.answers().stream().allMatch(UnsampledJob::isExact) ? Need.NONE : Need.DEGRADED;
+    return result.answers().stream().allMatch(RecountResultBuilder::isExact)
+        ? Need.NONE
+        : Need.DEGRADED;
   }
 
   /**

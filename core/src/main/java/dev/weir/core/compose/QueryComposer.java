@@ -108,12 +108,13 @@ final class QueryComposer {
     PaneInputCounts counts = PaneInputCounts.of(columns, panes);
     for (PaneResult pane : panes) {
       pane.answerTo(name())
-          .ifPresent(answer -> add(paneMs, new PaneAnswer(columns, pane.result(), answer), counts));
+          .ifPresent(
+              answer -> add(paneMs, new ShardPaneAnswer(columns, pane.result(), answer), counts));
     }
     history.add(paneMs, counts);
   }
 
-  private void add(long paneMs, PaneAnswer answer, PaneInputCounts counts) {
+  private void add(long paneMs, ShardPaneAnswer answer, PaneInputCounts counts) {
     Map<Long, List<Result.Row>> bySlice =
         composition.eventTime().isEmpty()
             ? Map.of(windows.sliceOf(paneMs), answer.rows())

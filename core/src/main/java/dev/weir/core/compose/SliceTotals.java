@@ -61,7 +61,7 @@ final class SliceTotals {
   }
 
   /** Adds some of an answer's rows. */
-  void addRows(PaneAnswer answer, List<Result.Row> rows) {
+  void addRows(ShardPaneAnswer answer, List<Result.Row> rows) {
     for (Result.Row row : rows) {
       List<String> group = columns.groupOf(row.group());
       GroupTotalOverPanes total = admit(group, answer.shard());
@@ -123,7 +123,7 @@ final class SliceTotals {
    *
    * @param settled the rows whose bounds leave their groups nothing more to allow for
    */
-  void allowForAbsent(PaneAnswer answer, List<Result.Row> settled) {
+  void allowForAbsent(ShardPaneAnswer answer, List<Result.Row> settled) {
     int shard = answer.shard();
     for (List<String> whole : answer.wholes()) {
       if (otherParts.containsKey(whole)) {

@@ -11,7 +11,7 @@ import static dev.weir.core.failover.ReplicaState.WRITING;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.DeadlineSchedule;
-import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
@@ -418,7 +418,7 @@ public final class MergerReplica {
     }
 
     @Override
-    public void recounted(LargestEvents recount) {
+    public void recounted(LargestEventsReport recount) {
       merger.hear(recount);
     }
 

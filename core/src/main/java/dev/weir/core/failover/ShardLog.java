@@ -1,7 +1,7 @@
 package dev.weir.core.failover;
 
 import dev.weir.core.control.SamplePlan;
-import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
@@ -42,7 +42,7 @@ public interface ShardLog {
 
     void heartbeat(Heartbeat heartbeat);
 
-    void recounted(LargestEvents recount);
+    void recounted(LargestEventsReport recount);
 
     /** The partial is empty if it is corrupt. */
     void partial(Optional<Partial> partial, long offset);

@@ -68,7 +68,7 @@ final class FetchScheduler {
   private final WindowEndLookups windowEnds;
   private final FetchInterval interval = new FetchInterval();
   private final ConnectionBalancer connectionBalancer = new ConnectionBalancer();
-  private final Map<Connection, ConnectionThroughput> connectionStates = new HashMap<>();
+  private final Map<Connection, FetchConnectionState> connectionStates = new HashMap<>();
   private final List<Arrival> arrivals = new ArrayList<>();
   private final Map<PartitionCursor, EventBatch> fetchedTo = new HashMap<>();
   private final Set<PartitionCursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
@@ -103,7 +103,7 @@ final class FetchScheduler {
     long pauseMs = interval.pauseMs(cursors, byConnection.size(), cursorGroup.decodesAll(), nowMs);
     long nextMs = askWindowEnds(cursors, nowMs);
     for (var entry : byConnection.entrySet()) {
-      ConnectionThroughput connectionState = line(entry.getKey());
+      FetchConnectionState connectionState = line(entry.getKey());
       if (connectionState.busy) {
         if (nowMs - connectionState.askedMs > SUSPECT_AFTER_MS) {
           log.doubt(entry.getKey().broker());
@@ -172,8 +172,8 @@ final class FetchScheduler {
     return demands;
   }
 
-  private ConnectionThroughput line(Connection connection) {
-    return connectionStates.computeIfAbsent(connection, c -> new ConnectionThroughput());
+  private FetchConnectionState line(Connection connection) {
+    return connectionStates.computeIfAbsent(connection, c -> new FetchConnectionState());
   }
 
   /**
@@ -210,7 +210,7 @@ final class FetchScheduler {
   }
 
   private void ask(
-      Connection connection, ConnectionThroughput connectionState, List<Led> all, long nowMs) {
+      Connection connection, FetchConnectionState connectionState, List<Led> all, long nowMs) {
     List<Led> lost =
         all.stream()
             .filter(each -> !each.cursor().isLocated() || outOfRange.contains(each.cursor()))
@@ -245,7 +245,7 @@ final class FetchScheduler {
     }
   }
 
-  private static void begin(ConnectionThroughput connectionState, long nowMs) {
+  private static void begin(FetchConnectionState connectionState, long nowMs) {
     connectionState.busy = true;
     connectionState.moreWaits = false;
     connectionState.askedMs = nowMs;
@@ -260,7 +260,7 @@ final class FetchScheduler {
 
   private void hear(
       Connection connection,
-      ConnectionThroughput connectionState,
+      FetchConnectionState connectionState,
       List<Asked> asked,
       Map<Integer, ? extends Fetched<?>> answers) {
     connectionState.busy = false;
@@ -377,7 +377,7 @@ final class FetchScheduler {
     return true;
   }
 
-  private void locate(Connection connection, ConnectionThroughput connectionState, List<Led> lost) {
+  private void locate(Connection connection, FetchConnectionState connectionState, List<Led> lost) {
     record Before(long windowMs, long position) {}
     Map<PartitionCursor, Before> asked = new HashMap<>();
     List<Question> questions = new ArrayList<>();

@@ -109,10 +109,10 @@ public record Job(
     return fields.stream().filter(field -> field.computation().isEmpty()).toList();
   }
 
-  /** The fields that are {@linkplain EventTimeSlot slots of event time}. */
+  /** The fields that are {@linkplain EventTimeSlotFormula slots of event time}. */
   public List<Integer> slotFields() {
     return IntStream.range(0, fields.size())
-        .filter(i -> EventTimeSlot.of(fields.get(i)).isPresent())
+        .filter(i -> EventTimeSlotFormula.of(fields.get(i)).isPresent())
         .boxed()
         .toList();
   }
@@ -132,8 +132,8 @@ public record Job(
     return strata.stream()
         .flatMap(
             i ->
-                EventTimeSlot.of(fields.get(i))
-                    .map(EventTimeSlot::inputs)
+                EventTimeSlotFormula.of(fields.get(i))
+                    .map(EventTimeSlotFormula::inputs)
                     .orElse(List.of(i))
                     .stream())
         .distinct()

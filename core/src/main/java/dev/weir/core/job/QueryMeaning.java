@@ -33,7 +33,7 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
     String time =
         composition
             .eventTime()
-            .map(each -> EventTimeSlot.of(job.fields().get(each.slotField())).orElseThrow())
+            .map(each -> EventTimeSlotFormula.of(job.fields().get(each.slotField())).orElseThrow())
             .map(
                 slot ->
                     slot.inputs().stream().map(i -> describe(job, i)).toList()

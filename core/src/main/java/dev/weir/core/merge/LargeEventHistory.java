@@ -1,7 +1,7 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.estimate.LargeEventRateEstimator;
-import dev.weir.core.merge.LargestEvents.OfGroup;
+import dev.weir.core.merge.LargestEventsReport.OfGroup;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Comparator;
@@ -80,7 +80,7 @@ public record LargeEventHistory(
     }
   }
 
-  LargeEventHistory after(LargestEvents window) {
+  LargeEventHistory after(LargestEventsReport window) {
     LargeEventHistory next = new LargeEventHistory(new HashMap<>(records), new TreeMap<>());
     rates.forEach((sum, its) -> next.rates.put(sum, its.faded(KEPT)));
     for (OfGroup seen : window.groups()) {
@@ -122,7 +122,7 @@ public record LargeEventHistory(
     SortedMap<Long, Float> spreads = new TreeMap<>();
     for (GroupSums group : records.isEmpty() ? List.<GroupSums>of() : groups) {
       for (int source = 0; source < group.sources(); source++) {
-        Largest record = records.get(LargestEvents.key(query, source, group));
+        Largest record = records.get(LargestEventsReport.key(query, source, group));
         if (record != null) {
           spreads.put(GroupHistory.place(group.number(), source), (float) record.spread());
         }
@@ -135,7 +135,7 @@ public record LargeEventHistory(
   SortedMap<Integer, LargeEventRateEstimator> rates(int query, int sources) {
     SortedMap<Integer, LargeEventRateEstimator> bySource = new TreeMap<>();
     for (int source = 0; source < sources; source++) {
-      LargeEventRateEstimator its = rates.get(LargestEvents.sum(query, source));
+      LargeEventRateEstimator its = rates.get(LargestEventsReport.sum(query, source));
       if (its != null && its.hasSurprises()) {
         bySource.put(source, its);
       }

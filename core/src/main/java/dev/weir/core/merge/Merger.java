@@ -379,7 +379,7 @@ public final class Merger {
    * Takes the large events that a recount found, to be saved in the next ledger. It does no harm if
    * they are lost.
    */
-  public void hear(LargestEvents recount) {
+  public void hear(LargestEventsReport recount) {
     ledger = ledger.remembering(ledger.outliers().after(recount));
   }
 

@@ -21,7 +21,8 @@ import java.util.TreeMap;
  * <p>The memory of an outlying block fades only in windows that skipped offsets, and it fades more
  * slowly the more they skipped. Light-tailed traffic has none.
  *
- * @param residuals of outlying blocks, by {@link LargestEvents#key}, the least recently seen first
+ * @param residuals of outlying blocks, by {@link LargestEventsReport#key}, the least recently seen
+ *     first
  * @param tails what single events have been like
  * @param emptyShare the highest share of a recent window's offsets that held no event
  */
@@ -68,7 +69,7 @@ public record OutlierMemory(
     SortedMap<Long, Float> recalled = new TreeMap<>();
     for (GroupSums group : residuals.isEmpty() ? List.<GroupSums>of() : groups) {
       for (int source = 0; source < group.sources(); source++) {
-        Float residual = residuals.get(LargestEvents.key(query, source, group));
+        Float residual = residuals.get(LargestEventsReport.key(query, source, group));
         if (residual != null) {
           recalled.put(
               GroupHistory.place(group.number(), source), (float) (SHARE_RECALLED * residual));
@@ -82,12 +83,12 @@ public record OutlierMemory(
   OutlierMemory after(CompiledJob compiled, WindowSums sums) {
     return new OutlierMemory(
         sums.skipsAny() ? residualsAfter(compiled, sums) : residuals,
-        tails.after(LargestEvents.of(compiled, sums)),
+        tails.after(LargestEventsReport.of(compiled, sums)),
         (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare));
   }
 
   /** The memory after one more recount. */
-  OutlierMemory after(LargestEvents recount) {
+  OutlierMemory after(LargestEventsReport recount) {
     return new OutlierMemory(residuals, tails.after(recount), emptyShare);
   }
 
@@ -96,7 +97,7 @@ public record OutlierMemory(
     for (int query = 0; query < compiled.outputs().size(); query++) {
       for (GroupSums group : sums.groups(compiled.outputs().get(query))) {
         for (int source = 0; source < group.sources(); source++) {
-          learn(next, LargestEvents.key(query, source, group), group.extrapolation(source));
+          learn(next, LargestEventsReport.key(query, source, group), group.extrapolation(source));
         }
       }
     }

@@ -11,9 +11,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The slow control loop. From each window it learns each group's {@link RatioVarianceHistory}, and
- * works out the reservoirs that would give every group the same relative error. It also judges a
- * new window's sample by that earlier knowledge, because a sample's own variance is smallest just
+ * The slow control loop. From each window it learns each group's {@link GroupSampleSizeEstimator},
+ * and works out the reservoirs that would give every group the same relative error. It also judges
+ * a new window's sample by that earlier knowledge, because a sample's own variance is smallest just
  * when it has been unlucky.
  */
 public final class SamplePlanner {
@@ -54,8 +54,8 @@ public final class SamplePlanner {
   private final double unplannedCapacity;
 
   // By query.
-  private final List<RatioVarianceHistory> ratioVariance;
-  private final List<PastBreakdownShares> shares;
+  private final List<GroupSampleSizeEstimator> ratioVariance;
+  private final List<SmallBreakdownPartDetector> shares;
 
   private boolean lastSkipped;
   private int windowsSinceInvalid = INVALID_MEMORY_WINDOWS;
@@ -63,8 +63,8 @@ public final class SamplePlanner {
   public SamplePlanner(CompiledJob compiled) {
     this.compiled = compiled;
     unplannedCapacity = LatestSamplePlans.unplannedCapacity(compiled);
-    ratioVariance = compiled.outputs().stream().map(RatioVarianceHistory::new).toList();
-    shares = compiled.outputs().stream().map(PastBreakdownShares::new).toList();
+    ratioVariance = compiled.outputs().stream().map(GroupSampleSizeEstimator::new).toList();
+    shares = compiled.outputs().stream().map(SmallBreakdownPartDetector::new).toList();
   }
 
   /** The evidence from earlier windows by which this one is flagged or widened. Changes nothing. */
@@ -125,7 +125,7 @@ public final class SamplePlanner {
    * A stratum gets the largest capacity that any of its groups needs, and enough for a breakdown's
    * rows.
    */
-  private RatioVarianceHistory.Needs raising(List<Claim> claims, CompiledJob.Output output) {
+  private GroupSampleSizeEstimator.Needs raising(List<Claim> claims, CompiledJob.Output output) {
     return (group, source, capacity) -> {
       int channel = output.sources().get(source).channel();
       double need = output.breakdown() ? compiled.job().rowsPerStratum() : capacity;

@@ -2,7 +2,7 @@ package dev.weir.core.merge;
 
 import dev.weir.core.estimate.BlockVarianceEstimator;
 import dev.weir.core.estimate.ConfidenceConstants;
-import dev.weir.core.estimate.SkippedBlockEstimate;
+import dev.weir.core.estimate.SkippedBlockEstimateCodec;
 import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
@@ -61,7 +61,7 @@ final class SkippedRangeExtrapolator {
   private final int[] mostStrata;
 
   // Scratch space for the current group.
-  private final SkippedBlockEstimate[] worths;
+  private final SkippedBlockEstimateCodec[] worths;
   private final double[][] slots;
   private final BitSet[] seenIn;
   private final double[] ratios;
@@ -91,8 +91,8 @@ final class SkippedRangeExtrapolator {
     typicalEvent = new double[termOf.length];
     strayShare = new double[termOf.length];
     mostStrata = new int[termOf.length];
-    worths = new SkippedBlockEstimate[compiled.terms().size()];
-    Arrays.setAll(worths, term -> new SkippedBlockEstimate());
+    worths = new SkippedBlockEstimateCodec[compiled.terms().size()];
+    Arrays.setAll(worths, term -> new SkippedBlockEstimateCodec());
     slots = new double[termOf.length][samples.slots()];
     seenIn = new BitSet[termOf.length];
     Arrays.setAll(seenIn, source -> new BitSet());
@@ -266,7 +266,7 @@ final class SkippedRangeExtrapolator {
       if (slot == SampledBlockLayout.NONE) {
         slot = readerSlot = ofReader[block];
       }
-      for (SkippedBlockEstimate worth : worths) {
+      for (SkippedBlockEstimateCodec worth : worths) {
         worth.read(in);
       }
       for (int i = 0; i < fed; i++) {

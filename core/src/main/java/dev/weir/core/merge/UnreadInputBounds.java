@@ -30,7 +30,7 @@ public final class UnreadInputBounds {
   private final CompiledJob.Output output;
   private final WindowSums sums;
   private final OffsetCoverage coverage;
-  private final LastPartialSums last;
+  private final UnreadOffsetsProjection last;
   private final double phantoms;
 
   private final double leastArm;

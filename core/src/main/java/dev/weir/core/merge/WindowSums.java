@@ -54,7 +54,7 @@ public final class WindowSums {
 
   // Made when first needed.
   private SampledBlockLayout samples;
-  private LastPartialSums lastPartials;
+  private UnreadOffsetsProjection lastPartials;
 
   /**
    * Adds up a window's partials, with nothing known of earlier windows or from the log's leaders.
@@ -237,9 +237,9 @@ public final class WindowSums {
     return samples;
   }
 
-  LastPartialSums lastPartials() {
+  UnreadOffsetsProjection lastPartials() {
     if (lastPartials == null) {
-      lastPartials = new LastPartialSums(compiled, this);
+      lastPartials = new UnreadOffsetsProjection(compiled, this);
     }
     return lastPartials;
   }

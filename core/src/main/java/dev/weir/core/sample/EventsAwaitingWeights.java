@@ -9,7 +9,7 @@ import java.util.List;
  * stops, so they are noted here and weighted then.
  *
  * <p>An entry is a cell's number and, for each term, the value that was decoded and the size that
- * was not. These are the X and G − Ĝ of a {@link dev.weir.core.estimate.SkippedBlockEstimate},
+ * was not. These are the X and G − Ĝ of a {@link dev.weir.core.estimate.SkippedBlockEstimateCodec},
  * before the weight. They are floats, which is precise enough for an estimate and halves the
  * memory.
  */

@@ -1,6 +1,6 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.estimate.SkippedBlockEstimate;
+import dev.weir.core.estimate.SkippedBlockEstimateCodec;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
@@ -56,7 +56,7 @@ final class SkippedBlockSums {
     out.number(block);
     cell.eventsSkipped += sums[row] + sums[row + 1];
     for (int at = row; at < row + width; at += 2) {
-      SkippedBlockEstimate.write(out, sums[at], sums[at + 1]);
+      SkippedBlockEstimateCodec.write(out, sums[at], sums[at + 1]);
       sums[at] = sums[at + 1] = 0;
     }
     touched[cell.number] = false;

@@ -220,8 +220,8 @@ class ExactPartitionScanTest {
     assertThat(scan.obstacle()).isEmpty();
     assertThat(PartialSelection.of(partials).isFinished(1)).isTrue();
     Result.Answer answer =
-        UnsampledJob.result(Toy.COMPILED, window(1), 0, partials, 10).answers().get(0);
-    assertThat(UnsampledJob.isExact(answer)).isTrue();
+        RecountResultBuilder.result(Toy.COMPILED, window(1), 0, partials, 10).answers().get(0);
+    assertThat(RecountResultBuilder.isExact(answer)).isTrue();
     assertThat(answer.rows().get(0).measures()).containsExactly(Bound.exact(sum));
   }
 }

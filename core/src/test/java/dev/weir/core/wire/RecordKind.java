@@ -11,11 +11,11 @@ import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.failover.Heartbeat;
-import dev.weir.core.failover.LedgerClaim;
+import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.job.WindowSpec;
-import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.PastStratumRates;
@@ -23,7 +23,7 @@ import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.read.Checkpoint;
-import dev.weir.core.recount.PartitionRecountReport;
+import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.UnrecountableReason;
@@ -71,9 +71,10 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
     backlog.saw(window(1), 0, RecountBacklog.Need.OPEN, 5);
     RecountRequest request =
         new RecountRequest(1, window(1), Map.of(0, PartitionWindowOffsets.UNKNOWN));
-    PartitionRecountReport report =
-        new PartitionRecountReport(1, 0, 2, Optional.of(UnrecountableReason.INPUT_LOST));
-    var largest = new LargestEvents(List.of(new LargestEvents.OfGroup(1, 2, 30, 400, 50)));
+    PartitionRecountOutcome report =
+        new PartitionRecountOutcome(1, 0, 2, Optional.of(UnrecountableReason.INPUT_LOST));
+    var largest =
+        new LargestEventsReport(List.of(new LargestEventsReport.OfGroup(1, 2, 30, 400, 50)));
     CountingJob counting = new CountingJob(WindowSpec.tumble(2000));
     Result pane = counting.result(window(0), 0, List.of("a"), new Bound(2, 1, 3));
     byte[] fragment = PaneMessage.of(window(0), pane).toRecords().get(0);
@@ -93,8 +94,8 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
         new RecordKind(
             "backlog", backlog.toBytes(), bytes -> RecountBacklog.parse(w -> job, 1, "id", bytes)),
         new RecordKind("requests", RecountRequest.toBytes(List.of(request)), RecountRequest::parse),
-        new RecordKind("largest events", largest.toBytes(), LargestEvents::parse),
-        new RecordKind("report", report.toBytes(), PartitionRecountReport::parse),
+        new RecordKind("largest events", largest.toBytes(), LargestEventsReport::parse),
+        new RecordKind("report", report.toBytes(), PartitionRecountOutcome::parse),
         new RecordKind("partial", read.partials().get(0).toBytes(), Partial::parse),
         new RecordKind("trail", read.samplingRecord().toBytes(), SamplingRecord::parse),
         new RecordKind("decision", decision.toBytes(), MergeDecision::parse),
@@ -103,7 +104,9 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
         new RecordKind(
             "plan", SamplePlan.of(new long[] {9}, true, 2, List.of()).toBytes(), SamplePlan::parse),
         new RecordKind(
-            "claim", new LedgerClaim("node").toBytes(2), bytes -> LedgerClaim.parse(bytes, 2)),
+            "claim",
+            new LedgerClaimRecord("node").toBytes(2),
+            bytes -> LedgerClaimRecord.parse(bytes, 2)),
         new RecordKind(
             "heartbeat", new Heartbeat("node", true, window(1)).toBytes(), Heartbeat::parse),
         new RecordKind(

@@ -3,7 +3,7 @@ package dev.weir.engine.arrival;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.InputSource;
-import dev.weir.engine.InputSourceConfig;
+import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -18,11 +18,11 @@ public final class ArrivalWindowInput implements InputSource {
   private static final long CUT_PROPAGATION_MS = 100;
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
-  private final InputSourceConfig setup;
+  private final InputSourceContext setup;
   private InputOffsetLookups offsets;
   private CutsTopic cuts;
 
-  private ArrivalWindowInput(InputSourceConfig setup) {
+  private ArrivalWindowInput(InputSourceContext setup) {
     this.setup = setup;
   }
 
@@ -30,7 +30,7 @@ public final class ArrivalWindowInput implements InputSource {
    * Returns once the boundaries that have been missed so far are cut, since until then no later
    * window can be read.
    */
-  public static ArrivalWindowInput open(InputSourceConfig setup) {
+  public static ArrivalWindowInput open(InputSourceContext setup) {
     ArrivalWindowInput input = new ArrivalWindowInput(setup);
     try {
       input.start();

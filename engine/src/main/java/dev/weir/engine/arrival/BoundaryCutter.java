@@ -5,11 +5,11 @@ import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.PartitionCuts;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.engine.InputSourceConfig;
+import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.InputOffsetLookups.Description;
-import dev.weir.kafka.log.LeaderEpochLookup;
+import dev.weir.kafka.log.CurrentLeaderEpochPoller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -39,16 +39,16 @@ final class BoundaryCutter implements WorkerThread.Task {
   private final LogClock clock;
   private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
-  private final LeaderEpochLookup leaders;
+  private final CurrentLeaderEpochPoller leaders;
 
   private long boundaryMs;
 
-  BoundaryCutter(InputSourceConfig setup, InputOffsetLookups offsets, CutsTopic cuts) {
+  BoundaryCutter(InputSourceContext setup, InputOffsetLookups offsets, CutsTopic cuts) {
     node = setup.node();
     clock = setup.clock();
     this.offsets = offsets;
     this.cuts = cuts;
-    leaders = new LeaderEpochLookup(setup.kafka(), offsets.topic(), offsets::heardOfLeader);
+    leaders = new CurrentLeaderEpochPoller(setup.kafka(), offsets.topic(), offsets::heardOfLeader);
     schedule = cuts.schedule();
     boundaryMs = schedule.boundaryBy(clock.nowMs());
   }

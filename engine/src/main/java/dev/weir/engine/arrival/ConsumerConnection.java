@@ -7,7 +7,7 @@ import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.engine.InputConnection;
-import dev.weir.engine.InputSourceConfig;
+import dev.weir.engine.InputSourceContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,7 @@ import org.apache.kafka.common.errors.InterruptException;
  */
 final class ConsumerConnection implements InputConnection, UntimedInputLog {
 
-  private final InputSourceConfig setup;
+  private final InputSourceContext setup;
   private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
   private final CutInputLog log;
@@ -35,7 +35,7 @@ final class ConsumerConnection implements InputConnection, UntimedInputLog {
   private final Map<Integer, Extent> lastExtents = new HashMap<>();
   private ConsumerFetcher fetcher;
 
-  ConsumerConnection(InputSourceConfig setup, InputOffsetLookups offsets, CutsTopic cuts) {
+  ConsumerConnection(InputSourceContext setup, InputOffsetLookups offsets, CutsTopic cuts) {
     this.setup = setup;
     this.offsets = offsets;
     this.cuts = cuts;

@@ -3,7 +3,7 @@ package dev.weir.engine.arrival;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.WindowBoundaryCut;
-import dev.weir.engine.InputSourceConfig;
+import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -45,7 +45,7 @@ final class CutsTopic implements WorkerThread.Task {
 
   private long firstBoundaryMs = Long.MAX_VALUE;
 
-  CutsTopic(InputSourceConfig setup) {
+  CutsTopic(InputSourceContext setup) {
     KafkaSettings kafka = setup.kafka();
     schedule =
         new CutSchedule(

@@ -5,7 +5,7 @@ import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.WindowBoundaryCut;
-import dev.weir.engine.InputSourceConfig;
+import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
@@ -90,9 +90,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
 
-  private TimestampProbe probe;
+  private ProducerTimestampReader probe;
 
-  MissedBoundaryCutter(InputSourceConfig setup, InputOffsetLookups offsets, CutsTopic cuts) {
+  MissedBoundaryCutter(InputSourceContext setup, InputOffsetLookups offsets, CutsTopic cuts) {
     node = setup.node();
     kafka = setup.kafka();
     clock = setup.clock();
@@ -224,8 +224,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     return KafkaFutures.await(offsets.list(partitions, spec));
   }
 
-  private TimestampProbe probe() {
-    probe = probe == null ? new TimestampProbe(kafka, offsets.topic()) : probe;
+  private ProducerTimestampReader probe() {
+    probe = probe == null ? new ProducerTimestampReader(kafka, offsets.topic()) : probe;
     return probe;
   }
 

@@ -2,7 +2,7 @@ package dev.weir.engine.merge;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.weir.core.failover.LedgerClaim;
+import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.merge.PublicationLedger;
@@ -95,7 +95,7 @@ public final class JobVersionSealer {
     byte[] ledgerKey = TransactionalPublisher.LEDGER_KEY.getBytes(UTF_8);
     byte[] claimKey = TransactionalPublisher.CLAIM_KEY.getBytes(UTF_8);
     // The claim tells the publisher that it is fenced, so that it claims again before a close.
-    byte[] claim = new LedgerClaim(topics.changeTransactionalId()).toBytes(version.format());
+    byte[] claim = new LedgerClaimRecord(topics.changeTransactionalId()).toBytes(version.format());
     List<Future<RecordMetadata>> seals = new ArrayList<>();
     for (int shard = 0; shard < readings.size(); shard++) {
       PublicationLedger ledger = readings.get(shard).ledger();

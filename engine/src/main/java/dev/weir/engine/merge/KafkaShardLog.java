@@ -2,7 +2,7 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
-import dev.weir.core.failover.LedgerClaim;
+import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
@@ -195,7 +195,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         publisher = TransactionalPublisher.open(context, context.kafka(), shard);
       }
       try {
-        long offset = publisher.claim(new LedgerClaim(node).toBytes(context.manifest().format()));
+        long offset =
+            publisher.claim(new LedgerClaimRecord(node).toBytes(context.manifest().format()));
         staleEpochs = 0;
         return offset;
       } catch (InvalidProducerEpochException stale) {

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Map.entry;
 
 import dev.weir.core.failover.Heartbeat;
-import dev.weir.core.failover.LedgerClaim;
+import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.failover.ShardLog;
-import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
 import dev.weir.kafka.KafkaSettings;
@@ -179,7 +179,7 @@ final class ShardConsumer implements AutoCloseable {
         if (Arrays.equals(record.key(), TopicNames.heartbeatKey())) {
           Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
         } else if (Arrays.equals(record.key(), TopicNames.largestEventsKey())) {
-          LargestEvents.parse(record.value()).ifPresent(listener::recounted);
+          LargestEventsReport.parse(record.value()).ifPresent(listener::recounted);
         } else {
           listener.partial(Partial.parse(record.value()), record.offset());
         }
@@ -194,7 +194,7 @@ final class ShardConsumer implements AutoCloseable {
   private void hearLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
     newLedgerIn(record).ifPresent(listener::published);
     if (isKeyed(record, TransactionalPublisher.CLAIM_KEY)) {
-      LedgerClaim.parse(record.value(), format)
+      LedgerClaimRecord.parse(record.value(), format)
           .ifPresent(claim -> listener.claimed(claim.node(), record.offset()));
     }
   }

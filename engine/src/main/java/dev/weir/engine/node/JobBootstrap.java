@@ -9,7 +9,7 @@ import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
-import dev.weir.engine.arrival.TimestampProbe;
+import dev.weir.engine.arrival.ProducerTimestampReader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
@@ -343,7 +343,7 @@ final class JobBootstrap {
 
   private OptionalLong firstEventMs(long sinceMs, long nowMs) {
     if (byArrival) {
-      try (TimestampProbe probe = new TimestampProbe(kafka, job.topic())) {
+      try (ProducerTimestampReader probe = new ProducerTimestampReader(kafka, job.topic())) {
         return persist(() -> probe.oldestMs(Math.max(sinceMs, nowMs - OLDEST_BELIEVED.toMillis())));
       }
     }

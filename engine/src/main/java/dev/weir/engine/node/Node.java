@@ -4,7 +4,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSource;
-import dev.weir.engine.InputSourceConfig;
+import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
@@ -152,7 +152,7 @@ public final class Node implements AutoCloseable {
     Job job = history.get().job(latest);
     InputSettingsWatcher input = new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
     closers.push(new WorkerThread("input", input, failure)::abandon);
-    var setup = new InputSourceConfig(kafka, history, clock, input, options.name(), failure);
+    var setup = new InputSourceContext(kafka, history, clock, input, options.name(), failure);
     InputSource source =
         retrier.waitFor("Kafka to serve the input", () -> InputSourceFactory.open(setup));
     closers.push(source::close);
@@ -190,7 +190,8 @@ public final class Node implements AutoCloseable {
     available = pipelines.available();
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();
-    NodeMetrics nodeMetrics = new NodeMetrics(context, roles, cpu, pipelines, request::asksFor);
+    MetricsAndStatusReporter nodeMetrics =
+        new MetricsAndStatusReporter(context, roles, cpu, pipelines, request::asksFor);
     closers.push(context.start("vitals", nodeMetrics)::close);
     closers.push(pipelines::seeCloseOut);
   }

@@ -4,7 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.engine.AcknowledgementClock;
 import dev.weir.engine.BrokerClock;
 import dev.weir.engine.InputSource;
-import dev.weir.engine.InputSourceConfig;
+import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.arrival.ArrivalWindowInput;
 import dev.weir.kafka.KafkaSettings;
@@ -24,7 +24,7 @@ public final class InputSourceFactory {
         : new BrokerClock(kafka, admin, topics, job.topic(), job.windowLengthMs());
   }
 
-  public static InputSource open(InputSourceConfig setup) {
+  public static InputSource open(InputSourceContext setup) {
     if (setup.first().byArrival()) {
       return ArrivalWindowInput.open(setup);
     }

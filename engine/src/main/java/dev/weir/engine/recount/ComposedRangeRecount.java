@@ -1,6 +1,6 @@
 package dev.weir.engine.recount;
 
-import dev.weir.core.compose.ExactComposedWindows;
+import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
@@ -24,14 +24,14 @@ public final class ComposedRangeRecount {
   private final JobHistory history;
   private final Job job;
   private final Query query;
-  private final ExactComposedWindows windows;
+  private final ComposedWindowBill windows;
 
   /** For the windows that start in [fromMs, toMs), as a query of this job defines them. */
   public ComposedRangeRecount(JobHistory history, Job job, Query query, long fromMs, long toMs) {
     this.history = history;
     this.job = job;
     this.query = query;
-    windows = new ExactComposedWindows(query.composition().orElseThrow(), fromMs, toMs);
+    windows = new ComposedWindowBill(query.composition().orElseThrow(), fromMs, toMs);
     if (windows.isEmpty()) {
       throw new SetupException("No window starts between --from and --to. Give a longer range.");
     }
@@ -83,7 +83,7 @@ public final class ComposedRangeRecount {
                     : "--to " + Instant.ofEpochMilli(lastStartMs + 1000)));
   }
 
-  public List<ExactComposedWindows.Period> periods(ExactTotals totals) {
+  public List<ComposedWindowBill.Period> periods(ExactTotals totals) {
     return windows.periods(job, totals);
   }
 }

@@ -1,6 +1,6 @@
 package dev.weir.engine.recount;
 
-import dev.weir.core.recount.PartitionRecountReport;
+import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
@@ -148,7 +148,7 @@ final class RecountCoordinator implements WorkerThread.Task {
         return;
       }
     }
-    for (PartitionRecountReport report : log.poll(Duration.ofMillis(ROUND_MS))) {
+    for (PartitionRecountOutcome report : log.poll(Duration.ofMillis(ROUND_MS))) {
       inHand.values().forEach(window -> window.take(report));
     }
     retention.check(backlog.oldestWaitingMs(), reader);

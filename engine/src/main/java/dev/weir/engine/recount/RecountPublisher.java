@@ -3,9 +3,9 @@ package dev.weir.engine.recount;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.PaneMessage;
-import dev.weir.core.failover.LedgerClaim;
+import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.Job;
-import dev.weir.core.recount.PartitionRecountReport;
+import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
@@ -122,7 +122,8 @@ final class RecountPublisher implements AutoCloseable {
     Future<RecordMetadata> sent =
         send(
             CLAIM,
-            new LedgerClaim(context.node()).toBytes(context.history().get().latest().format()));
+            new LedgerClaimRecord(context.node())
+                .toBytes(context.history().get().latest().format()));
     producer.commitTransaction();
     long claim = KafkaFutures.await(sent).offset();
     recountsId = recountsId(reader);
@@ -198,21 +199,21 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   /** Waits a moment for news. It gives results to the backlog, and returns readers' reports. */
-  List<PartitionRecountReport> poll(Duration wait) {
+  List<PartitionRecountOutcome> poll(Duration wait) {
     followPanesIfAny();
     if (backlog.isFull()) {
       follower.pause(followed);
     } else {
       follower.resume(followed);
     }
-    List<PartitionRecountReport> reports = new ArrayList<>();
+    List<PartitionRecountOutcome> reports = new ArrayList<>();
     for (var record : follower.poll(wait)) {
       if (record.topic().equals(topics.results())) {
         takeResult(record);
       } else if (record.topic().equals(topics.panes())) {
         takePane(record);
       } else if (Arrays.equals(record.key(), key(REPORT))) {
-        PartitionRecountReport.parse(record.value()).ifPresent(reports::add);
+        PartitionRecountOutcome.parse(record.value()).ifPresent(reports::add);
       }
     }
     return reports;

@@ -56,7 +56,7 @@ public final class RecountThreads implements AutoCloseable {
       RecountRequestFollower requests = new RecountRequestFollower(context);
       workers.add(context.start("recount-requests", requests));
       for (int i = 0; i < Math.min(MOST_READERS, RecountCpuThrottle.MOST_SHARE * cpu.cpus()); i++) {
-        var reader = new RecountScanTask(context, live, throttle, requests, events);
+        var reader = new RecountScanWorker(context, live, throttle, requests, events);
         workers.add(context.start("recount-" + i, reader));
       }
     }

@@ -11,7 +11,7 @@ import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSource;
-import dev.weir.engine.InputSourceConfig;
+import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
@@ -123,7 +123,7 @@ public final class TimeRangeRecount {
         var settings = new InputSettingsWatcher(kafka, admin, job.topic(), manifest, clock);
         settings.look();
         var setup =
-            new InputSourceConfig(
+            new InputSourceContext(
                 kafka,
                 new JobHistoryFollower(kafka, new TopicNames(job.namespace()), history),
                 clock,

@@ -5,16 +5,16 @@ import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.WindowSums;
-import dev.weir.core.recount.PartitionRecountReport;
+import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.RecountRequest;
+import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
-import dev.weir.core.recount.UnsampledJob;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
@@ -70,7 +70,7 @@ final class WindowRecountState {
     this.live = live;
     version = context.history().get().at(windowMs);
     Job job = context.history().get().job(version);
-    compiled = UnsampledJob.compiled(job, job.queries());
+    compiled = RecountResultBuilder.compiled(job, job.queries());
     this.reader = reader;
     this.windowMs = windowMs;
     partialsFrom =
@@ -100,7 +100,7 @@ final class WindowRecountState {
   }
 
   /** The first report of each partition counts. */
-  void take(PartitionRecountReport report) {
+  void take(PartitionRecountOutcome report) {
     if (report.requestId() == requestId && wanted.remove(report.partition()) != null) {
       spanIds.put(report.partition(), report.spanId());
       if (report.obstacle().isPresent()) {
@@ -139,16 +139,16 @@ final class WindowRecountState {
       return Optional.empty();
     }
     int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
-    WindowSums sums = UnsampledJob.sums(compiled, selection.partials(), room);
+    WindowSums sums = RecountResultBuilder.sums(compiled, selection.partials(), room);
     long endMs = windowMs + compiled.job().windowLengthMs();
     Result result =
-        UnsampledJob.result(compiled, windowMs, shard, sums)
+        RecountResultBuilder.result(compiled, windowMs, shard, sums)
             .withCutByTimestamps(context.source().isCutByTimestamps(windowMs, endMs));
-    tellMergers(shard, LargestEvents.of(compiled, sums));
+    tellMergers(shard, LargestEventsReport.of(compiled, sums));
     int shards = context.manifest().shards();
     List<byte[]> records = new ArrayList<>();
     for (Result.Answer answer : result.answers()) {
-      if (UnsampledJob.isExact(answer)) {
+      if (RecountResultBuilder.isExact(answer)) {
         records.addAll(ResultJson.recount(compiled.job(), shards, result, answer));
       } else {
         anyTooLarge = true;
@@ -159,7 +159,7 @@ final class WindowRecountState {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
-  private void tellMergers(int shard, LargestEvents largest) {
+  private void tellMergers(int shard, LargestEventsReport largest) {
     NodeContext current = live.get().context();
     if (!largest.groups().isEmpty() && current.manifest().equals(version)) {
       String topic = current.topics().partials();

@@ -13,9 +13,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides when a new node's code is compiled, and keeps it busy with a {@link DryRun} until then if
- * it has no work. Interpreted code costs tens of times as much, and the node that reads the least
- * of its partitions sets the width of every bound. See journal/warm-up.md.
+ * Decides when a new node's code is compiled, and keeps it busy with a {@link LiveInputDryRun}
+ * until then if it has no work. Interpreted code costs tens of times as much, and the node that
+ * reads the least of its partitions sets the width of every bound. See journal/warm-up.md.
  *
  * <p>A node is warm once the JIT compiler has been nearly idle for a while. It turns warm in the
  * first half of a window, so that it has time to take its partitions over before they close.
@@ -49,7 +49,7 @@ public final class JitWarmUp implements WorkerThread.Task {
   private volatile List<Integer> dryRunPartitions = List.of();
   private volatile long joinedMs = Long.MAX_VALUE;
   private volatile boolean warm;
-  private DryRun dryRun;
+  private LiveInputDryRun dryRun;
   private long measuredMs;
   private long compiledMs = compiledMs();
   private boolean compilerIsIdle;
@@ -99,7 +99,7 @@ public final class JitWarmUp implements WorkerThread.Task {
       finish();
     } else if (dryRun == null) {
       LOG.info("Warming up on partitions {}, which other nodes still read", dryRunPartitions);
-      dryRun = new DryRun(context, cpu, plans, dryRunPartitions);
+      dryRun = new LiveInputDryRun(context, cpu, plans, dryRunPartitions);
     }
     WorkerThread.rest(warm ? Long.MAX_VALUE : STEP_MS);
     if (!warm) {

@@ -8,8 +8,8 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.compose.Composer;
-import dev.weir.core.compose.ExactComposedWindows;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.Result;
@@ -375,7 +375,7 @@ class ComposedWindowsTest {
             .filter(each -> fromMs <= each.result().windowMs() && each.result().windowMs() < toMs)
             .toList();
 
-    List<ExactComposedWindows.Period> periods = stream.recount(fromMs, toMs);
+    List<ComposedWindowBill.Period> periods = stream.recount(fromMs, toMs);
 
     assertThat(periods).isNotEmpty().hasSameSizeAs(windows);
     for (int i = 0; i < periods.size(); i++) {

@@ -1,8 +1,8 @@
 package dev.weir.engine.compose;
 
 import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.compose.Composer;
-import dev.weir.core.compose.ExactComposedWindows;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
@@ -181,8 +181,8 @@ final class OrderStream {
   }
 
   /** What {@code weir recount} makes of the orders so far. */
-  List<ExactComposedWindows.Period> recount(long fromMs, long toMs) {
-    ExactComposedWindows windows = new ExactComposedWindows(composition(), fromMs, toMs);
+  List<ComposedWindowBill.Period> recount(long fromMs, long toMs) {
+    ComposedWindowBill windows = new ComposedWindowBill(composition(), fromMs, toMs);
     var totals =
         new ExactTotals(
             compiled, composition().stated(), Decoders.of(job), windows.classifier(composition()));

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.failover.Heartbeat;
 import dev.weir.core.failover.ShardLog;
-import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
 import dev.weir.kafka.TopicNames;
@@ -28,7 +28,7 @@ class ShardConsumerTest {
   private static final Node SUCCESSOR = new Node(2, "successor", 9092);
 
   private final List<String> claimants = new ArrayList<>();
-  private final List<LargestEvents> recounts = new ArrayList<>();
+  private final List<LargestEventsReport> recounts = new ArrayList<>();
   private final List<String> asked = new ArrayList<>();
   private final Map<String, MockConsumer<byte[], byte[]>> consumers = new HashMap<>();
   private final ShardConsumer log = new ShardConsumer(this::consumerFrom, "any:9092", TOPICS, 0, 1);
@@ -99,7 +99,8 @@ class ShardConsumerTest {
 
   @Test
   void aRecountsLargestEventsAreHeardAmongThePartials() {
-    var sent = new LargestEvents(List.of(new LargestEvents.OfGroup(1, -2, 30, 400, 50)));
+    var sent =
+        new LargestEventsReport(List.of(new LargestEventsReport.OfGroup(1, -2, 30, 400, 50)));
     log.followPartials(0);
     consumers
         .get("any:9092")
@@ -150,7 +151,7 @@ class ShardConsumerTest {
     public void heartbeat(Heartbeat heartbeat) {}
 
     @Override
-    public void recounted(LargestEvents recount) {
+    public void recounted(LargestEventsReport recount) {
       recounts.add(recount);
     }
 

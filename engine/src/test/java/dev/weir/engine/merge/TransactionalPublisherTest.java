@@ -2,7 +2,7 @@ package dev.weir.engine.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.failover.LedgerClaim;
+import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PastStratumRates;
@@ -29,7 +29,7 @@ class TransactionalPublisherTest {
   @Test
   void writingGivesTheStampThatTheLogPutOnTheResult() {
     TransactionalPublisher publisher = new TransactionalPublisher(new Log(), TOPICS, 0);
-    publisher.claim(new LedgerClaim("node").toBytes(2));
+    publisher.claim(new LedgerClaimRecord("node").toBytes(2));
     PriorWindowEvidence none =
         PriorWindowEvidence.none(new CompiledJob(JobFile.parse(JobFile.defaultText())));
     MergeDecision decision =

@@ -70,7 +70,7 @@ public final class BrokerLivenessProbe implements AutoCloseable {
   }
 
   /** One look, for a command. It takes a moment, or a few seconds if a broker is silent. */
-  public static BrokerLiveness look(
+  public static KafkaHealthReport look(
       KafkaSettings kafka, TopicNames own, Optional<InputProbeConfig> inputTopic) {
     try (BrokerLivenessProbe probe =
         new BrokerLivenessProbe(kafka, own, inputTopic, System::currentTimeMillis)) {
@@ -88,7 +88,7 @@ public final class BrokerLivenessProbe implements AutoCloseable {
    * Runs one round, and returns the state. A round lasts a second, or until the brokers are first
    * known.
    */
-  public BrokerLiveness step() {
+  public KafkaHealthReport step() {
     round(() -> contacts.isEmpty() && topics.stream().anyMatch(this::isListed));
     return state();
   }
@@ -155,18 +155,18 @@ public final class BrokerLivenessProbe implements AutoCloseable {
     return partitions.getOrDefault(topic, List.of());
   }
 
-  private BrokerLiveness state() {
+  private KafkaHealthReport state() {
     List<String> stuck =
         partitions.keySet().stream()
             .filter(topic -> partitionsOf(topic).stream().anyMatch(this::isStuck))
             .toList();
     lastStuckMs = stuck.isEmpty() ? lastStuckMs : clock.getAsLong();
-    return new BrokerLiveness(
+    return new KafkaHealthReport(
         contacts.keySet().stream().map(this::describe).toList(),
         contacts.isEmpty() && rounds >= MOST_SILENT_ROUNDS,
         stuck,
         lastStuckMs,
-        input.map(InputTopicProbe::state).orElse(BrokerLiveness.Input.UNKNOWN));
+        input.map(InputTopicProbe::state).orElse(KafkaHealthReport.Input.UNKNOWN));
   }
 
   /** A write waits for every in-sync replica, and of three replicas two usually must be in sync. */
@@ -181,9 +181,9 @@ public final class BrokerLivenessProbe implements AutoCloseable {
     return contacts.containsKey(broker) && contacts.get(broker).isUp();
   }
 
-  private BrokerLiveness.Broker describe(int id) {
+  private KafkaHealthReport.Broker describe(int id) {
     Node address = contacts.get(id).address;
-    return new BrokerLiveness.Broker(
+    return new KafkaHealthReport.Broker(
         id,
         address == null ? "" : address.host() + ":" + address.port(),
         isUp(id),

@@ -79,10 +79,10 @@ public final class ClusterState {
 
   private final Map<String, Reports> reports = new TreeMap<>();
   private final Deque<Sample> timeline = new ArrayDeque<>();
-  private final DistinctMessageLog<NodeNote> notes = new DistinctMessageLog<>();
-  private final DistinctMessageLog<DeadLetter> deadLetters = new DistinctMessageLog<>();
+  private final RecentMessagesByKind<NodeNote> notes = new RecentMessagesByKind<>();
+  private final RecentMessagesByKind<DeadLetter> deadLetters = new RecentMessagesByKind<>();
   private final RecentWindowCloses closes = new RecentWindowCloses();
-  private volatile BrokerLiveness kafka = BrokerLiveness.UNKNOWN;
+  private volatile KafkaHealthReport kafka = KafkaHealthReport.UNKNOWN;
 
   /** Takes a record of the status topic, which the log stamped at a time. False if it is junk. */
   public boolean offer(byte[] json, long stampMs) {
@@ -157,20 +157,20 @@ public final class ClusterState {
     return text.replaceAll("[0-9]+", "");
   }
 
-  public void saw(BrokerLiveness state) {
+  public void saw(KafkaHealthReport state) {
     kafka = state;
   }
 
-  public BrokerLiveness kafka() {
+  public KafkaHealthReport kafka() {
     return kafka;
   }
 
   /** The warnings and errors that nodes have logged. */
-  public DistinctMessageLog<NodeNote> notes() {
+  public RecentMessagesByKind<NodeNote> notes() {
     return notes;
   }
 
-  public DistinctMessageLog<DeadLetter> deadLetters() {
+  public RecentMessagesByKind<DeadLetter> deadLetters() {
     return deadLetters;
   }
 

@@ -16,9 +16,9 @@ public record HealthEvidence(
     long nowMs,
     long firstWindowMs,
     boolean current,
-    BrokerLiveness kafka,
+    KafkaHealthReport kafka,
     List<ClusterState.Member> nodes,
     List<WindowHealth> windows,
     Map<String, Long> composedEndsMs,
-    List<DistinctMessageLog.Entry<DeadLetter>> deadLetters,
+    List<RecentMessagesByKind.Entry<DeadLetter>> deadLetters,
     boolean auditAlarm) {}

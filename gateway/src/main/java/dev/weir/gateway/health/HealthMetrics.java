@@ -46,7 +46,7 @@ public final class HealthMetrics {
     }
     troubles.register(rows);
     List<MultiGauge.Row<?>> up = new ArrayList<>();
-    for (BrokerLiveness.Broker broker : evidence.kafka().brokers()) {
+    for (KafkaHealthReport.Broker broker : evidence.kafka().brokers()) {
       Tags id = Tags.of("broker", Integer.toString(broker.id()));
       up.add(MultiGauge.Row.of(id, () -> broker.up() ? 1 : 0));
     }

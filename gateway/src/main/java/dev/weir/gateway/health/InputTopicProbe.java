@@ -183,11 +183,11 @@ final class InputTopicProbe {
     known.readable = end;
   }
 
-  BrokerLiveness.Input state() {
+  KafkaHealthReport.Input state() {
     double growth = ends.values().stream().mapToDouble(each -> each.growth).sum();
     int busiest =
         ends.keySet().stream().max(Comparator.comparingDouble(p -> ends.get(p).growth)).orElse(0);
-    return new BrokerLiveness.Input(
+    return new KafkaHealthReport.Input(
         ends.size(),
         lastEventMs.get(),
         busiest,

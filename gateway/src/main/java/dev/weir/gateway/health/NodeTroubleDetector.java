@@ -1,10 +1,10 @@
 package dev.weir.gateway.health;
 
-import static dev.weir.gateway.health.TroubleWording.clock;
-import static dev.weir.gateway.health.TroubleWording.cpus;
-import static dev.weir.gateway.health.TroubleWording.duration;
-import static dev.weir.gateway.health.TroubleWording.named;
-import static dev.weir.gateway.health.TroubleWording.percent;
+import static dev.weir.gateway.health.TroubleFigureFormatter.clock;
+import static dev.weir.gateway.health.TroubleFigureFormatter.cpus;
+import static dev.weir.gateway.health.TroubleFigureFormatter.duration;
+import static dev.weir.gateway.health.TroubleFigureFormatter.named;
+import static dev.weir.gateway.health.TroubleFigureFormatter.percent;
 
 import dev.weir.engine.NodeStatus;
 import dev.weir.gateway.health.ClusterState.Member;
@@ -112,7 +112,7 @@ final class NodeTroubleDetector {
     long lastMs = lost.stream().mapToLong(node -> node.status().timeMs()).max().orElseThrow();
     return "The last report from %s came at %s, %s ago."
         .formatted(
-            TroubleWording.list(lost.stream().map(NodeTroubleDetector::located).toList()),
+            TroubleFigureFormatter.list(lost.stream().map(NodeTroubleDetector::located).toList()),
             clock(lastMs),
             duration(nowMs - lastMs));
   }

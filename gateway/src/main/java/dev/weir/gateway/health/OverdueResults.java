@@ -1,7 +1,7 @@
 package dev.weir.gateway.health;
 
-import static dev.weir.gateway.health.TroubleWording.clock;
-import static dev.weir.gateway.health.TroubleWording.duration;
+import static dev.weir.gateway.health.TroubleFigureFormatter.clock;
+import static dev.weir.gateway.health.TroubleFigureFormatter.duration;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;

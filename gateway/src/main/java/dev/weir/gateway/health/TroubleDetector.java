@@ -1,11 +1,11 @@
 package dev.weir.gateway.health;
 
-import static dev.weir.gateway.health.TroubleWording.clock;
-import static dev.weir.gateway.health.TroubleWording.duration;
-import static dev.weir.gateway.health.TroubleWording.list;
-import static dev.weir.gateway.health.TroubleWording.named;
-import static dev.weir.gateway.health.TroubleWording.percent;
-import static dev.weir.gateway.health.TroubleWording.whole;
+import static dev.weir.gateway.health.TroubleFigureFormatter.clock;
+import static dev.weir.gateway.health.TroubleFigureFormatter.duration;
+import static dev.weir.gateway.health.TroubleFigureFormatter.list;
+import static dev.weir.gateway.health.TroubleFigureFormatter.named;
+import static dev.weir.gateway.health.TroubleFigureFormatter.percent;
+import static dev.weir.gateway.health.TroubleFigureFormatter.whole;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
@@ -58,7 +58,7 @@ public final class TroubleDetector {
   }
 
   private List<Trouble> all() {
-    BrokerLiveness kafka = evidence.kafka();
+    KafkaHealthReport kafka = evidence.kafka();
     ofBrokers(kafka).ifPresent(troubles::add);
     checkInputTopic(kafka.input());
     boolean kafkaWorks = !kafka.unreachable() && nowMs - kafka.lastStuckMs() > RECOVERY_MS;
@@ -99,7 +99,7 @@ public final class TroubleDetector {
   }
 
   /** What is wrong with the brokers, which can be known when nothing else can. */
-  public static Optional<Trouble> ofBrokers(BrokerLiveness kafka) {
+  public static Optional<Trouble> ofBrokers(KafkaHealthReport kafka) {
     if (kafka.unreachable()) {
       return Optional.of(
           new Trouble(
@@ -110,11 +110,11 @@ public final class TroubleDetector {
               "No broker answers, so nothing is known about Weir's nodes or results.",
               "Check the brokers, and the network between them and this machine."));
     }
-    List<BrokerLiveness.Broker> down = kafka.down();
+    List<KafkaHealthReport.Broker> down = kafka.down();
     if (down.isEmpty() && kafka.stuck().isEmpty()) {
       return Optional.empty();
     }
-    List<Integer> ids = down.stream().map(BrokerLiveness.Broker::id).toList();
+    List<Integer> ids = down.stream().map(KafkaHealthReport.Broker::id).toList();
     String what =
         down.isEmpty()
             ? "Kafka's replicas are not in sync"
@@ -148,7 +148,7 @@ public final class TroubleDetector {
             advice));
   }
 
-  private static String whereAndWhen(BrokerLiveness.Broker broker) {
+  private static String whereAndWhen(KafkaHealthReport.Broker broker) {
     if (broker.address().isEmpty()) {
       return "";
     }
@@ -159,13 +159,13 @@ public final class TroubleDetector {
   /** The start of a command for one of Kafka's tools. */
   private String command(String tool) {
     return evidence.kafka().brokers().stream()
-        .filter(BrokerLiveness.Broker::up)
+        .filter(KafkaHealthReport.Broker::up)
         .findFirst()
         .map(broker -> tool + " --bootstrap-server " + broker.address())
         .orElse(tool);
   }
 
-  private static Trouble recovering(BrokerLiveness kafka) {
+  private static Trouble recovering(KafkaHealthReport kafka) {
     return new Trouble(
         Cause.KAFKA,
         Severity.WARNING,
@@ -186,7 +186,7 @@ public final class TroubleDetector {
         "Wait if it has just started. Otherwise ask another gateway, and read this one's log.");
   }
 
-  private void checkInputTopic(BrokerLiveness.Input input) {
+  private void checkInputTopic(KafkaHealthReport.Input input) {
     if (!input.fault().isEmpty()) {
       add(
           Cause.KAFKA,
@@ -209,7 +209,7 @@ public final class TroubleDetector {
     }
   }
 
-  private void checkNoInput(BrokerLiveness.Input input) {
+  private void checkNoInput(KafkaHealthReport.Input input) {
     long lastMs = input.lastEventMs();
     if (lastMs == 0 || nowMs - lastMs < NO_INPUT_MS) {
       return;
@@ -264,7 +264,7 @@ public final class TroubleDetector {
         .orElse("");
   }
 
-  private void checkOverload(BrokerLiveness.Input input) {
+  private void checkOverload(KafkaHealthReport.Input input) {
     List<ClusterState.Member> live = evidence.nodes().stream().filter(n -> !n.silent()).toList();
     double rate = live.stream().mapToDouble(node -> node.status().eventsPerSecond()).sum();
     double read =

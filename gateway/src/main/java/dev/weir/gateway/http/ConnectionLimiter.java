@@ -27,13 +27,13 @@ final class ConnectionLimiter implements Connection.Listener {
    * Connections without a token, by address. The oldest is closed first, so that a new client has
    * time to send its request.
    */
-  private final FairSharePool<Connection> anonymous;
+  private final FairShareResourceLimiter<Connection> anonymous;
 
   /** By caller, least recently used first. */
-  private final FairSharePool<Connection> identified;
+  private final FairShareResourceLimiter<Connection> identified;
 
   /** By caller and by the memory behind an answer that the client has not taken yet. */
-  private final FairSharePool<Connection> unsent;
+  private final FairShareResourceLimiter<Connection> unsent;
 
   ConnectionLimiter(MeterRegistry meters) {
     // Leaves file descriptors for Kafka's clients, which anonymous connections must not use up.
@@ -42,12 +42,12 @@ final class ConnectionLimiter implements Connection.Listener {
             ? unix.getMaxFileDescriptorCount()
             : Long.MAX_VALUE;
     anonymous =
-        new FairSharePool<>(
+        new FairShareResourceLimiter<>(
             Math.min(MOST_ANONYMOUS, descriptors / 4), evictor(meters, "anonymous"));
     identified =
-        new FairSharePool<>(
+        new FairShareResourceLimiter<>(
             Math.min(MOST_IDENTIFIED, descriptors / 4), evictor(meters, "identified"));
-    unsent = new FairSharePool<>(MOST_UNSENT_BYTES, evictor(meters, "unsent"));
+    unsent = new FairShareResourceLimiter<>(MOST_UNSENT_BYTES, evictor(meters, "unsent"));
     Gauge.builder("weir.gateway.connections", () -> anonymous.size() + identified.size())
         .description("Open connections, apart from streams")
         .register(meters);
@@ -110,7 +110,7 @@ final class ConnectionLimiter implements Connection.Listener {
   }
 
   private static void hold(
-      FairSharePool<Connection> pool, Object owner, Connection connection, long weight) {
+      FairShareResourceLimiter<Connection> pool, Object owner, Connection connection, long weight) {
     pool.add(owner, connection, weight);
     if (!connection.getEndPoint().isOpen()) {
       pool.remove(connection); // Its closing may have been reported already.

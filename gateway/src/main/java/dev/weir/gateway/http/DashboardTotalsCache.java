@@ -43,7 +43,8 @@ final class DashboardTotalsCache {
   private final ResultStore store;
   private final FairRequestExecutor workers;
   private final Map<Key, Start> byKey = new HashMap<>();
-  private final FairSharePool<Key> keys = new FairSharePool<>(MOST_STARTS, byKey::remove);
+  private final FairShareResourceLimiter<Key> keys =
+      new FairShareResourceLimiter<>(MOST_STARTS, byKey::remove);
 
   DashboardTotalsCache(ResultStore store, FairRequestExecutor workers) {
     this.store = store;
@@ -54,7 +55,8 @@ final class DashboardTotalsCache {
    * The summary of a view up to at least a window's end. The future never fails, but its value may
    * be a refusal.
    */
-  synchronized CompletableFuture<DashboardPeriodTotals> upTo(DashboardSelection view, long toMs) {
+  synchronized CompletableFuture<DashboardSummaryRenderer> upTo(
+      DashboardSelection view, long toMs) {
     return startOf(view, toMs)
         .map(start -> start.upTo(toMs, view))
         .orElseGet(() -> CompletableFuture.completedFuture(tooMany()));
@@ -91,8 +93,8 @@ final class DashboardTotalsCache {
         .removeIf(start -> start.wantedAtMs < nowMs - 3 * start.slideMs && keys.remove(start.key));
   }
 
-  private static DashboardPeriodTotals tooMany() {
-    return DashboardPeriodTotals.refusing(
+  private static DashboardSummaryRenderer tooMany() {
+    return DashboardSummaryRenderer.refusing(
         ApiError.tooMany("This gateway follows too many different periods. Try another."));
   }
 
@@ -106,7 +108,7 @@ final class DashboardTotalsCache {
     final Map<RequestedWindowRange.Asked, DashboardSelection> views = new HashMap<>();
     long wantedToMs;
     long wantedAtMs = System.currentTimeMillis();
-    CompletableFuture<DashboardPeriodTotals> wanted;
+    CompletableFuture<DashboardSummaryRenderer> wanted;
 
     // Guarded by this.
     private TotalsAccumulator running;
@@ -121,11 +123,11 @@ final class DashboardTotalsCache {
       this.slideMs = store.schedule(query).slideMs();
     }
 
-    CompletableFuture<DashboardPeriodTotals> upTo(long toMs, DashboardSelection view) {
+    CompletableFuture<DashboardSummaryRenderer> upTo(long toMs, DashboardSelection view) {
       views.putIfAbsent(view.period(), view);
       if (toMs > wantedToMs) {
         wantedAtMs = System.currentTimeMillis();
-        var summary = new CompletableFuture<DashboardPeriodTotals>();
+        var summary = new CompletableFuture<DashboardSummaryRenderer>();
         wantedToMs = toMs;
         wanted = summary;
         // The work is queued as a caller of its own, since the first tab to ask may have a long
@@ -136,7 +138,7 @@ final class DashboardTotalsCache {
       return wanted;
     }
 
-    private synchronized DashboardPeriodTotals summarize(long toMs) {
+    private synchronized DashboardSummaryRenderer summarize(long toMs) {
       try {
         if (running == null) {
           running = addUp(toMs);
@@ -147,10 +149,10 @@ final class DashboardTotalsCache {
         runningToMs = Math.max(runningToMs, toMs);
         refreshLater();
         RequestedWindowRange range = new RequestedWindowRange(key.fromMs, runningToMs, key.clipped);
-        return DashboardPeriodTotals.of(store, query, range, running, audit);
+        return DashboardSummaryRenderer.of(store, query, range, running, audit);
       } catch (RuntimeException failure) {
         running = null;
-        return DashboardPeriodTotals.refusing(explain(failure));
+        return DashboardSummaryRenderer.refusing(explain(failure));
       }
     }
 

@@ -40,7 +40,7 @@ final class FairRequestExecutor implements AutoCloseable {
   private final Map<Object, Caller> callers = new HashMap<>();
   private final Deque<Caller> turns = new ArrayDeque<>();
   private final List<Task> overflow = new ArrayList<>();
-  private final FairSharePool<Task> queued;
+  private final FairShareResourceLimiter<Task> queued;
   private final String name;
   private final int threads;
   private boolean closed;
@@ -53,7 +53,7 @@ final class FairRequestExecutor implements AutoCloseable {
   FairRequestExecutor(String name, int threads, int mostQueued) {
     this.name = name;
     this.threads = threads;
-    queued = new FairSharePool<>(mostQueued, overflow::add);
+    queued = new FairShareResourceLimiter<>(mostQueued, overflow::add);
   }
 
   void start() {

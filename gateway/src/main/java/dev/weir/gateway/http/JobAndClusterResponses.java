@@ -8,12 +8,12 @@ import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.NodeNote;
 import dev.weir.gateway.auth.AccessRights;
-import dev.weir.gateway.health.BrokerLiveness;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
-import dev.weir.gateway.health.DistinctMessageLog;
 import dev.weir.gateway.health.HealthEvidence;
 import dev.weir.gateway.health.JobHealth;
+import dev.weir.gateway.health.KafkaHealthReport;
+import dev.weir.gateway.health.RecentMessagesByKind;
 import dev.weir.gateway.health.RecentWindowCloses;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.WindowHealth;
@@ -70,13 +70,13 @@ final class JobAndClusterResponses {
       boolean auditAlarm,
       List<Trouble> troubles,
       List<ClusterState.Member> nodes,
-      List<BrokerLiveness.Broker> brokers,
+      List<KafkaHealthReport.Broker> brokers,
       List<ClusterState.Sample> timeline,
       List<WindowHealth> windows,
       RecentWindowCloses.Close close,
       JobHealth.Backlog recounts,
-      List<DistinctMessageLog.Entry<NodeNote>> errors,
-      List<DistinctMessageLog.Entry<DeadLetter>> deadLetters) {}
+      List<RecentMessagesByKind.Entry<NodeNote>> errors,
+      List<RecentMessagesByKind.Entry<DeadLetter>> deadLetters) {}
 
   static JobView job(
       ResultStore store, AccessRights access, boolean demo, Optional<Currency> currency) {

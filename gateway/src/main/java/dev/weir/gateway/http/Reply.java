@@ -7,7 +7,7 @@ import org.eclipse.jetty.http.HttpHeader;
 /** An answer, ready to be sent without blocking. */
 interface Reply {
 
-  void send(MeteredResponseSender channel);
+  void send(FairShareResponseSender channel);
 
   static Reply of(String contentType, byte[] content) {
     return channel -> {

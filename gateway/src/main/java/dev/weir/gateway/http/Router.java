@@ -128,8 +128,8 @@ public final class Router extends Handler.Abstract {
     response.getHeaders().add(ALWAYS);
     String path = request.getHttpURI().getDecodedPath();
     Object address = ConnectionLimiter.addressOf(ConnectionLimiter.of(request));
-    MeteredResponseSender channel =
-        new MeteredResponseSender(response, done, address, connections, workers);
+    FairShareResponseSender channel =
+        new FairShareResponseSender(response, done, address, connections, workers);
     if (path.startsWith("/api/")) {
       inTurn(channel, () -> admitOnceKeyIsKnown(path, request));
       return true;
@@ -252,13 +252,13 @@ public final class Router extends Handler.Abstract {
     }
   }
 
-  private void inTurn(MeteredResponseSender channel, Supplier<Reply> reply) {
+  private void inTurn(FairShareResponseSender channel, Supplier<Reply> reply) {
     channel.later(
         () -> send(reply, channel),
         () -> refuse(ApiError.tooMany("You have too many requests waiting. Send fewer."), channel));
   }
 
-  private void send(Supplier<Reply> reply, MeteredResponseSender channel) {
+  private void send(Supplier<Reply> reply, FairShareResponseSender channel) {
     try {
       if (channel.response().getRequest().getLength() > 0) {
         throw new ApiError(413, "too_large", "No request here takes a body. Leave it out.");
@@ -271,7 +271,7 @@ public final class Router extends Handler.Abstract {
     }
   }
 
-  private void refuse(ApiError problem, MeteredResponseSender channel) {
+  private void refuse(ApiError problem, FairShareResponseSender channel) {
     Counter.builder("weir.gateway.refusals")
         .description("Requests that were answered with an error")
         .tag("status", Integer.toString(problem.status()))

@@ -21,7 +21,7 @@ final class SseStreams implements AutoCloseable {
   private final DashboardTotalsCache summaries;
   private final long patienceMs;
   private final Counter dropped;
-  private final FairSharePool<SseSubscriber> open;
+  private final FairShareResourceLimiter<SseSubscriber> open;
   private final List<SseThread> streamThreads;
 
   SseStreams(
@@ -36,7 +36,7 @@ final class SseStreams implements AutoCloseable {
             .register(meters);
     Counter evictions = ConnectionLimiter.evictions(meters, "streams");
     open =
-        new FairSharePool<>(
+        new FairShareResourceLimiter<>(
             MOST_SUBSCRIBERS,
             subscriber -> {
               evictions.increment();
@@ -49,12 +49,12 @@ final class SseStreams implements AutoCloseable {
   }
 
   /** Begins after the request's Last-Event-ID or, without one, with the latest window. */
-  void subscribe(AuthorizedGroupFilter selection, MeteredResponseSender channel) {
+  void subscribe(AuthorizedGroupFilter selection, FairShareResponseSender channel) {
     subscribe(selection, Optional.empty(), channel);
   }
 
   /** The same, with summaries if the query has totals. */
-  void subscribe(DashboardSelection view, MeteredResponseSender channel) {
+  void subscribe(DashboardSelection view, FairShareResponseSender channel) {
     boolean totalled =
         !new TotalsRules(source.store().jobOf(view.covered().query()), view.covered().query())
             .measures()
@@ -66,7 +66,7 @@ final class SseStreams implements AutoCloseable {
   private void subscribe(
       AuthorizedGroupFilter selection,
       Optional<SseSubscriber.Dashboard> dashboard,
-      MeteredResponseSender channel) {
+      FairShareResponseSender channel) {
     ResultStore store = source.store();
     String lastId = channel.response().getRequest().getHeaders().get("Last-Event-ID");
     ResultStore.Head head;

@@ -24,7 +24,7 @@ final class SseSubscriber {
 
   private final ResultStore store;
   private final AuthorizedGroupFilter selection;
-  private final MeteredResponseSender channel;
+  private final FairShareResponseSender channel;
   private final SseThread streamThread;
   private final Callback afterWrite;
   private final int jobVersionAtStart;
@@ -35,7 +35,7 @@ final class SseSubscriber {
   private long summarizedToMs;
 
   /** A summary that has yet to be sent, if there is one. A newer one replaces it. */
-  private DashboardPeriodTotals summary;
+  private DashboardSummaryRenderer summary;
 
   /** The unsent rest of the current event, if any. */
   private ChunkedBody rest;
@@ -48,7 +48,7 @@ final class SseSubscriber {
   SseSubscriber(
       ResultStore store,
       AuthorizedGroupFilter selection,
-      MeteredResponseSender channel,
+      FairShareResponseSender channel,
       SseThread streamThread,
       Optional<Dashboard> dashboard) {
     this.dashboard = dashboard;
@@ -156,7 +156,7 @@ final class SseSubscriber {
     }
     summarizedToMs = toMs;
     summary = null;
-    Consumer<DashboardPeriodTotals> take =
+    Consumer<DashboardSummaryRenderer> take =
         ready -> {
           if (toMs == summarizedToMs) {
             summary = ready;

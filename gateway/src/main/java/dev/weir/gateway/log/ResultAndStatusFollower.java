@@ -104,7 +104,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
 
   void start() {
     store.expectRecounts(true);
-    store.readOldRowsFrom(new KafkaRowArchive(kafka, store.shards(), readers));
+    store.readOldRowsFrom(new KafkaEvictedRowReader(kafka, store.shards(), readers));
     following.start();
   }
 

@@ -32,7 +32,7 @@ public final class ResultStore {
   private final long budgetBytes;
   private final RepeatedTotalsCache early = new RepeatedTotalsCache();
   private final RecountRate recountRate = new RecountRate();
-  private final QueryCatalog catalog;
+  private final QueryHistoryCatalog catalog;
   private final StoreLoadProgress progress;
   private RowCache cache;
   private long version;
@@ -40,7 +40,7 @@ public final class ResultStore {
 
   /** For the first version of a job. */
   public ResultStore(Job job, int shards, long firstWindowMs, long budgetBytes) {
-    catalog = new QueryCatalog(job, shards, firstWindowMs);
+    catalog = new QueryHistoryCatalog(job, shards, firstWindowMs);
     progress = new StoreLoadProgress(shards);
     this.shards = shards;
     this.firstWindowMs = firstWindowMs;
@@ -156,7 +156,7 @@ public final class ResultStore {
   }
 
   /** Lets totals and recounts use rows that are no longer in memory. */
-  public synchronized void readOldRowsFrom(RowArchive archive) {
+  public synchronized void readOldRowsFrom(EvictedRowReader archive) {
     cache.readFrom(archive);
   }
 

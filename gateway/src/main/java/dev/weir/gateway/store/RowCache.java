@@ -11,7 +11,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The rows of recounts, and of old results that the edge of a total needs. What is absent is read
- * from the {@link RowArchive} by whoever needs it, one read at a time. Thread safe.
+ * from the {@link EvictedRowReader} by whoever needs it, one read at a time. Thread safe.
  */
 final class RowCache {
 
@@ -22,7 +22,7 @@ final class RowCache {
   private final Map<ResultLocation, ShardResult> leastRecentFirst =
       new LinkedHashMap<>(16, 0.75f, true);
   private final Lock reading = new ReentrantLock(true);
-  private volatile RowArchive archive = RowArchive.NONE;
+  private volatile EvictedRowReader archive = EvictedRowReader.NONE;
   private long bytes;
 
   /**
@@ -36,7 +36,7 @@ final class RowCache {
     this.mostAtOnce = mostAtOnce;
   }
 
-  void readFrom(RowArchive source) {
+  void readFrom(EvictedRowReader source) {
     archive = source;
   }
 
@@ -60,7 +60,7 @@ final class RowCache {
     if (absent(wanted).isEmpty()) {
       return wanted.stream().map(leastRecentFirst::get).toList();
     }
-    if (archive == RowArchive.NONE || wanted.size() > mostAtOnce) {
+    if (archive == EvictedRowReader.NONE || wanted.size() > mostAtOnce) {
       throw tooMuch();
     }
     throw new UnanswerableException(

@@ -52,7 +52,7 @@ public final class TotalsRules {
   }
 
   TotalsRules(Job job, Query query, int jobVersion) {
-    key = QueryCatalog.key(query.name(), jobVersion);
+    key = QueryHistoryCatalog.key(query.name(), jobVersion);
     this.query = query;
     schedule = ResultSchedule.of(job, query);
     columns = query.columns();

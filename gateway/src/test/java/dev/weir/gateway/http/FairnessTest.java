@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class FairnessTest {
 
   private final List<String> evicted = new ArrayList<>();
-  private final FairSharePool<String> pool = new FairSharePool<>(4, evicted::add);
+  private final FairShareResourceLimiter<String> pool =
+      new FairShareResourceLimiter<>(4, evicted::add);
 
   @Test
   void aFullPoolEvictsTheLeastRecentItemOfWhoeverHoldsTheMost() {

@@ -3,7 +3,7 @@ package dev.weir.lab.bench;
 import dev.weir.lab.firehose.WindowReport;
 import dev.weir.lab.firehose.WindowReportSummary;
 import dev.weir.tools.verify.audit.AuditReport;
-import dev.weir.tools.verify.audit.ContractBreach;
+import dev.weir.tools.verify.audit.ContractBreachKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -33,7 +33,7 @@ record AuditedResults(List<Window> windows, List<String> violations) {
       double medianArm,
       ContenderMeasurement.Bounds bounds) {}
 
-  static AuditedResults of(AuditReport report, Set<ContractBreach> excused) {
+  static AuditedResults of(AuditReport report, Set<ContractBreachKind> excused) {
     return new AuditedResults(
         report.windows().stream().map(AuditedResults::window).toList(),
         report.violations().stream()

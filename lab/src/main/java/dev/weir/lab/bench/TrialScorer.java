@@ -10,7 +10,7 @@ import dev.weir.tools.common.WorkShare;
 import dev.weir.tools.traffic.ExampleJob;
 import dev.weir.tools.verify.Verifier;
 import dev.weir.tools.verify.audit.Audit;
-import dev.weir.tools.verify.audit.ContractBreach;
+import dev.weir.tools.verify.audit.ContractBreachKind;
 import dev.weir.tools.verify.truth.InputCensus;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -50,10 +50,10 @@ final class TrialScorer {
   }
 
   /** Flink's SQL for the other examples counts no events, so only its answers are checked. */
-  private Set<ContractBreach> excused(ContenderProcesses processes) {
+  private Set<ContractBreachKind> excused(ContenderProcesses processes) {
     boolean countsNone =
         processes.contender().engine().isFlink() && workload.example() != ExampleJob.PACING;
-    return countsNone ? Set.of(ContractBreach.EVENT_COUNT) : Set.of();
+    return countsNone ? Set.of(ContractBreachKind.EVENT_COUNT) : Set.of();
   }
 
   /** Each is audited before its {@code rerun}, which may delete its results. */

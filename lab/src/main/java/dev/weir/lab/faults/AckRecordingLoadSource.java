@@ -38,7 +38,7 @@ import picocli.CommandLine;
  * acknowledgements alone: it never reads the log, which an operator is about to damage. For any
  * thread.
  */
-final class AckRecordingLoadSource implements LoadSource {
+final class AckRecordingLoadSource implements LoadSourceWithTruth {
 
   /** A stamp that no broker here can give, which tells the producer's stamps from theirs. */
   static final long USUAL_SKEW_MS = -800;

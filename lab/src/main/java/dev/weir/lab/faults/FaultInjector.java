@@ -1,7 +1,7 @@
 package dev.weir.lab.faults;
 
 import dev.weir.lab.faults.FaultSequence.Step;
-import dev.weir.lab.faults.model.Fault;
+import dev.weir.lab.faults.model.FaultKind;
 import dev.weir.lab.faults.rig.CurrentRoles;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.NetworkLink;
@@ -119,7 +119,7 @@ final class FaultInjector {
     return restart(victim, kill(victim) + ", " + some(victim.restoreDisk(), "newer files lost"), 0);
   }
 
-  private List<String> matches(Fault fault, FaultableHost victim, Random dice) {
+  private List<String> matches(FaultKind fault, FaultableHost victim, Random dice) {
     NetworkLink link = victim.link();
     return switch (fault) {
       case DEAF -> List.of(link.inward());

@@ -1,34 +1,34 @@
 package dev.weir.lab.faults;
 
-import static dev.weir.lab.faults.model.Fault.ALL_NODES_DOWN;
-import static dev.weir.lab.faults.model.Fault.BLACKOUT;
-import static dev.weir.lab.faults.model.Fault.CLOCK_AHEAD;
-import static dev.weir.lab.faults.model.Fault.CLOCK_BEHIND;
-import static dev.weir.lab.faults.model.Fault.CORRUPT_PARTIALS;
-import static dev.weir.lab.faults.model.Fault.CUT_OFF;
-import static dev.weir.lab.faults.model.Fault.DEAF;
-import static dev.weir.lab.faults.model.Fault.DELAY;
-import static dev.weir.lab.faults.model.Fault.EMPTY_DISK;
-import static dev.weir.lab.faults.model.Fault.FREEZE;
-import static dev.weir.lab.faults.model.Fault.FROZEN_HEIR;
-import static dev.weir.lab.faults.model.Fault.FULL_DISK;
-import static dev.weir.lab.faults.model.Fault.KILL;
-import static dev.weir.lab.faults.model.Fault.LOSS;
-import static dev.weir.lab.faults.model.Fault.MUTE;
-import static dev.weir.lab.faults.model.Fault.OLD_DISK;
-import static dev.weir.lab.faults.model.Fault.REPEATED_BATCH;
-import static dev.weir.lab.faults.model.Fault.REPEATED_PARTIALS;
-import static dev.weir.lab.faults.model.Fault.RETENTION;
-import static dev.weir.lab.faults.model.Fault.ROLLING_BROKERS;
-import static dev.weir.lab.faults.model.Fault.ROLLING_NODES;
-import static dev.weir.lab.faults.model.Fault.SCALE_OUT;
-import static dev.weir.lab.faults.model.Fault.SPLIT;
-import static dev.weir.lab.faults.model.Fault.STOP;
-import static dev.weir.lab.faults.model.Fault.TENTH_OF_NODES_DOWN;
+import static dev.weir.lab.faults.model.FaultKind.ALL_NODES_DOWN;
+import static dev.weir.lab.faults.model.FaultKind.BLACKOUT;
+import static dev.weir.lab.faults.model.FaultKind.CLOCK_AHEAD;
+import static dev.weir.lab.faults.model.FaultKind.CLOCK_BEHIND;
+import static dev.weir.lab.faults.model.FaultKind.CORRUPT_PARTIALS;
+import static dev.weir.lab.faults.model.FaultKind.CUT_OFF;
+import static dev.weir.lab.faults.model.FaultKind.DEAF;
+import static dev.weir.lab.faults.model.FaultKind.DELAY;
+import static dev.weir.lab.faults.model.FaultKind.EMPTY_DISK;
+import static dev.weir.lab.faults.model.FaultKind.FREEZE;
+import static dev.weir.lab.faults.model.FaultKind.FROZEN_HEIR;
+import static dev.weir.lab.faults.model.FaultKind.FULL_DISK;
+import static dev.weir.lab.faults.model.FaultKind.KILL;
+import static dev.weir.lab.faults.model.FaultKind.LOSS;
+import static dev.weir.lab.faults.model.FaultKind.MUTE;
+import static dev.weir.lab.faults.model.FaultKind.OLD_DISK;
+import static dev.weir.lab.faults.model.FaultKind.REPEATED_BATCH;
+import static dev.weir.lab.faults.model.FaultKind.REPEATED_PARTIALS;
+import static dev.weir.lab.faults.model.FaultKind.RETENTION;
+import static dev.weir.lab.faults.model.FaultKind.ROLLING_BROKERS;
+import static dev.weir.lab.faults.model.FaultKind.ROLLING_NODES;
+import static dev.weir.lab.faults.model.FaultKind.SCALE_OUT;
+import static dev.weir.lab.faults.model.FaultKind.SPLIT;
+import static dev.weir.lab.faults.model.FaultKind.STOP;
+import static dev.weir.lab.faults.model.FaultKind.TENTH_OF_NODES_DOWN;
 
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.lab.faults.judge.PerformanceGoal;
-import dev.weir.lab.faults.model.Fault;
+import dev.weir.lab.faults.model.FaultKind;
 import dev.weir.lab.faults.model.FaultTarget;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -117,7 +117,7 @@ enum FaultProfile {
       List.of(),
       FaultSequence.of(
           Targets.CLUSTER,
-          Stream.of(Fault.values()).filter(Fault::isOperators).toArray(Fault[]::new))),
+          Stream.of(FaultKind.values()).filter(FaultKind::isOperators).toArray(FaultKind[]::new))),
 
   /** As MIXED, but every window needs a recount and CPU is spare, so faults strike recounts. */
   RECOUNTS(Traffic.BRIEF_BURSTS, List.of(), Targets.overlapping()),

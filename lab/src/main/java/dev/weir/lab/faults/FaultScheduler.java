@@ -4,7 +4,7 @@ import static dev.weir.lab.faults.FaultSequence.WINDOW_MS;
 
 import dev.weir.lab.faults.FaultSequence.Step;
 import dev.weir.lab.faults.judge.InjectedFault;
-import dev.weir.lab.faults.model.Fault;
+import dev.weir.lab.faults.model.FaultKind;
 import dev.weir.lab.faults.model.FaultTarget;
 import dev.weir.lab.faults.rig.CurrentRoles;
 import dev.weir.lab.faults.rig.FaultableHost;
@@ -28,8 +28,8 @@ final class FaultScheduler {
 
   private static final int MOST_AIMS = 30;
 
-  private static final Set<Fault> RESTARTS =
-      Set.of(Fault.KILL, Fault.STOP, Fault.EMPTY_DISK, Fault.OLD_DISK);
+  private static final Set<FaultKind> RESTARTS =
+      Set.of(FaultKind.KILL, FaultKind.STOP, FaultKind.EMPTY_DISK, FaultKind.OLD_DISK);
 
   private final TestCluster cluster;
   private final CurrentRoles roles;
@@ -107,7 +107,7 @@ final class FaultScheduler {
     return step.fault().isOperators() ? operator.orElseThrow().act(step) : injector.onCluster(step);
   }
 
-  private List<FaultableHost> victimsOf(Fault fault) {
+  private List<FaultableHost> victimsOf(FaultKind fault) {
     return switch (fault) {
       case RETENTION, TENTH_OF_NODES_DOWN, ALL_NODES_DOWN -> cluster.nodes();
       case BLACKOUT -> Stream.concat(cluster.nodes().stream(), cluster.brokers().stream()).toList();

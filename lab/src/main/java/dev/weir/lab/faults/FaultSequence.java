@@ -1,6 +1,6 @@
 package dev.weir.lab.faults;
 
-import dev.weir.lab.faults.model.Fault;
+import dev.weir.lab.faults.model.FaultKind;
 import dev.weir.lab.faults.model.FaultTarget;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +20,7 @@ record FaultSequence(List<Card> cards, boolean aimsAtCloses) {
   static final long WINDOW_MS = 10_000;
 
   /** A fault and whom it is for. */
-  record Card(Fault fault, FaultTarget target) {}
+  record Card(FaultKind fault, FaultTarget target) {}
 
   /**
    * One planned fault.
@@ -28,10 +28,10 @@ record FaultSequence(List<Card> cards, boolean aimsAtCloses) {
    * @param phaseMs when it strikes, counted from a window's close; negative is before
    * @param dice the seed for its other choices
    */
-  record Step(Fault fault, FaultTarget target, long phaseMs, long holdMs, long dice) {}
+  record Step(FaultKind fault, FaultTarget target, long phaseMs, long holdMs, long dice) {}
 
   /** Every one of the faults for every one of the targets. */
-  static FaultSequence of(List<FaultTarget> targets, Fault... faults) {
+  static FaultSequence of(List<FaultTarget> targets, FaultKind... faults) {
     return new FaultSequence(
         Stream.of(faults).flatMap(f -> targets.stream().map(t -> new Card(f, t))).toList(), false);
   }
@@ -41,7 +41,7 @@ record FaultSequence(List<Card> cards, boolean aimsAtCloses) {
         Stream.concat(cards.stream(), other.cards.stream()).toList(), aimsAtCloses);
   }
 
-  FaultSequence only(Predicate<Fault> wanted) {
+  FaultSequence only(Predicate<FaultKind> wanted) {
     return new FaultSequence(
         cards.stream().filter(card -> wanted.test(card.fault())).toList(), aimsAtCloses);
   }
@@ -77,7 +77,7 @@ record FaultSequence(List<Card> cards, boolean aimsAtCloses) {
   }
 
   /** Even on a log scale, so that pauses near each timeout are as likely as long ones. */
-  private static long holdMs(Fault fault, Random random) {
+  private static long holdMs(FaultKind fault, Random random) {
     double ratio = (fault.longestHoldMs + 1.0) / (fault.shortestHoldMs + 1.0);
     return Math.round(fault.shortestHoldMs * Math.pow(ratio, random.nextDouble()));
   }

@@ -17,7 +17,7 @@ import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.Wait;
 import dev.weir.tools.generate.InputTopicSpec;
 import dev.weir.tools.verify.audit.AuditReport;
-import dev.weir.tools.verify.audit.ContractBreach;
+import dev.weir.tools.verify.audit.ContractBreachKind;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -111,11 +111,12 @@ final class FaultTrial implements AutoCloseable {
   /** With a producer that keeps the truth itself, the log is left to an operator. */
   private FaultRunObservations run(JobManifest manifest, Optional<AckRecordingLoadSource> recording)
       throws InterruptedException {
-    LoadSource load =
-        recording.isPresent() ? recording.get() : new GeneratorProcess(rig.kafka(), plan);
+    LoadSourceWithTruth load =
+        recording.isPresent() ? recording.get() : new GeneratorLoadSource(rig.kafka(), plan);
     ForgedRecordWriter forgeries = new ForgedRecordWriter(rig.kafka(), plan.job().topic(), topics);
     try (CurrentRoles roles = new CurrentRoles(rig, topics, manifest.shards());
-        ResultsClient client = new ResultsClient(rig.kafka(), plan.job(), manifest.shards())) {
+        ResultsTopicObserver client =
+            new ResultsTopicObserver(rig.kafka(), plan.job(), manifest.shards())) {
       RollingVerifier verifier =
           new RollingVerifier(rig.kafka(), plan.job(), manifest, client, load);
       FaultInjector injector = new FaultInjector(rig, roles, forgeries, verifier);
@@ -187,7 +188,7 @@ final class FaultTrial implements AutoCloseable {
       AuditReport report, ForgedRecordWriter forgeries) {
     long junk = (long) forgeries.junkIn(topics.results()) + forgeries.junkIn(topics.recounts());
     return report.violations().stream()
-        .filter(v -> v.breach() != ContractBreach.MALFORMED || v.count() != junk)
+        .filter(v -> v.breach() != ContractBreachKind.MALFORMED || v.count() != junk)
         .toList();
   }
 
@@ -262,7 +263,7 @@ final class FaultTrial implements AutoCloseable {
   }
 
   private List<WindowOutcome> windows(
-      long[] owed, AuditReport report, ResultsClient client, RollingVerifier verifier) {
+      long[] owed, AuditReport report, ResultsTopicObserver client, RollingVerifier verifier) {
     Map<Long, AuditReport.Window> verified =
         report.windows().stream()
             .collect(

@@ -3,11 +3,11 @@ package dev.weir.lab.faults;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.lab.faults.judge.FaultRunJudge;
 import dev.weir.lab.faults.judge.FaultRunObservations;
-import dev.weir.lab.faults.judge.Verdict;
-import dev.weir.lab.faults.model.Fault;
+import dev.weir.lab.faults.model.FaultKind;
 import dev.weir.lab.faults.rig.NetworkLink;
-import dev.weir.lab.faults.rig.NetworkNamespace;
+import dev.weir.lab.faults.rig.NetworkNamespaceRelauncher;
 import dev.weir.lab.faults.rig.SkewableHostClock;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.slowness.SlownessCommand;
@@ -59,7 +59,7 @@ public final class FaultsCommand implements Callable<Integer> {
       split = ",",
       paramLabel = "FAULT",
       description = "Leave out the profile's other faults.")
-  private Set<Fault> only = EnumSet.allOf(Fault.class);
+  private Set<FaultKind> only = EnumSet.allOf(FaultKind.class);
 
   @Option(
       names = "--scale",
@@ -131,7 +131,7 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Run nothing: judge the logbooks of earlier runs together.")
   private List<Path> logbookFiles = List.of();
 
-  @Option(names = NetworkNamespace.FLAG, hidden = true)
+  @Option(names = NetworkNamespaceRelauncher.FLAG, hidden = true)
   private boolean inNamespace;
 
   @Override
@@ -141,17 +141,18 @@ public final class FaultsCommand implements Callable<Integer> {
       runLogs.add(JsonRecords.read(Files.readAllBytes(file), FaultRunObservations.class));
     }
     if (runLogs.isEmpty()) {
-      if (!inNamespace && needs(Fault.Need.LINKS) && NetworkLink.isPossible()) {
-        return NetworkNamespace.runAgain(spec.commandLine().getParseResult().originalArgs());
+      if (!inNamespace && needs(FaultKind.Need.LINKS) && NetworkLink.isPossible()) {
+        return NetworkNamespaceRelauncher.runAgain(
+            spec.commandLine().getParseResult().originalArgs());
       }
       runLogs.add(run());
     }
-    Verdict verdict = new Verdict(runLogs);
+    FaultRunJudge verdict = new FaultRunJudge(runLogs);
     verdict.print(spec.commandLine().getOut());
     return verdict.passed() ? 0 : 1;
   }
 
-  private boolean needs(Fault.Need need) {
+  private boolean needs(FaultKind.Need need) {
     return profile.tracks().stream()
         .flatMap(track -> track.only(only::contains).cards().stream())
         .anyMatch(card -> card.fault().need == need);
@@ -180,14 +181,15 @@ public final class FaultsCommand implements Callable<Integer> {
       throw new SetupException(
           "Faults are aimed for a 10 s window and a 2 s deadline. Give a --job that has those.");
     }
-    boolean operated = needs(Fault.Need.OPERATOR);
-    boolean fakeClocks = (operated || needs(Fault.Need.CLOCKS)) && SkewableHostClock.isPossible();
+    boolean operated = needs(FaultKind.Need.OPERATOR);
+    boolean fakeClocks =
+        (operated || needs(FaultKind.Need.CLOCKS)) && SkewableHostClock.isPossible();
     if (operated && !fakeClocks) {
       say("Without libfaketime all clocks agree, so it cannot matter whose is read");
     }
-    Set<Fault> possible = EnumSet.copyOf(only);
-    skipUnless(inNamespace, Fault.Need.LINKS, possible);
-    skipUnless(fakeClocks, Fault.Need.CLOCKS, possible);
+    Set<FaultKind> possible = EnumSet.copyOf(only);
+    skipUnless(inNamespace, FaultKind.Need.LINKS, possible);
+    skipUnless(fakeClocks, FaultKind.Need.CLOCKS, possible);
     List<String> traffic = new ArrayList<>(profile.trafficOptions());
     traffic.addAll(List.of("--scenario", scenario));
     Path jobCopy = Files.writeString(folder.resolve("job.yaml"), jobText);
@@ -219,9 +221,10 @@ public final class FaultsCommand implements Callable<Integer> {
             operated ? KafkaOperatorFaults.BROKER_SETTINGS : Map.of()));
   }
 
-  private void skipUnless(boolean available, Fault.Need need, Set<Fault> faults) {
+  private void skipUnless(boolean available, FaultKind.Need need, Set<FaultKind> faults) {
     if (!available && needs(need)) {
-      Set<Fault> skipped = faults.stream().filter(f -> f.need == need).collect(Collectors.toSet());
+      Set<FaultKind> skipped =
+          faults.stream().filter(f -> f.need == need).collect(Collectors.toSet());
       say("Skipping " + EnumSet.copyOf(skipped) + ", which need " + need.what);
       faults.removeAll(skipped);
     }

@@ -59,7 +59,8 @@ final class GatewayClient {
     }
     for (Matcher event = EVENT.matcher(response); event.find(); ) {
       JsonNode window = parse(event.group(1));
-      long rowsHash = window.path("rows").valueStream().mapToLong(ResultsClient::hashOfRow).sum();
+      long rowsHash =
+          window.path("rows").valueStream().mapToLong(ResultsTopicObserver::hashOfRow).sum();
       streamed.add(
           new Streamed(
               window.path("window_start").asLong(), window.path("late").asBoolean(), rowsHash));
@@ -111,7 +112,8 @@ final class GatewayClient {
   }
 
   /** All that it was given, beside what the results topic and the input log really hold. */
-  GatewayResponses served(ResultsClient client, NavigableMap<Long, WindowTruth> truth, long toMs) {
+  GatewayResponses served(
+      ResultsTopicObserver client, NavigableMap<Long, WindowTruth> truth, long toMs) {
     List<GatewayResponses.Event> events = new ArrayList<>();
     for (Streamed event : streamed) {
       boolean sameRows = event.rowsHash() == client.rowsHash(query.name(), event.startMs());

@@ -86,7 +86,7 @@ final class GatewayTotalsCheck {
 
   private void check(JsonNode row, int measure, double sum) {
     String name = query.measures().get(measure).name();
-    PublishedBound bound = ResultsClient.bound(row.path("measures").path(name));
+    PublishedBound bound = ResultsTopicObserver.bound(row.path("measures").path(name));
     boolean misses = sum < bound.low() || sum > bound.high();
     if (bound.isExact()) {
       exact++;

@@ -57,7 +57,7 @@ final class KafkaOperatorFaults implements AutoCloseable {
   private final String input;
   private final TopicNames topics;
   private final AckRecordingLoadSource producer;
-  private final ResultsClient client;
+  private final ResultsTopicObserver client;
   private final RollingVerifier verifier;
   private final ForgedRecordWriter forgeries;
   private final TopicAdmin admin;
@@ -66,7 +66,7 @@ final class KafkaOperatorFaults implements AutoCloseable {
       TestCluster cluster,
       Job job,
       AckRecordingLoadSource producer,
-      ResultsClient client,
+      ResultsTopicObserver client,
       RollingVerifier verifier,
       ForgedRecordWriter forgeries) {
     this.cluster = cluster;

@@ -45,8 +45,8 @@ final class RollingVerifier {
   private final KafkaSettings kafka;
   private final Job job;
   private final JobManifest manifest;
-  private final ResultsClient client;
-  private final LoadSource load;
+  private final ResultsTopicObserver client;
+  private final LoadSourceWithTruth load;
   private final NavigableMap<Long, WindowTruth> truth = new TreeMap<>();
   private final Map<Long, WindowReplayOutcome> replays = new HashMap<>();
 
@@ -61,7 +61,11 @@ final class RollingVerifier {
   private volatile long deletedByFaultBeforeMs;
 
   RollingVerifier(
-      KafkaSettings kafka, Job job, JobManifest manifest, ResultsClient client, LoadSource load) {
+      KafkaSettings kafka,
+      Job job,
+      JobManifest manifest,
+      ResultsTopicObserver client,
+      LoadSourceWithTruth load) {
     this.kafka = kafka;
     this.job = job;
     this.manifest = manifest;

@@ -17,11 +17,11 @@ final class StartupAnswerProbe {
       Pattern.compile("\\AHTTP/1.. 200 .*?\"window_end\":(\\d+)", Pattern.DOTALL);
 
   private final TestCluster cluster;
-  private final ResultsClient client;
+  private final ResultsTopicObserver client;
   private final String path;
   private final List<FirstAnswer> answers = new CopyOnWriteArrayList<>();
 
-  StartupAnswerProbe(TestCluster cluster, ResultsClient client, Job job) {
+  StartupAnswerProbe(TestCluster cluster, ResultsTopicObserver client, Job job) {
     this.cluster = cluster;
     this.client = client;
     path = "/api/queries/" + job.queries().get(0).name() + "/latest";

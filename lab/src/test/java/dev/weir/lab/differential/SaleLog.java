@@ -9,7 +9,7 @@ import dev.weir.tools.verify.audit.ParsedResultRecord;
 import dev.weir.tools.verify.audit.ResultWithCommitTime;
 import dev.weir.tools.verify.audit.StrictResultParser;
 import dev.weir.tools.verify.truth.InputCensus;
-import dev.weir.tools.verify.truth.PartitionCensus;
+import dev.weir.tools.verify.truth.PartitionCensusBuilder;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,7 +61,7 @@ final class SaleLog {
    * What {@code weir verify} says of some results, and of a gateway's totals, if all were on time.
    */
   AuditReport verify(Job job, List<byte[]> records) {
-    PartitionCensus partition = new PartitionCensus(job, 0, SPAN, 0, List.of());
+    PartitionCensusBuilder partition = new PartitionCensusBuilder(job, 0, SPAN, 0, List.of());
     for (int offset = 0; offset < sales.size(); offset++) {
       RandomSale sale = sales.get(offset);
       partition.accept(offset, sale.arrivedMs(), sale.key(), sale.value());

@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.RawResultRecord;
-import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.nio.file.Files;
@@ -67,7 +67,7 @@ class RecountsIT {
               () ->
                   consumer.poll(Duration.ofMillis(200)).records(partials.get(0)).stream()
                       .filter(record -> Arrays.equals(record.key(), TopicNames.largestEventsKey()))
-                      .anyMatch(record -> LargestEvents.parse(record.value()).isPresent()));
+                      .anyMatch(record -> LargestEventsReport.parse(record.value()).isPresent()));
     }
   }
 

@@ -3,7 +3,7 @@ package dev.weir.lab.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.lab.faults.FaultSequence.Step;
-import dev.weir.lab.faults.model.Fault;
+import dev.weir.lab.faults.model.FaultKind;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -39,6 +39,6 @@ class FaultSequenceTest {
                 .flatMap(profile -> profile.tracks().stream())
                 .flatMap(track -> track.cards().stream())
                 .map(FaultSequence.Card::fault))
-        .contains(Fault.values());
+        .contains(FaultKind.values());
   }
 }

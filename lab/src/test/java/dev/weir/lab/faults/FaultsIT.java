@@ -7,7 +7,7 @@ import dev.weir.cli.local.InstallDirectory;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.faults.judge.FaultRunObservations;
 import dev.weir.lab.faults.judge.InjectedFault;
-import dev.weir.lab.faults.model.Fault;
+import dev.weir.lab.faults.model.FaultKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,7 +41,11 @@ class FaultsIT {
     assertThat(runLog.strikes())
         .extracting(InjectedFault::fault)
         .containsExactlyInAnyOrder(
-            Fault.KILL, Fault.KILL, Fault.FREEZE, Fault.REPEATED_PARTIALS, Fault.CORRUPT_PARTIALS);
+            FaultKind.KILL,
+            FaultKind.KILL,
+            FaultKind.FREEZE,
+            FaultKind.REPEATED_PARTIALS,
+            FaultKind.CORRUPT_PARTIALS);
     assertThat(runLog.windows()).anyMatch(w -> w.eventsDecoded() < w.events());
   }
 }

@@ -87,7 +87,7 @@ class GatewayTotalsCheckTest {
   }
 
   private static long hash(String row) {
-    return ResultsClient.hashOfRow(json(row));
+    return ResultsTopicObserver.hashOfRow(json(row));
   }
 
   private static JsonNode json(String text) {

@@ -33,7 +33,8 @@ final class CompiledExpression implements FieldFormula {
   private final int scale;
   private final Function1<Object, Object> code;
 
-  CompiledExpression(CalciteTranslator translator, RexNode node, List<Field> fields, int scale)
+  CompiledExpression(
+      CalciteExpressionParser translator, RexNode node, List<Field> fields, int scale)
       throws CompileException, ReflectiveOperationException {
     digest = node + ":" + node.getType().getFullTypeString();
     inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
@@ -41,7 +42,8 @@ final class CompiledExpression implements FieldFormula {
     code = load(source(translator, node, fields));
   }
 
-  private static String source(CalciteTranslator translator, RexNode node, List<Field> fields) {
+  private static String source(
+      CalciteExpressionParser translator, RexNode node, List<Field> fields) {
     RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
     program.addProject(node, "value");
     ParameterExpression row = Expressions.parameter(Object.class, "row");
@@ -50,7 +52,7 @@ final class CompiledExpression implements FieldFormula {
         RexToLixTranslator.translateProjects(
                 program.getProgram(false),
                 translator.types,
-                CalciteTranslator.DIALECT,
+                CalciteExpressionParser.DIALECT,
                 body,
                 null,
                 null,

@@ -36,7 +36,7 @@ public final class ScalarExpressionCompiler {
    * @throws ExpressionException if it is wrong or not supported
    */
   public static Field compile(String name, String sql, List<Field> fields, Condition needed) {
-    CalciteTranslator translator = new CalciteTranslator(fields);
+    CalciteExpressionParser translator = new CalciteExpressionParser(fields);
     try {
       RexNode node = translator.translate(sql);
       SqlTypeName type = node.getType().getSqlTypeName();

@@ -56,7 +56,7 @@ public final class NestedJsonReader implements FullEventReader {
 
   private final List<Field> fields;
   private final FieldReader[] readers;
-  private final IllegalValueLocation illegal = new IllegalValueLocation();
+  private final LastIllegalValue illegal = new LastIllegalValue();
   private final int[] valueStarts;
   private final Level top;
 

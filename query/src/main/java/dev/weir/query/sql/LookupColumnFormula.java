@@ -11,7 +11,7 @@ import java.util.Optional;
 /**
  * One column of the row that an event matches.
  *
- * @param rowField the field that a {@link LookupRowFormula} computes
+ * @param rowField the field that a {@link LookupJoinProbe} computes
  * @param values by row
  * @param outer whether events that match no row stay in the query, as in a LEFT JOIN
  */

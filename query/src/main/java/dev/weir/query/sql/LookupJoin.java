@@ -48,8 +48,8 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
     for (Expression part : ConditionTranslator.conjuncts(condition(join, table)).toList()) {
       unbound.addKeyPart(part, scope, columns, inputs);
     }
-    LookupRowFormula formula =
-        LookupRowFormula.index(table, columns, inputs, scope.schema().fields());
+    LookupJoinProbe formula =
+        LookupJoinProbe.index(table, columns, inputs, scope.schema().fields());
     List<String> key = columns.stream().map(table.columnNames()::get).sorted().toList();
     String name = "the row of " + table.name() + " by " + String.join(" and ", key);
     Field row = Field.integer(name, 0, table.rows().size()).asOptional();

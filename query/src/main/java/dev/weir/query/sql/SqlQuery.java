@@ -19,7 +19,8 @@ import net.sf.jsqlparser.statement.select.SelectItem;
 /**
  * What one query asks for. Anything that Weir would not honour is refused, never ignored.
  *
- * @param timeField for windows in event time, an {@link dev.weir.core.job.EventTimeSlot}'s field
+ * @param timeField for windows in event time, an {@link dev.weir.core.job.EventTimeSlotFormula}'s
+ *     field
  * @param measures those that {@code columns}, {@code having} and {@code top} read
  */
 public record SqlQuery(

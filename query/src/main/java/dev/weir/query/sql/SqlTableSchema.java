@@ -2,7 +2,7 @@ package dev.weir.query.sql;
 
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.EventTime;
-import dev.weir.core.job.EventTimeSlot;
+import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.WindowSpec;
@@ -82,7 +82,8 @@ public final class SqlTableSchema {
 
   /** Adds the field that places events in some windows by their own time. */
   public EventTime addSlot(int timeField, WindowSpec windows, long latenessMs, long earlinessMs) {
-    EventTimeSlot slot = new EventTimeSlot(timeField, windows, latenessMs, earlinessMs);
+    EventTimeSlotFormula slot =
+        new EventTimeSlotFormula(timeField, windows, latenessMs, earlinessMs);
     return slot.rule(add(slot.asField()));
   }
 

@@ -1,7 +1,7 @@
 package dev.weir.query.sql;
 
 import dev.weir.core.job.Condition;
-import dev.weir.core.job.EventTimeSlot;
+import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.WindowSpec;
 import java.util.ArrayList;
@@ -184,8 +184,8 @@ record WindowCall(WindowSpec windows, Expression time) {
   }
 
   /**
-   * The timestamp field that places events, or {@link EventTimeSlot#RECORD_TIME}. Empty if the
-   * log's clock does.
+   * The timestamp field that places events, or {@link EventTimeSlotFormula#RECORD_TIME}. Empty if
+   * the log's clock does.
    */
   Optional<Integer> timeField(FieldResolver scope, Condition where) {
     String name = time instanceof Column column ? column.getColumnName() : time.toString();
@@ -195,7 +195,7 @@ record WindowCall(WindowSpec windows, Expression time) {
         return Optional.empty();
       }
       if (RECORD_CLOCK.contains(clock)) {
-        return Optional.of(EventTimeSlot.RECORD_TIME);
+        return Optional.of(EventTimeSlotFormula.RECORD_TIME);
       }
       if (time instanceof Column) {
         throw notATime("is not declared under `fields`");

@@ -13,7 +13,7 @@ import dev.weir.tools.generate.AckedRange;
 import dev.weir.tools.verify.truth.AckOutcomeCounts;
 import dev.weir.tools.verify.truth.AckedEventsByWindow;
 import dev.weir.tools.verify.truth.InputCensus;
-import dev.weir.tools.verify.truth.PartitionCensus;
+import dev.weir.tools.verify.truth.PartitionCensusBuilder;
 import dev.weir.tools.verify.truth.RecordedCuts;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.time.Duration;
@@ -251,8 +251,8 @@ final class InputTopicReader {
       // The record before the span shows whether a run of producers' stamps reaches into it.
       long logStart = consumer.beginningOffsets(List.of(partition)).get(partition);
       long start = task.start() > logStart ? task.start() - 1 : task.start();
-      PartitionCensus census =
-          new PartitionCensus(job, partition.partition(), task.span(), start, task.acked());
+      PartitionCensusBuilder census =
+          new PartitionCensusBuilder(job, partition.partition(), task.span(), start, task.acked());
       if (start == task.start()) {
         seek(consumer, partition, start, census);
       } else {
@@ -280,7 +280,7 @@ final class InputTopicReader {
       KafkaConsumer<byte[], byte[]> consumer,
       TopicPartition partition,
       Optional<RecordedCuts> cuts,
-      PartitionCensus census) {
+      PartitionCensusBuilder census) {
     try {
       for (var record : consumer.poll(POLL)) {
         if (cuts.isPresent()) {
@@ -302,7 +302,7 @@ final class InputTopicReader {
       KafkaConsumer<byte[], byte[]> consumer,
       TopicPartition partition,
       long offset,
-      PartitionCensus census) {
+      PartitionCensusBuilder census) {
     long logStart = consumer.beginningOffsets(List.of(partition)).get(partition);
     if (logStart > 0 && logStart >= offset) {
       census.deletedBefore(logStart);

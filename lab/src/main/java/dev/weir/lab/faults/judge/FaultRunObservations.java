@@ -1,6 +1,6 @@
 package dev.weir.lab.faults.judge;
 
-import dev.weir.lab.faults.model.Fault;
+import dev.weir.lab.faults.model.FaultKind;
 import dev.weir.tools.traffic.BaseLoad;
 import dev.weir.tools.verify.audit.AuditReport;
 import dev.weir.tools.verify.truth.AckOutcomeCounts;
@@ -92,7 +92,8 @@ public record FaultRunObservations(
     return strikes.stream()
         .filter(
             injected ->
-                injected.fault() == Fault.CLOCK_AHEAD || injected.fault() == Fault.CLOCK_BEHIND)
+                injected.fault() == FaultKind.CLOCK_AHEAD
+                    || injected.fault() == FaultKind.CLOCK_BEHIND)
         .anyMatch(injected -> injected.victim().startsWith("broker"));
   }
 

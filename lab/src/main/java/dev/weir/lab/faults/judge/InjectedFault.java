@@ -1,6 +1,6 @@
 package dev.weir.lab.faults.judge;
 
-import dev.weir.lab.faults.model.Fault;
+import dev.weir.lab.faults.model.FaultKind;
 import dev.weir.lab.faults.model.FaultTarget;
 import java.util.Locale;
 
@@ -12,7 +12,7 @@ import java.util.Locale;
  * @param evidence what shows that it fired, or why it did not
  */
 public record InjectedFault(
-    Fault fault,
+    FaultKind fault,
     FaultTarget target,
     String victim,
     long startMs,
@@ -31,9 +31,9 @@ public record InjectedFault(
 
   /** Whether it only writes records, and harms no host. */
   public boolean forges() {
-    return fault == Fault.REPEATED_PARTIALS
-        || fault == Fault.CORRUPT_PARTIALS
-        || fault == Fault.REPEATED_BATCH;
+    return fault == FaultKind.REPEATED_PARTIALS
+        || fault == FaultKind.CORRUPT_PARTIALS
+        || fault == FaultKind.REPEATED_BATCH;
   }
 
   public String toText() {

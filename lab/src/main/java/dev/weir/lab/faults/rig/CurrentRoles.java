@@ -3,7 +3,7 @@ package dev.weir.lab.faults.rig;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Collections.disjoint;
 
-import dev.weir.core.failover.LedgerClaim;
+import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.kafka.TopicNames;
@@ -58,7 +58,7 @@ public final class CurrentRoles implements AutoCloseable {
 
   private void hearLedger(ConsumerRecord<byte[], byte[]> record) {
     if (new String(record.key(), UTF_8).equals("publisher")) {
-      LedgerClaim.parse(record.value(), JobManifest.FORMAT)
+      LedgerClaimRecord.parse(record.value(), JobManifest.FORMAT)
           .ifPresent(claim -> publishers.put(record.partition(), hostOf(claim.node())));
     }
   }

@@ -3,7 +3,7 @@ package dev.weir.lab.faults.slowness;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.faults.rig.NetworkLink;
-import dev.weir.lab.faults.rig.NetworkNamespace;
+import dev.weir.lab.faults.rig.NetworkNamespaceRelauncher;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -77,7 +77,7 @@ public final class SlownessCommand implements Callable<Integer> {
           "Disturbances that must have fired. Default: 200 with --judge, else nine tenths of those asked for.")
   private Integer atLeast;
 
-  @Option(names = NetworkNamespace.FLAG, hidden = true)
+  @Option(names = NetworkNamespaceRelauncher.FLAG, hidden = true)
   private boolean inNamespace;
 
   private final List<DisturbanceEpisode> episodes = new ArrayList<>();
@@ -93,7 +93,8 @@ public final class SlownessCommand implements Callable<Integer> {
       if (!NetworkLink.canShape()) {
         throw new SetupException("This needs Linux, root, and iproute2's ip and tc on the PATH.");
       }
-      return NetworkNamespace.runAgain(spec.root().commandLine().getParseResult().originalArgs());
+      return NetworkNamespaceRelauncher.runAgain(
+          spec.root().commandLine().getParseResult().originalArgs());
     } else if (runs.isEmpty()) {
       runs.add(run());
     }

@@ -26,8 +26,8 @@ final class SimulatedNode {
   private final SimulatedNodeSpec machine;
   private final long startedMs;
   private final Link link;
-  private final SimulatedProducer producer = new SimulatedProducer(this);
-  private final SimulatedProducer controlProducer = new SimulatedProducer(this);
+  private final SimulatedNodeProducer producer = new SimulatedNodeProducer(this);
+  private final SimulatedNodeProducer controlProducer = new SimulatedNodeProducer(this);
   private final SimulatedWindowOffsetLookups edgeLookups;
   private final SimulatedReaderThread readerThread;
   private final PartitionHandover membership;
@@ -187,12 +187,12 @@ final class SimulatedNode {
     return link;
   }
 
-  SimulatedProducer producer() {
+  SimulatedNodeProducer producer() {
     return producer;
   }
 
   /** For heartbeats and reports, which must not wait behind partials. */
-  SimulatedProducer controlProducer() {
+  SimulatedNodeProducer controlProducer() {
     return controlProducer;
   }
 

@@ -28,7 +28,7 @@ public final class CoverageStudy extends Study {
 
   /** One more trial, of one way of shedding at one confidence. */
   private record Repeat(
-      CoverageTraffic subject, SheddingStages shedding, int confidence, int number) {}
+      CoverageTraffic subject, SheddingScenario shedding, int confidence, int number) {}
 
   private static final Comparator<Slice> BY_COVERAGE = Comparator.comparingDouble(Slice::covered);
 
@@ -42,7 +42,7 @@ public final class CoverageStudy extends Study {
   private List<Scenario> scenarios;
 
   @Option(names = "--stages", split = ",", description = "Default: ${COMPLETION-CANDIDATES}.")
-  private List<SheddingStages> sheddings = List.of(SheddingStages.values());
+  private List<SheddingScenario> sheddings = List.of(SheddingScenario.values());
 
   @Option(names = "--confidence", split = ",", description = "Default: 90, 95 and 99.")
   private List<Integer> confidences = List.of(90, 95, 99);
@@ -98,7 +98,7 @@ public final class CoverageStudy extends Study {
   }
 
   private Stream<Repeat> repeatsFor(Slice slice, List<CoverageTrial> trials) {
-    record Source(CoverageTraffic subject, SheddingStages shedding, long answers) {}
+    record Source(CoverageTraffic subject, SheddingScenario shedding, long answers) {}
     List<Source> sources = new ArrayList<>();
     for (CoverageTrial trial : trials) {
       trial
@@ -189,7 +189,7 @@ public final class CoverageStudy extends Study {
                 "in the worst scenario",
                 "standard errors",
                 "where"));
-    for (SheddingStages shedding : sheddings) {
+    for (SheddingScenario shedding : sheddings) {
       CumulativeError all = new CumulativeError();
       trials.forEach(trial -> all.add(trial.drifts().get(shedding)));
       demandNoise(all, "all scenarios together, " + shedding);

@@ -39,13 +39,15 @@ final class CoverageTrial {
   private static final double TOLERANCE = 1e-12;
 
   private record Way(
-      SheddingStages shedding, int confidence, SamplingPipeline pipeline, long budgetSeed) {}
+      SheddingScenario shedding, int confidence, SamplingPipeline pipeline, long budgetSeed) {}
 
   private final CoverageTraffic subject;
   private final PackedBatchGenerator producers;
   private final List<Way> ways = new ArrayList<>();
-  private final Map<SheddingStages, CoverageSlices> slices = new EnumMap<>(SheddingStages.class);
-  private final Map<SheddingStages, CumulativeError> drifts = new EnumMap<>(SheddingStages.class);
+  private final Map<SheddingScenario, CoverageSlices> slices =
+      new EnumMap<>(SheddingScenario.class);
+  private final Map<SheddingScenario, CumulativeError> drifts =
+      new EnumMap<>(SheddingScenario.class);
 
   /** Events that overflow a table widen bounds and are in no estimate, so totals are low. */
   private final boolean overflows;
@@ -54,7 +56,7 @@ final class CoverageTrial {
 
   CoverageTrial(
       CoverageTraffic subject,
-      List<SheddingStages> sheddings,
+      List<SheddingScenario> sheddings,
       List<Integer> confidences,
       long seed) {
     this.subject = subject;
@@ -64,7 +66,7 @@ final class CoverageTrial {
     BaseLoad load = subject.mild() ? LOAD.withPartitions(MANY_PARTITIONS) : LOAD;
     Traffic traffic = new Traffic(load, bursts(scenarios), scenarios, random.nextLong());
     producers = new PackedBatchGenerator(traffic, subject.tweak());
-    for (SheddingStages shedding : sheddings) {
+    for (SheddingScenario shedding : sheddings) {
       drifts.put(shedding, new CumulativeError());
       slices.put(shedding, new CoverageSlices());
       for (int confidence : confidences) {
@@ -207,11 +209,11 @@ final class CoverageTrial {
     return subject;
   }
 
-  Map<SheddingStages, CoverageSlices> slices() {
+  Map<SheddingScenario, CoverageSlices> slices() {
     return slices;
   }
 
-  Map<SheddingStages, CumulativeError> drifts() {
+  Map<SheddingScenario, CumulativeError> drifts() {
     return drifts;
   }
 

@@ -29,7 +29,7 @@ public final class LoadShedderStudy extends Study {
   }
 
   private record Case(
-      String name, Aim aim, ReaderFleet fleet, BurstSchedule bursts, boolean planIsLost) {}
+      String name, Aim aim, ReaderFleetSpec fleet, BurstSchedule bursts, boolean planIsLost) {}
 
   @Option(names = "--readers", description = "Default: ${DEFAULT-VALUE}.")
   private int readers = 400;
@@ -86,40 +86,45 @@ public final class LoadShedderStudy extends Study {
   private List<Case> cases() {
     BurstSchedule first = BurstSchedule.step(SimulatedJobs.WINDOW_MS + phases.get(0), BURST_MS, 5);
     BurstSchedule flapping = new BurstSchedule(SimulatedJobs.WINDOW_MS, 3_000, 7_000, 5, 0);
-    ReaderFleet dear =
-        new ReaderFleet(ReaderFleet.SIZED.busy(), false, CpuCosts.MEASURED.withDecodeNs(1_500));
+    ReaderFleetSpec dear =
+        new ReaderFleetSpec(
+            ReaderFleetSpec.SIZED.busy(), false, CpuCosts.MEASURED.withDecodeNs(1_500));
     List<Case> cases = new ArrayList<>();
-    cases.add(new Case("5x, keys spread", Aim.QUICK_SETTLING, ReaderFleet.SPREAD, first, false));
-    cases.add(new Case("5x, undersized", Aim.NO_RINGING, ReaderFleet.UNDERSIZED, first, false));
+    cases.add(
+        new Case("5x, keys spread", Aim.QUICK_SETTLING, ReaderFleetSpec.SPREAD, first, false));
+    cases.add(new Case("5x, undersized", Aim.NO_RINGING, ReaderFleetSpec.UNDERSIZED, first, false));
     cases.add(
         new Case(
             "20x",
             Aim.NO_RINGING,
-            ReaderFleet.SIZED,
+            ReaderFleetSpec.SIZED,
             BurstSchedule.step(18_000, 13_000, 20),
             false));
-    cases.add(new Case("flapping", Aim.DEADLINE, ReaderFleet.SIZED, flapping, false));
+    cases.add(new Case("flapping", Aim.DEADLINE, ReaderFleetSpec.SIZED, flapping, false));
     cases.add(
-        new Case("flapping, undersized", Aim.DEADLINE, ReaderFleet.UNDERSIZED, flapping, false));
-    cases.add(new Case("5x, keys spread", Aim.NO_RINGING, ReaderFleet.SPREAD, first, true));
+        new Case(
+            "flapping, undersized", Aim.DEADLINE, ReaderFleetSpec.UNDERSIZED, flapping, false));
+    cases.add(new Case("5x, keys spread", Aim.NO_RINGING, ReaderFleetSpec.SPREAD, first, true));
     cases.add(
-        new Case("5x, barely fits", Aim.QUICK_SETTLING, ReaderFleet.NEARLY_FULL, first, false));
-    cases.add(new Case("5x, tight", Aim.QUICK_SETTLING, ReaderFleet.TIGHT, first, false));
+        new Case("5x, barely fits", Aim.QUICK_SETTLING, ReaderFleetSpec.NEARLY_FULL, first, false));
+    cases.add(new Case("5x, tight", Aim.QUICK_SETTLING, ReaderFleetSpec.TIGHT, first, false));
     cases.add(new Case("5x, dear decodes", Aim.QUICK_SETTLING, dear, first, false));
     for (long phase : phases) {
       BurstSchedule step = BurstSchedule.step(SimulatedJobs.WINDOW_MS + phase, BURST_MS, 5);
       String name = "5x at " + phase / 1e3 + " s";
-      cases.add(new Case(name, Aim.QUICK_SETTLING, ReaderFleet.SIZED, step, false));
-      cases.add(new Case(name, Aim.QUICK_SETTLING, ReaderFleet.SIZED, step, true));
+      cases.add(new Case(name, Aim.QUICK_SETTLING, ReaderFleetSpec.SIZED, step, false));
+      cases.add(new Case(name, Aim.QUICK_SETTLING, ReaderFleetSpec.SIZED, step, true));
       if (phase != phases.get(0)) {
-        cases.add(new Case(name + ", keys spread", Aim.NO_RINGING, ReaderFleet.SPREAD, step, true));
         cases.add(
-            new Case(name + ", keys spread", Aim.NO_RINGING, ReaderFleet.SPREAD, step, false));
+            new Case(name + ", keys spread", Aim.NO_RINGING, ReaderFleetSpec.SPREAD, step, true));
         cases.add(
-            new Case(name + ", barely fits", Aim.NO_RINGING, ReaderFleet.NEARLY_FULL, step, false));
-        cases.add(new Case(name + ", tight", Aim.NO_RINGING, ReaderFleet.TIGHT, step, false));
+            new Case(name + ", keys spread", Aim.NO_RINGING, ReaderFleetSpec.SPREAD, step, false));
         cases.add(
-            new Case(name + ", undersized", Aim.DEADLINE, ReaderFleet.UNDERSIZED, step, false));
+            new Case(
+                name + ", barely fits", Aim.NO_RINGING, ReaderFleetSpec.NEARLY_FULL, step, false));
+        cases.add(new Case(name + ", tight", Aim.NO_RINGING, ReaderFleetSpec.TIGHT, step, false));
+        cases.add(
+            new Case(name + ", undersized", Aim.DEADLINE, ReaderFleetSpec.UNDERSIZED, step, false));
       }
     }
     return cases;
@@ -135,7 +140,7 @@ public final class LoadShedderStudy extends Study {
     String where = " in " + each.name();
     demand(response.report().passed(), response.report().breaches() + where);
     demand(response.windowsMissed() == 0, "a window was late or incomplete" + where);
-    if (!each.fleet().equals(ReaderFleet.UNDERSIZED) && each.bursts().factor() <= 5) {
+    if (!each.fleet().equals(ReaderFleetSpec.UNDERSIZED) && each.bursts().factor() <= 5) {
       demand(response.summary().goodByGroup() >= 0.99, "answers were not good" + where);
     }
     if (each.aim().compareTo(Aim.NO_RINGING) >= 0) {

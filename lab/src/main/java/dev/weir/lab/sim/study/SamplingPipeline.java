@@ -3,7 +3,7 @@ package dev.weir.lab.sim.study;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
@@ -82,8 +82,8 @@ final class SamplingPipeline {
   }
 
   /** Tells the merger what a recount has shown. */
-  void hear(LargestEvents recount) {
-    merger.hear(LargestEvents.parse(recount.toBytes()).orElseThrow());
+  void hear(LargestEventsReport recount) {
+    merger.hear(LargestEventsReport.parse(recount.toBytes()).orElseThrow());
   }
 
   Merger.Draft run(WindowPopulation window, ReadBudget budget) {

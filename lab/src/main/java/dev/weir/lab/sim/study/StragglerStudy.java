@@ -67,9 +67,10 @@ public final class StragglerStudy extends Study {
 
     boolean isMild() {
       double around =
-          (WindowTimeliness.spendArm(windows.get(0)) + WindowTimeliness.spendArm(windows.get(2)))
+          (TimelinessAndBoundStats.spendArm(windows.get(0))
+                  + TimelinessAndBoundStats.spendArm(windows.get(2)))
               / 2;
-      double arm = WindowTimeliness.spendArm(struck());
+      double arm = TimelinessAndBoundStats.spendArm(struck());
       return Double.isFinite(arm) && arm <= Math.max(0.02, 1.5 * around);
     }
   }
@@ -122,9 +123,10 @@ public final class StragglerStudy extends Study {
       List<Strike> some = strikes.stream().filter(strike -> strike.fault() == fault).toList();
       addRow(table, fault, struck(some), some.stream().filter(Strike::isMild).count());
     }
-    WindowTimeliness struck = struck(strikes);
-    WindowTimeliness after =
-        new WindowTimeliness(strikes.stream().map(strike -> strike.windows().get(2)).toList());
+    TimelinessAndBoundStats struck = struck(strikes);
+    TimelinessAndBoundStats after =
+        new TimelinessAndBoundStats(
+            strikes.stream().map(strike -> strike.windows().get(2)).toList());
     long mild = strikes.stream().filter(Strike::isMild).count();
     addRow(table, "all", struck, mild);
     addRow(table, "the windows after", after, "-");
@@ -138,8 +140,8 @@ public final class StragglerStudy extends Study {
     demand(10 * mild >= 9L * struck.count(), "over a tenth of the bounds grew too much" + where);
   }
 
-  private static WindowTimeliness struck(List<Strike> strikes) {
-    return new WindowTimeliness(strikes.stream().map(Strike::struck).toList());
+  private static TimelinessAndBoundStats struck(List<Strike> strikes) {
+    return new TimelinessAndBoundStats(strikes.stream().map(Strike::struck).toList());
   }
 
   /** One disturbance of each kind, from 3 s before a close to 1 s after it, on one-core readers. */
@@ -173,7 +175,7 @@ public final class StragglerStudy extends Study {
   private String brief(AuditReport.Window window) {
     return "%s in %s ms%s"
         .formatted(
-            percent(WindowTimeliness.spendArm(window), 1),
+            percent(TimelinessAndBoundStats.spendArm(window), 1),
             window.delayMs(),
             window.reasons().contains("missing_input") ? ", missing input" : "");
   }
@@ -181,7 +183,7 @@ public final class StragglerStudy extends Study {
   private void slowABroker(ScaledDownCluster model) {
     List<Double> cores = List.of(1.0, 4.0);
     int windows = FIRST_STRUCK + (int) (SLOW_BROKER_MS / SimulatedJobs.WINDOW_MS) + 1;
-    List<WindowTimeliness> outcomes =
+    List<TimelinessAndBoundStats> outcomes =
         inParallel(
             cores,
             model.bytesFor(windows),
@@ -195,12 +197,12 @@ public final class StragglerStudy extends Study {
                   (FIRST_STRUCK - 1) * SimulatedJobs.WINDOW_MS
                       + random.nextLong(SimulatedJobs.WINDOW_MS));
               SimulatedFault.SLOW_BROKER.strike(cluster, random, SLOW_BROKER_MS);
-              return new WindowTimeliness(
+              return new TimelinessAndBoundStats(
                   finish(cluster, windows, seed).subList(FIRST_STRUCK, windows));
             });
     MarkdownTable table = table(model.keys() + " keys: a broker serves half", "slowest result");
     for (int i = 0; i < cores.size(); i++) {
-      WindowTimeliness outcome = outcomes.get(i);
+      TimelinessAndBoundStats outcome = outcomes.get(i);
       addRow(
           table,
           "%.0f-core readers".formatted(cores.get(i)),
@@ -213,7 +215,7 @@ public final class StragglerStudy extends Study {
 
   private void climbTheLadder(ScaledDownCluster model) {
     int windows = 1 + LADDER_WINDOWS;
-    List<WindowTimeliness> outcomes =
+    List<TimelinessAndBoundStats> outcomes =
         inParallel(
             LADDER,
             model.bytesFor(windows),
@@ -222,11 +224,12 @@ public final class StragglerStudy extends Study {
               SimulatedCluster cluster =
                   new SimulatedCluster(
                       model.blueprint(cores, PackedBatchGenerator.Tweak.NONE, seed()));
-              return new WindowTimeliness(finish(cluster, windows, seed()).subList(1, windows));
+              return new TimelinessAndBoundStats(
+                  finish(cluster, windows, seed()).subList(1, windows));
             });
     MarkdownTable table = table(model.keys() + " keys: share of exact's CPU", "slowest result");
     for (int i = 0; i < LADDER.size(); i++) {
-      WindowTimeliness outcome = outcomes.get(i);
+      TimelinessAndBoundStats outcome = outcomes.get(i);
       addRow(table, LADDER.get(i), outcome, outcome.longestDelayMs() + " ms");
       String where = " at %s of exact's CPU, with %s keys".formatted(LADDER.get(i), model.keys());
       demandWhole(outcome, where);
@@ -237,7 +240,7 @@ public final class StragglerStudy extends Study {
     print(table);
   }
 
-  private void demandWhole(WindowTimeliness windows, String where) {
+  private void demandWhole(TimelinessAndBoundStats windows, String where) {
     demand(windows.late() == 0, "a window was late" + where);
     demand(windows.missingInput() == 0, "a window had missing input" + where);
   }
@@ -266,7 +269,7 @@ public final class StragglerStudy extends Study {
   }
 
   private static void addRow(
-      MarkdownTable table, Object first, WindowTimeliness windows, Object last) {
+      MarkdownTable table, Object first, TimelinessAndBoundStats windows, Object last) {
     table.add(
         first,
         windows.count(),

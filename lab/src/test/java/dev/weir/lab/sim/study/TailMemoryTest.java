@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import dev.weir.core.merge.LargestEvents;
+import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.ResultBuilder;
@@ -44,7 +44,7 @@ class TailMemoryTest {
     Merger.Draft recount =
         new SamplingPipeline(JOB, 1, 1).run(window(TailMemoryTest::oneLarge), ReadBudget.EXACT);
 
-    pipeline.hear(LargestEvents.of(new CompiledJob(JOB), recount.sums()));
+    pipeline.hear(LargestEventsReport.of(new CompiledJob(JOB), recount.sums()));
 
     assertThat(above(skip(event -> PRICE), 0)).isGreaterThan(LARGE);
     assertThat(above(skip(event -> PRICE), 0)).as("it is in the ledger now").isGreaterThan(LARGE);

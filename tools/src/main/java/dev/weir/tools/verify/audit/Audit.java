@@ -124,7 +124,7 @@ public final class Audit {
     List<AuditReport.Window> windows = new ArrayList<>();
     int expired = 0;
     int unplaced = 0;
-    answers.malformed().forEach(problem -> breaches.add(ContractBreach.MALFORMED, problem));
+    answers.malformed().forEach(problem -> breaches.add(ContractBreachKind.MALFORMED, problem));
     for (long start : owed.windows(job.windowLengthMs())) {
       if (scope == Scope.VALUES && !answers.isComplete(start)) {
         continue;
@@ -153,12 +153,12 @@ public final class Audit {
     }
     if (windows.isEmpty()) {
       breaches.add(
-          ContractBreach.NOTHING_CHECKED,
+          ContractBreachKind.NOTHING_CHECKED,
           expired > 0 ? "the log no longer holds their input" : "none is both due and published");
     }
     if (census.acks().lost() > 0) {
       breaches.add(
-          ContractBreach.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
+          ContractBreachKind.LOST_EVENT, "in ranges of " + census.acks().lost() + " events in all");
     }
     AuditReport.Recounts recounted = recountAudit.check(census, owed, recountsFromMs, breaches);
     AuditReport.Totals totalled = checkTotals(census, owed, breaches);
@@ -219,7 +219,7 @@ public final class Audit {
     ExactWindowResult exact = truth.answer(answer.endMs());
     // Otherwise nobody can know the truth, and the answer says so.
     if (!counts.mayHoldUnplaced() || !answer.admitsMissingInput()) {
-      MissingInputCheck.check(job, answer, breaches);
+      FlaggedBoundWidthCheck.check(job, answer, breaches);
       boolean unsampled =
           query.isSelective() && answers.showsExact(query, truth.arrivals(answer.endMs()));
       new EstimateAndBoundChecks(answer, breaches, coverage).check(exact, unsampled);
@@ -232,7 +232,7 @@ public final class Audit {
         checks.checkUnplaced(truth.unplaced(reported));
       }
     }
-    return AccuracyScorecard.of(answer, exact, counts.events());
+    return WindowUsefulnessScorer.of(answer, exact, counts.events());
   }
 
   /** Records with no broker's stamp were appended in some window from the first to the last. */
@@ -242,7 +242,7 @@ public final class Audit {
         .filter(answer -> answer.query().equals(first.query()))
         .noneMatch(PublishedWindow::admitsMissingInput)) {
       breaches.add(
-          ContractBreach.UNFLAGGED_STAMPS, first.at("they were appended by window " + lastMs));
+          ContractBreachKind.UNFLAGGED_STAMPS, first.at("they were appended by window " + lastMs));
     }
   }
 }

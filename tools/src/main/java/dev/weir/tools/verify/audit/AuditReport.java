@@ -63,7 +63,7 @@ public record AuditReport(
   public AuditReport followedBy(AuditReport next) {
     List<Window> all = join(windows, next.windows);
     List<Violation> found = new ArrayList<>(join(violations, next.violations));
-    found.removeIf(each -> each.breach() == ContractBreach.NOTHING_CHECKED && !all.isEmpty());
+    found.removeIf(each -> each.breach() == ContractBreachKind.NOTHING_CHECKED && !all.isEmpty());
     Map<String, Integer> unrecountable = new TreeMap<>(recounts.unrecountable());
     next.recounts
         .unrecountable()
@@ -124,7 +124,7 @@ public record AuditReport(
   }
 
   /** All the breaches of one kind. */
-  public record Violation(ContractBreach breach, long count, List<String> examples) {}
+  public record Violation(ContractBreachKind breach, long count, List<String> examples) {}
 
   /**
    * The coverage of one slice of the answers that are not exact.
@@ -242,7 +242,7 @@ public record AuditReport(
     }
   }
 
-  public List<ContractBreach> breaches() {
+  public List<ContractBreachKind> breaches() {
     return violations.stream().map(Violation::breach).toList();
   }
 

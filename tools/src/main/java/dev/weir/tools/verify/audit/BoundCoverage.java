@@ -53,7 +53,7 @@ final class BoundCoverage {
     all.sort(Comparator.comparing(AuditReport.Slice::name));
     for (AuditReport.Slice slice : all) {
       if (slice.pValue() < FALSE_ALARM / all.size()) {
-        breaches.add(ContractBreach.COVERAGE, slice.shortfall());
+        breaches.add(ContractBreachKind.COVERAGE, slice.shortfall());
       }
     }
     return all;

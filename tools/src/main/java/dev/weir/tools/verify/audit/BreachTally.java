@@ -10,10 +10,11 @@ final class BreachTally {
 
   private static final int EXAMPLES = 5;
 
-  private final Map<ContractBreach, Long> counts = new EnumMap<>(ContractBreach.class);
-  private final Map<ContractBreach, List<String>> examples = new EnumMap<>(ContractBreach.class);
+  private final Map<ContractBreachKind, Long> counts = new EnumMap<>(ContractBreachKind.class);
+  private final Map<ContractBreachKind, List<String>> examples =
+      new EnumMap<>(ContractBreachKind.class);
 
-  void add(ContractBreach breach, String example) {
+  void add(ContractBreachKind breach, String example) {
     if (counts.merge(breach, 1L, Long::sum) <= EXAMPLES) {
       examples.computeIfAbsent(breach, unused -> new ArrayList<>()).add(example);
     }

@@ -118,6 +118,6 @@ final class ComposedRecountCheck {
   }
 
   private void wrong(String what) {
-    breaches.add(ContractBreach.WRONG_BILL, query.name() + " " + what);
+    breaches.add(ContractBreachKind.WRONG_BILL, query.name() + " " + what);
   }
 }

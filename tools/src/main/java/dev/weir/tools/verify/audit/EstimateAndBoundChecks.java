@@ -61,7 +61,7 @@ final class EstimateAndBoundChecks {
         checkFlags(row);
         checkBounds(row, truth);
       } else {
-        breaches.add(ContractBreach.REPEATED_GROUP, answer.at(row.group().toString()));
+        breaches.add(ContractBreachKind.REPEATED_GROUP, answer.at(row.group().toString()));
       }
     }
     if (!answer.isComplete()) {
@@ -80,14 +80,14 @@ final class EstimateAndBoundChecks {
   private void checkFlags(Row row) {
     if (!meetsTarget(row, columns) && !row.heading().reasons().contains(DegradedReasons.ACCURACY)) {
       breaches.add(
-          ContractBreach.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
+          ContractBreachKind.UNFLAGGED_WIDTH, answer.at(row.group() + " has " + row.measures()));
     }
     if (row.basis() == Basis.EXACT && !row.measures().stream().allMatch(PublishedBound::isExact)) {
-      breaches.add(ContractBreach.BASIS, answer.at(row.group() + " has " + row.measures()));
+      breaches.add(ContractBreachKind.BASIS, answer.at(row.group() + " has " + row.measures()));
     }
     if (row.uncertain() && !query.isSelective()) {
       breaches.add(
-          ContractBreach.MALFORMED,
+          ContractBreachKind.MALFORMED,
           answer.at(row.group() + " is uncertain, and nothing selects rows"));
     }
   }
@@ -113,17 +113,17 @@ final class EstimateAndBoundChecks {
     PublishedBound bound = row.measures().get(column);
     double tolerance = tolerance(columns.get(column));
     if (bound.low() > bound.high() || !bound.covers(bound.estimate(), tolerance)) {
-      report(ContractBreach.ESTIMATE_OUTSIDE_BOUND, row.group(), column, bound, truth);
+      report(ContractBreachKind.ESTIMATE_OUTSIDE_BOUND, row.group(), column, bound, truth);
     }
     if (bound.isExact()) {
       boolean agreeOnUndefined = Double.isNaN(truth) == Double.isNaN(bound.estimate());
       if (!agreeOnUndefined || !bound.covers(truth, tolerance)) {
-        report(ContractBreach.EXACT_IS_WRONG, row.group(), column, bound, truth);
+        report(ContractBreachKind.EXACT_IS_WRONG, row.group(), column, bound, truth);
       }
     } else if (columns.get(column).measure().filter(Measure::isExtreme).isPresent()) {
       boolean invented = Double.isNaN(truth) && !Double.isNaN(bound.estimate());
       if (invented || !bound.covers(truth, tolerance)) {
-        report(ContractBreach.EXTREME_OUTSIDE_BOUND, row.group(), column, bound, truth);
+        report(ContractBreachKind.EXTREME_OUTSIDE_BOUND, row.group(), column, bound, truth);
       }
     } else if (!Double.isNaN(truth)) {
       coverage.add(
@@ -142,7 +142,7 @@ final class EstimateAndBoundChecks {
         if (!bound.covers(value, tolerance(columns.get(i)))) {
           missed = true;
           if (bound.isExact()) {
-            report(ContractBreach.UNLISTED, group, i, bound, value);
+            report(ContractBreachKind.UNLISTED, group, i, bound, value);
           }
         }
       }
@@ -163,7 +163,7 @@ final class EstimateAndBoundChecks {
   }
 
   private void wrongSelection(String what) {
-    breaches.add(ContractBreach.WRONG_SELECTION, answer.at(what));
+    breaches.add(ContractBreachKind.WRONG_SELECTION, answer.at(what));
   }
 
   /** A group that was never seen may lack a row, if it is as small as the window says. */
@@ -204,7 +204,11 @@ final class EstimateAndBoundChecks {
   }
 
   private void report(
-      ContractBreach breach, List<String> group, int measure, PublishedBound bound, double truth) {
+      ContractBreachKind breach,
+      List<String> group,
+      int measure,
+      PublishedBound bound,
+      double truth) {
     String name = columns.get(measure).name();
     breaches.add(
         breach, answer.at("%s of %s is %s, given as %s".formatted(name, group, truth, bound)));

@@ -30,7 +30,8 @@ public final class LateCutFlagAudit {
     BreachTally breaches = new BreachTally();
     unmarkedEdgesMs.stream()
         .filter(edgeMs -> edgeMs >= cuts.intactFromMs() && cuts.isApproximate(edgeMs))
-        .forEach(ms -> breaches.add(ContractBreach.UNMARKED_CUT, "at " + Instant.ofEpochMilli(ms)));
+        .forEach(
+            ms -> breaches.add(ContractBreachKind.UNMARKED_CUT, "at " + Instant.ofEpochMilli(ms)));
     return report.with(report.bills(), breaches.violations());
   }
 }

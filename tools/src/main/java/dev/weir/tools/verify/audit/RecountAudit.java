@@ -89,13 +89,13 @@ final class RecountAudit {
    */
   AuditReport.Recounts check(
       InputCensus census, WindowRange span, OptionalLong demandedFromMs, BreachTally breaches) {
-    recounts.malformed().forEach(problem -> breaches.add(ContractBreach.MALFORMED, problem));
+    recounts.malformed().forEach(problem -> breaches.add(ContractBreachKind.MALFORMED, problem));
     int exact = 0;
     Map<String, Integer> unrecountable = new TreeMap<>();
     for (long start : span.windows(job.windowLengthMs())) {
       if (demandedFromMs.isPresent() && isAwaited(start)) {
         breaches.add(
-            ContractBreach.LOST_RECOUNT, firstAwaited(start).orElseThrow().at("none has come"));
+            ContractBreachKind.LOST_RECOUNT, firstAwaited(start).orElseThrow().at("none has come"));
       }
       if (!recounts.has(start)) {
         continue;
@@ -110,7 +110,7 @@ final class RecountAudit {
           && !isPlausible(cause.get(), start, census)
           && !openedBefore(span, written, census)) {
         String claim = "it says " + cause.get() + ", but the log has its input";
-        breaches.add(ContractBreach.LOST_RECOUNT, written.get(0).at(claim));
+        breaches.add(ContractBreachKind.LOST_RECOUNT, written.get(0).at(claim));
       }
     }
     return new AuditReport.Recounts(exact, awaited(span), unrecountable);
@@ -171,7 +171,8 @@ final class RecountAudit {
           shard.rows.isEmpty() && shard.closings.stream().allMatch(Closing::missesInput);
       if (gaveUp ? !promisesNothing : !isExact(shard)) {
         found.add(
-            ContractBreach.WRONG_RECOUNT, recount.at("shard " + shard.number + " is not exact"));
+            ContractBreachKind.WRONG_RECOUNT,
+            recount.at("shard " + shard.number + " is not exact"));
       }
     }
     QueryTruth truth = new QueryTruth(job, recount.query(), census);
@@ -185,9 +186,9 @@ final class RecountAudit {
       }
     }
     for (AuditReport.Violation violation : found.violations()) {
-      boolean repeated = violation.breach() == ContractBreach.REPEATED_RESULT;
+      boolean repeated = violation.breach() == ContractBreachKind.REPEATED_RESULT;
       breaches.add(
-          repeated ? ContractBreach.REPEATED_RECOUNT : ContractBreach.WRONG_RECOUNT,
+          repeated ? ContractBreachKind.REPEATED_RECOUNT : ContractBreachKind.WRONG_RECOUNT,
           violation.breach() + " " + violation.examples().get(0));
     }
   }

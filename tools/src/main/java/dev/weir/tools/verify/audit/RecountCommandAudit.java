@@ -88,7 +88,7 @@ public final class RecountCommandAudit {
           run.stream().anyMatch(window -> window.reasons().contains(DegradedReasons.MISSING_INPUT))
               || EXCUSES.stream().anyMatch(printed.complaint()::contains);
       if (!excused) {
-        breaches.add(ContractBreach.REFUSED_BILL, query.name() + ": " + printed.complaint());
+        breaches.add(ContractBreachKind.REFUSED_BILL, query.name() + ": " + printed.complaint());
       }
       return new AuditReport.Bill(query.name(), run.size(), 0, printed.complaint());
     }
@@ -110,7 +110,7 @@ public final class RecountCommandAudit {
     surplus.forEach(
         (line, count) ->
             breaches.add(
-                ContractBreach.WRONG_BILL,
+                ContractBreachKind.WRONG_BILL,
                 query.name() + (count > 0 ? " has " : " lacks ") + line));
     return new AuditReport.Bill(query.name(), run.size(), truth.size(), null);
   }

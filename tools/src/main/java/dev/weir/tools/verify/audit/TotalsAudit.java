@@ -131,7 +131,7 @@ final class TotalsAudit {
       boolean isNull = Double.isNaN(bound.estimate());
       if (isNull ? !Double.isNaN(value) : !held || Double.isNaN(truth)) {
         breaches.add(
-            ContractBreach.WRONG_TOTAL,
+            ContractBreachKind.WRONG_TOTAL,
             "%s from %d, %s: %s of %s is %s, given as %s"
                 .formatted(
                     total.query().name(),
@@ -186,7 +186,7 @@ final class TotalsAudit {
     all.sort(Comparator.comparing(AuditReport.Slice::name));
     all.stream()
         .filter(slice -> slice.pValue() < FALSE_ALARM / all.size())
-        .forEach(slice -> breaches.add(ContractBreach.TOTALS_COVERAGE, slice.shortfall()));
+        .forEach(slice -> breaches.add(ContractBreachKind.TOTALS_COVERAGE, slice.shortfall()));
     return new AuditReport.Totals(exact, all);
   }
 }

@@ -27,18 +27,19 @@ final class WindowRecordChecks {
     if (!answer.isComplete()) {
       List<Integer> closed = answer.closings().stream().map(c -> c.heading().shard()).toList();
       breaches.add(
-          ContractBreach.NO_RESULT, answer.at("closed shards are " + closed + " of " + shards));
+          ContractBreachKind.NO_RESULT, answer.at("closed shards are " + closed + " of " + shards));
     }
     for (Shard shard : answer.shards()) {
       if (shard.number >= shards || shard.closings.stream().anyMatch(c -> c.shards() != shards)) {
-        report(ContractBreach.SHARDS, shard, "there should be " + shards + " shards");
+        report(ContractBreachKind.SHARDS, shard, "there should be " + shards + " shards");
       }
       if (shard.closings.size() > 1) {
-        report(ContractBreach.REPEATED_RESULT, shard, shard.closings.size() + " window records");
+        report(
+            ContractBreachKind.REPEATED_RESULT, shard, shard.closings.size() + " window records");
       } else if (shard.closings.size() == 1 && shard.closings.get(0).rows() != shard.rows.size()) {
         long stated = shard.closings.get(0).rows();
         report(
-            ContractBreach.ROW_COUNT,
+            ContractBreachKind.ROW_COUNT,
             shard,
             "says " + stated + " rows and has " + shard.rows.size());
       }
@@ -51,25 +52,27 @@ final class WindowRecordChecks {
       if (anyRecord(
           shard, h -> Math.abs(h.confidence() - answer.query().stated().confidence()) > 1e-9)) {
         report(
-            ContractBreach.CONFIDENCE,
+            ContractBreachKind.CONFIDENCE,
             shard,
             "it should be " + answer.query().stated().confidence());
       }
       if (anyRecord(shard, heading -> heading.degraded() == heading.reasons().isEmpty())) {
-        report(ContractBreach.DEGRADED_FLAG, shard, "one is set without the other");
+        report(ContractBreachKind.DEGRADED_FLAG, shard, "one is set without the other");
       }
       if (anyRecord(shard, heading -> !DegradedReasons.ALL.containsAll(heading.reasons()))) {
-        report(ContractBreach.DEGRADED_FLAG, shard, "a reason is unknown");
+        report(ContractBreachKind.DEGRADED_FLAG, shard, "a reason is unknown");
       }
       for (Closing closing : shard.closings) {
         boolean missing = closing.missesInput();
         if (anyRecord(shard, h -> h.reasons().contains(DegradedReasons.MISSING_INPUT) != missing)) {
           report(
-              ContractBreach.MISSING_FLAG, shard, missing ? "input is missing" : "none is missing");
+              ContractBreachKind.MISSING_FLAG,
+              shard,
+              missing ? "input is missing" : "none is missing");
         }
         if (closing.eventsInvalid() > 0
             && !closing.heading().reasons().contains(DegradedReasons.INVALID_INPUT)) {
-          report(ContractBreach.UNFLAGGED_INVALID, shard, closing.eventsInvalid() + " invalid");
+          report(ContractBreachKind.UNFLAGGED_INVALID, shard, closing.eventsInvalid() + " invalid");
         }
       }
     }
@@ -84,7 +87,7 @@ final class WindowRecordChecks {
                   .distinct()
                   .count()
               > 1) {
-        report(ContractBreach.NOT_ATOMIC, shard, "its records are not in one transaction");
+        report(ContractBreachKind.NOT_ATOMIC, shard, "its records are not in one transaction");
       }
     }
   }
@@ -96,10 +99,16 @@ final class WindowRecordChecks {
       long writtenMs =
           shard.deliveries.stream().mapToLong(ResultWithCommitTime::appendedMs).max().orElseThrow();
       if (writtenMs > answer.deadlineMs() && anyRecord(shard, heading -> !heading.late())) {
-        report(ContractBreach.UNMARKED_LATE, shard, (writtenMs - answer.deadlineMs()) + " ms over");
+        report(
+            ContractBreachKind.UNMARKED_LATE,
+            shard,
+            (writtenMs - answer.deadlineMs()) + " ms over");
       }
       if (shard.isMarkedLate() && anyRecord(shard, heading -> !heading.late())) {
-        report(ContractBreach.UNMARKED_ROW, shard, "its window record is marked, and a row is not");
+        report(
+            ContractBreachKind.UNMARKED_ROW,
+            shard,
+            "its window record is marked, and a row is not");
       }
     }
   }
@@ -130,7 +139,7 @@ final class WindowRecordChecks {
         && decoded == truth.mostOffsets()
         && invalid < truth.invalid()) {
       breaches.add(
-          ContractBreach.EVENT_COUNT,
+          ContractBreachKind.EVENT_COUNT,
           answer.at(
               "every event was decoded, yet %d of %d invalid ones were counted"
                   .formatted(invalid, truth.invalid())));
@@ -153,7 +162,7 @@ final class WindowRecordChecks {
         && events < acknowledged
         && closings.stream().allMatch(closing -> closing.eventsMissing().isPresent())) {
       breaches.add(
-          ContractBreach.UNFLAGGED_LOSS,
+          ContractBreachKind.UNFLAGGED_LOSS,
           answer.at("events is " + events + ", and " + acknowledged + " were acknowledged"));
     }
   }
@@ -162,7 +171,7 @@ final class WindowRecordChecks {
     if (stated < least || stated > most) {
       String allowed = least == most ? Long.toString(most) : least + " to " + most;
       breaches.add(
-          ContractBreach.EVENT_COUNT,
+          ContractBreachKind.EVENT_COUNT,
           answer.at(name + " is " + stated + ", and should be " + allowed));
     }
   }
@@ -172,7 +181,7 @@ final class WindowRecordChecks {
         || shard.closings.stream().map(Closing::heading).anyMatch(test);
   }
 
-  private void report(ContractBreach breach, Shard shard, String what) {
+  private void report(ContractBreachKind breach, Shard shard, String what) {
     breaches.add(breach, answer.at("shard " + shard.number + ": " + what));
   }
 }

@@ -7,7 +7,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import dev.weir.core.job.Encoding;
-import dev.weir.core.job.EventTimeSlot;
+import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import java.io.IOException;
@@ -66,7 +66,7 @@ public final class EventParser {
     this.job = job;
     members = job.members().size();
     for (int slot : job.slotFields()) {
-      slots.put(slot, EventTimeSlot.of(job.fields().get(slot)).orElseThrow().timeField());
+      slots.put(slot, EventTimeSlotFormula.of(job.fields().get(slot)).orElseThrow().timeField());
     }
     binary = job.encoding().equals(Encoding.JSON) ? null : new BinaryEventParser(job.encoding());
     for (int field = 0; field < members; field++) {
@@ -109,7 +109,7 @@ public final class EventParser {
                   .fields()
                   .set(
                       slot,
-                      time == EventTimeSlot.RECORD_TIME
+                      time == EventTimeSlotFormula.RECORD_TIME
                           ? (Object) recordTimeMs
                           : event.fields().get(time)));
     }

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 class AuditTest {
 
-  record Lie(String name, ContractBreach breach, Consumer<Run> tell) {
+  record Lie(String name, ContractBreachKind breach, Consumer<Run> tell) {
     @Override
     public String toString() {
       return name;
@@ -44,18 +44,18 @@ class AuditTest {
     return Stream.of(
         new Lie(
             "a recount of one shard only",
-            ContractBreach.WRONG_RECOUNT,
+            ContractBreachKind.WRONG_RECOUNT,
             run -> run.recounts.add(run.first())),
         new Lie(
             "a recount's window record twice",
-            ContractBreach.REPEATED_RECOUNT,
+            ContractBreachKind.REPEATED_RECOUNT,
             run -> {
               run.recounts.addAll(run.commits.subList(0, 2));
               run.recounts.add(new Commit(10_000, List.of(second(run))));
             }),
         new Lie(
             "an estimate that is never recounted",
-            ContractBreach.LOST_RECOUNT,
+            ContractBreachKind.LOST_RECOUNT,
             run -> {
               skew(run.first().row(), 1, 0.005);
               run.recountsFromMs = OptionalLong.of(0);
@@ -65,38 +65,44 @@ class AuditTest {
   private static Stream<Lie> liesOfShape() {
     return Stream.of(
         new Lie(
-            "a window skipped", ContractBreach.NO_RESULT, run -> run.commits.subList(2, 4).clear()),
-        new Lie("a shard skipped", ContractBreach.NO_RESULT, run -> run.commits.remove(11)),
+            "a window skipped",
+            ContractBreachKind.NO_RESULT,
+            run -> run.commits.subList(2, 4).clear()),
+        new Lie("a shard skipped", ContractBreachKind.NO_RESULT, run -> run.commits.remove(11)),
         new Lie(
             "a window record twice",
-            ContractBreach.REPEATED_RESULT,
+            ContractBreachKind.REPEATED_RESULT,
             run -> run.commits.add(new Commit(10_000, List.of(run.commits.get(1).closing())))),
         new Lie(
-            "another number of shards", ContractBreach.SHARDS, run -> second(run).put("shards", 3)),
+            "another number of shards",
+            ContractBreachKind.SHARDS,
+            run -> second(run).put("shards", 3)),
         new Lie(
             "a row too few",
-            ContractBreach.ROW_COUNT,
+            ContractBreachKind.ROW_COUNT,
             run -> bump(run.first().closing(), "rows", 1)),
         new Lie(
             "a group in two shards",
-            ContractBreach.REPEATED_GROUP,
+            ContractBreachKind.REPEATED_GROUP,
             run -> {
               run.commits.get(1).records.add(0, run.first().row().deepCopy().put("shard", 1));
               bump(second(run), "rows", 1);
             }),
         new Lie(
             "a row ahead of its window record",
-            ContractBreach.NOT_ATOMIC,
+            ContractBreachKind.NOT_ATOMIC,
             run -> run.commits.add(new Commit(10_000, List.of(run.first().records.remove(0))))),
-        new Lie("no confidence", ContractBreach.MALFORMED, run -> stray(run).remove("confidence")),
+        new Lie(
+            "no confidence", ContractBreachKind.MALFORMED, run -> stray(run).remove("confidence")),
         new Lie(
             "a window off the epoch",
-            ContractBreach.MALFORMED,
+            ContractBreachKind.MALFORMED,
             r -> stray(r).put("window_start", 1)),
-        new Lie("no input left", ContractBreach.NOTHING_CHECKED, run -> run.intactFromMs = 60_000),
+        new Lie(
+            "no input left", ContractBreachKind.NOTHING_CHECKED, run -> run.intactFromMs = 60_000),
         new Lie(
             "a lost event",
-            ContractBreach.LOST_EVENT,
+            ContractBreachKind.LOST_EVENT,
             run -> run.acks = new AckOutcomeCounts(9, 1, 0)));
   }
 
@@ -104,20 +110,20 @@ class AuditTest {
     return Stream.of(
         new Lie(
             "an exact sum off by one",
-            ContractBreach.EXACT_IS_WRONG,
+            ContractBreachKind.EXACT_IS_WRONG,
             run -> estimate(run.first().row(), "spend", value(run.first().row(), "spend") + 1, 0)),
         new Lie(
             "an exact ratio off in its fourth digit",
-            ContractBreach.EXACT_IS_WRONG,
+            ContractBreachKind.EXACT_IS_WRONG,
             run -> estimate(run.first().row(), "ctr", 0.2501, 0)),
         new Lie(
             "a ratio called undefined",
-            ContractBreach.EXACT_IS_WRONG,
+            ContractBreachKind.EXACT_IS_WRONG,
             run ->
                 bound(run.first().row(), "ctr").putNull("estimate").putNull("low").putNull("high")),
         new Lie(
             "an invented group",
-            ContractBreach.EXACT_IS_WRONG,
+            ContractBreachKind.EXACT_IS_WRONG,
             run -> {
               ObjectNode row = run.first().row().deepCopy();
               row.withObject("/group").put("region", "atlantis");
@@ -126,40 +132,40 @@ class AuditTest {
             }),
         new Lie(
             "an estimate outside its bound",
-            ContractBreach.ESTIMATE_OUTSIDE_BOUND,
+            ContractBreachKind.ESTIMATE_OUTSIDE_BOUND,
             run -> bound(run.first().row(), "spend").put("estimate", 1)),
         new Lie(
             "a bound on a row that is called exact",
-            ContractBreach.BASIS,
+            ContractBreachKind.BASIS,
             run -> skew(run.first().row().put("basis", "exact"), 1, 0.001)),
         new Lie(
             "an unknown basis",
-            ContractBreach.MALFORMED,
+            ContractBreachKind.MALFORMED,
             run -> stray(run).put("basis", "guessed")),
         new Lie(
             "extrapolated bounds that miss in every window",
-            ContractBreach.COVERAGE,
+            ContractBreachKind.COVERAGE,
             run -> run.rows().forEach(r -> skew(r.put("basis", "extrapolated"), 1.02, 0.009))),
-        new Lie("a group left out", ContractBreach.UNLISTED, run -> dropRow(run.first())),
+        new Lie("a group left out", ContractBreachKind.UNLISTED, run -> dropRow(run.first())),
         new Lie(
             "unlisted bounds that are always too low",
-            ContractBreach.COVERAGE,
+            ContractBreachKind.COVERAGE,
             run -> run.commits.forEach(commit -> allowUnlisted(dropRow(commit), 10))),
         new Lie(
             "bounds half as wide as the noise needs",
-            ContractBreach.COVERAGE,
+            ContractBreachKind.COVERAGE,
             r -> sample(r, 0.98)),
         new Lie(
             "a lost partial scaled up in one window",
-            ContractBreach.COVERAGE,
+            ContractBreachKind.COVERAGE,
             run -> run.rows().limit(100).forEach(row -> skew(row, 1.02, 0.009))),
         new Lie(
             "flagged bounds that are wide and still wrong",
-            ContractBreach.COVERAGE,
+            ContractBreachKind.COVERAGE,
             run -> run.rows().forEach(row -> skew(flag(row, "accuracy"), 0.5, 0.2))),
         new Lie(
             "open bounds whose floor is too high",
-            ContractBreach.COVERAGE,
+            ContractBreachKind.COVERAGE,
             run -> run.rows().forEach(r -> skew(flag(r, "accuracy"), 2, 0.1).putNull("high"))));
   }
 
@@ -167,43 +173,45 @@ class AuditTest {
     return Stream.of(
         new Lie(
             "an event too many",
-            ContractBreach.EVENT_COUNT,
+            ContractBreachKind.EVENT_COUNT,
             r -> bump(r.first().closing(), "events", 1)),
         new Lie(
             "an event too few",
-            ContractBreach.EVENT_COUNT,
+            ContractBreachKind.EVENT_COUNT,
             r -> bump(r.first().closing(), "events", -1)),
         new Lie(
             "events that were deleted unread",
-            ContractBreach.UNFLAGGED_LOSS,
+            ContractBreachKind.UNFLAGGED_LOSS,
             run -> {
               run.intactFromMs = 10_000;
               run.truth.get(0L).addAcknowledged(501);
             }),
         new Lie(
             "records with a producer's stamp passed over",
-            ContractBreach.UNFLAGGED_STAMPS,
+            ContractBreachKind.UNFLAGGED_STAMPS,
             run -> run.truth.get(0L).noteUnplacedBy(10_000)),
         new Lie(
             "a record placed by its producer's stamp",
-            ContractBreach.EVENT_COUNT,
+            ContractBreachKind.EVENT_COUNT,
             run -> {
               run.truth.get(0L).noteUnplaced();
               bump(run.first().closing(), "events", 1);
             }),
         new Lie(
-            "events in shard 1", ContractBreach.EVENT_COUNT, run -> second(run).put("events", 500)),
+            "events in shard 1",
+            ContractBreachKind.EVENT_COUNT,
+            run -> second(run).put("events", 500)),
         new Lie(
             "more decoded than there were",
-            ContractBreach.EVENT_COUNT,
+            ContractBreachKind.EVENT_COUNT,
             run -> bump(run.first().closing(), "events_decoded", 1)),
         new Lie(
             "invented invalid events",
-            ContractBreach.EVENT_COUNT,
+            ContractBreachKind.EVENT_COUNT,
             run -> flag(second(run), "invalid_input").put("events_invalid", 1)),
         new Lie(
             "an invalid event decoded and not counted",
-            ContractBreach.EVENT_COUNT,
+            ContractBreachKind.EVENT_COUNT,
             run -> bump(addInvalid(run), "events_decoded", 1)));
   }
 
@@ -211,48 +219,50 @@ class AuditTest {
     return Stream.of(
         new Lie(
             "less confidence",
-            ContractBreach.CONFIDENCE,
+            ContractBreachKind.CONFIDENCE,
             r -> r.first().row().put("confidence", 0.5)),
         new Lie(
             "no reason",
-            ContractBreach.DEGRADED_FLAG,
+            ContractBreachKind.DEGRADED_FLAG,
             run -> run.first().row().put("degraded", true)),
         new Lie(
             "a reason but not degraded",
-            ContractBreach.DEGRADED_FLAG,
+            ContractBreachKind.DEGRADED_FLAG,
             run -> flag(second(run), "accuracy").put("degraded", false)),
         new Lie(
             "a wide bound",
-            ContractBreach.UNFLAGGED_WIDTH,
+            ContractBreachKind.UNFLAGGED_WIDTH,
             run -> skew(run.first().row(), 1, 0.0101)),
         new Lie(
             "an open bound",
-            ContractBreach.UNFLAGGED_WIDTH,
+            ContractBreachKind.UNFLAGGED_WIDTH,
             run -> bound(run.first().row(), "spend").putNull("high")),
         new Lie(
             "missing events",
-            ContractBreach.MISSING_FLAG,
+            ContractBreachKind.MISSING_FLAG,
             run -> second(run).put("events_missing", 3)),
         new Lie(
             "missing events flagged on the window alone",
-            ContractBreach.MISSING_FLAG,
+            ContractBreachKind.MISSING_FLAG,
             run -> flag(second(run), "missing_input").putNull("events_missing")),
         new Lie(
             "tight bounds over missing input, though it is flagged",
-            ContractBreach.TIGHT_OVER_MISSING,
+            ContractBreachKind.TIGHT_OVER_MISSING,
             run -> {
               run.first().records.forEach(record -> flag(record, "missing_input"));
               run.first().closing().putNull("events_missing");
             }),
         new Lie(
             "invalid events",
-            ContractBreach.UNFLAGGED_INVALID,
+            ContractBreachKind.UNFLAGGED_INVALID,
             run -> addInvalid(run).put("events_invalid", 1)),
         new Lie(
-            "written late", ContractBreach.UNMARKED_LATE, run -> run.first().appendedMs = 2_001),
+            "written late",
+            ContractBreachKind.UNMARKED_LATE,
+            run -> run.first().appendedMs = 2_001),
         new Lie(
             "late with unmarked rows",
-            ContractBreach.UNMARKED_ROW,
+            ContractBreachKind.UNMARKED_ROW,
             r -> second(r).put("late", true)));
   }
 
@@ -267,14 +277,15 @@ class AuditTest {
 
   @Test
   void everyBreachHasALieThatProvesIt() {
-    Stream<ContractBreach> others =
+    Stream<ContractBreachKind> others =
         Stream.of(
                 TotalsAuditTest.lies().map(TotalsAuditTest.Lie::breach),
                 ComposedAuditTest.lies().map(ComposedAuditTest.Lie::breach),
                 Stream.of(LateCutFlagAuditTest.BREACH))
             .flatMap(breaches -> breaches);
 
-    assertThat(Stream.concat(lies().map(Lie::breach), others)).contains(ContractBreach.values());
+    assertThat(Stream.concat(lies().map(Lie::breach), others))
+        .contains(ContractBreachKind.values());
   }
 
   @Test
@@ -309,7 +320,7 @@ class AuditTest {
         .satisfies(slice -> assertThat(slice.covered()).isCloseTo(5 / 6.0, within(1e-9)));
 
     run.rows().forEach(row -> row.put("basis", "sampled"));
-    assertThat(run.audit().breaches()).containsExactly(ContractBreach.COVERAGE);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreachKind.COVERAGE);
   }
 
   @Test
@@ -352,12 +363,12 @@ class AuditTest {
     run.truth.get(0L).addAcknowledged(500);
     run.truth.get(10_000L).addAcknowledged(1_100);
     assertThat(run.audit().violations())
-        .filteredOn(violation -> violation.breach() == ContractBreach.UNFLAGGED_LOSS)
+        .filteredOn(violation -> violation.breach() == ContractBreachKind.UNFLAGGED_LOSS)
         .singleElement()
         .satisfies(violation -> assertThat(violation.count()).isOne());
 
     admitMissingInput(run.commits.get(2));
-    assertThat(run.audit().breaches()).containsExactly(ContractBreach.LOST_EVENT);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreachKind.LOST_EVENT);
   }
 
   @Test
@@ -401,7 +412,7 @@ class AuditTest {
     assertThat(run.audit().windowsExpired()).isEqualTo(2);
 
     run.commits.remove(0);
-    assertThat(run.audit().breaches()).containsExactly(ContractBreach.NO_RESULT);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreachKind.NO_RESULT);
   }
 
   @Test
@@ -412,7 +423,7 @@ class AuditTest {
 
     skew(run.first().row(), 2, 0);
     assertThat(run.audit(Audit.Scope.VALUES).breaches())
-        .containsExactly(ContractBreach.EXACT_IS_WRONG);
+        .containsExactly(ContractBreachKind.EXACT_IS_WRONG);
   }
 
   /** Adds normal noise to every spend, with arms of {@code z} standard deviations. */

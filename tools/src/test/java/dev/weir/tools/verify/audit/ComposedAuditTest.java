@@ -9,7 +9,7 @@ import dev.weir.core.job.Job;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import dev.weir.tools.verify.truth.InputCensus;
-import dev.weir.tools.verify.truth.PartitionCensus;
+import dev.weir.tools.verify.truth.PartitionCensusBuilder;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -100,7 +100,7 @@ class ComposedAuditTest {
   }
 
   /** It is told of every window, if it could be mere bad luck in one. */
-  record Lie(String name, ContractBreach breach, Consumer<Published> tell) {
+  record Lie(String name, ContractBreachKind breach, Consumer<Published> tell) {
     @Override
     public String toString() {
       return name;
@@ -110,26 +110,28 @@ class ComposedAuditTest {
   static Stream<Lie> lies() {
     return Stream.of(
         new Lie(
-            "a group that passes has no row", ContractBreach.WRONG_SELECTION, w -> w.rows.clear()),
+            "a group that passes has no row",
+            ContractBreachKind.WRONG_SELECTION,
+            w -> w.rows.clear()),
         new Lie(
             "a group that fails has one",
-            ContractBreach.WRONG_SELECTION,
+            ContractBreachKind.WRONG_SELECTION,
             w -> w.rows.add(w.row("b", 2))),
         new Lie(
             "sampled, and the same is absent",
-            ContractBreach.COVERAGE,
+            ContractBreachKind.COVERAGE,
             w -> w.sampled().rows.clear()),
         new Lie(
             "sampled, and the same is certain",
-            ContractBreach.COVERAGE,
+            ContractBreachKind.COVERAGE,
             w -> w.sampled().rows.add(w.row("b", 2))),
         new Lie(
             "the late sale is counted",
-            ContractBreach.EXACT_IS_WRONG,
+            ContractBreachKind.EXACT_IS_WRONG,
             w -> w.rows.set(0, w.row("a", 30))),
         new Lie(
             "a computed column is wrong",
-            ContractBreach.EXACT_IS_WRONG,
+            ContractBreachKind.EXACT_IS_WRONG,
             w ->
                 w.rows
                     .get(0)
@@ -139,7 +141,7 @@ class ComposedAuditTest {
                     .put("high", 7)),
         new Lie(
             "a MAX is above its bound",
-            ContractBreach.EXTREME_OUTSIDE_BOUND,
+            ContractBreachKind.EXTREME_OUTSIDE_BOUND,
             w ->
                 w.rows
                     .get(0)
@@ -149,24 +151,25 @@ class ComposedAuditTest {
                     .put("high", 9)),
         new Lie(
             "the late sale is not reported",
-            ContractBreach.EVENT_COUNT,
+            ContractBreachKind.EVENT_COUNT,
             w -> w.closing.put("events_late", 0)),
         new Lie(
             "the wild one is not reported",
-            ContractBreach.EVENT_COUNT,
+            ContractBreachKind.EVENT_COUNT,
             w -> w.closing.put("events_wild", 0)),
         new Lie(
             "the first window reports only its last slide",
-            ContractBreach.EVENT_COUNT,
+            ContractBreachKind.EVENT_COUNT,
             w -> w.closing.put("events_late", 1)),
-        new Lie("past lateness and deadline", ContractBreach.UNMARKED_LATE, w -> w.delayMs = 4001),
+        new Lie(
+            "past lateness and deadline", ContractBreachKind.UNMARKED_LATE, w -> w.delayMs = 4001),
         new Lie(
             "a window is skipped",
-            ContractBreach.NO_RESULT,
+            ContractBreachKind.NO_RESULT,
             w -> w.lost = w.endMs == START + 20_000),
         new Lie(
             "a window is off the grid",
-            ContractBreach.MALFORMED,
+            ContractBreachKind.MALFORMED,
             w -> w.rows.add(w.row("b", 2).put("window_start", w.endMs - 2000))));
   }
 
@@ -207,7 +210,7 @@ class ComposedAuditTest {
                         + Instant.ofEpochMilli(w.windowEnd())
                         + ",\"a\",20,18,10\n")
             .collect(joining("", "header\n", ""));
-    Function<String, List<ContractBreach>> judge =
+    Function<String, List<ContractBreachKind>> judge =
         csv ->
             new RecountCommandAudit(
                     JOB, census, (query, span) -> new RecountCommandAudit.Printed(true, csv, ""))
@@ -216,15 +219,15 @@ class ComposedAuditTest {
 
     assertThat(judge.apply(right)).isEmpty();
     assertThat(judge.apply(right.replaceFirst(",18,", ",19,")))
-        .containsExactly(ContractBreach.WRONG_BILL);
+        .containsExactly(ContractBreachKind.WRONG_BILL);
     assertThat(judge.apply(right.replaceFirst("\"a\"", "\"b\"")))
-        .containsExactly(ContractBreach.WRONG_BILL);
+        .containsExactly(ContractBreachKind.WRONG_BILL);
     assertThat(judge.apply(right.replaceFirst("\n.*", "")))
-        .containsExactly(ContractBreach.WRONG_BILL);
+        .containsExactly(ContractBreachKind.WRONG_BILL);
   }
 
   private static InputCensus census() {
-    PartitionCensus census = new PartitionCensus(JOB, 0, SPAN, 0, List.of());
+    PartitionCensusBuilder census = new PartitionCensusBuilder(JOB, 0, SPAN, 0, List.of());
 
     long offset = 0;
     for (long paneMs : SPAN.windows(2000)) {

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class LateCutFlagAuditTest {
 
   /** The breach that these tests provoke. */
-  static final ContractBreach BREACH = ContractBreach.UNMARKED_CUT;
+  static final ContractBreachKind BREACH = ContractBreachKind.UNMARKED_CUT;
 
   private final Run run = new Run();
   private final ObjectNode window = run.first().closing();

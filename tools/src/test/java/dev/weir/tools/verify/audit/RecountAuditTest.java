@@ -33,14 +33,14 @@ class RecountAuditTest {
   void aWrongValueIsFound() {
     spendOf(run.recounts.get(1)).put("estimate", 1).put("low", 1).put("high", 1);
 
-    assertThat(run.audit().breaches()).containsExactly(ContractBreach.WRONG_RECOUNT);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreachKind.WRONG_RECOUNT);
   }
 
   @Test
   void soIsAnHonestEstimate() {
     run.recounts.set(0, run.first());
 
-    assertThat(run.audit().breaches()).containsExactly(ContractBreach.WRONG_RECOUNT);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreachKind.WRONG_RECOUNT);
   }
 
   @Test
@@ -49,13 +49,13 @@ class RecountAuditTest {
     recount.records.remove(0);
     recount.closing().put("rows", recount.records.size() - 1);
 
-    assertThat(run.audit().breaches()).containsExactly(ContractBreach.WRONG_RECOUNT);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreachKind.WRONG_RECOUNT);
   }
 
   @Test
   void anAbsentRecountIsLostOnlyIfItIsDemanded() {
     run.recounts.clear();
-    assertThat(run.audit().breaches()).containsExactly(ContractBreach.LOST_RECOUNT);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreachKind.LOST_RECOUNT);
 
     run.recountsFromMs = OptionalLong.empty();
     assertThat(run.audit().breaches()).isEmpty();
@@ -70,7 +70,7 @@ class RecountAuditTest {
       closing.put("rows", 0).putNull("events_missing").put("unrecountable", "input_deleted");
       closing.put("degraded", true).putArray("reasons").add("missing_input");
     }
-    assertThat(run.audit().breaches()).containsExactly(ContractBreach.LOST_RECOUNT);
+    assertThat(run.audit().breaches()).containsExactly(ContractBreachKind.LOST_RECOUNT);
 
     run.intactFromMs = Run.JOB.windowLengthMs();
     assertThat(run.audit().breaches()).isEmpty();

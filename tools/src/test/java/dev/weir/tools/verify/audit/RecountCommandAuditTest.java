@@ -20,7 +20,7 @@ class RecountCommandAuditTest {
         wrongBill("a group that is billed twice", csv -> csv.replaceFirst(".*\"c7\".*\n", "$0$0")),
         new Lie(
             "a needless refusal",
-            ContractBreach.REFUSED_BILL,
+            ContractBreachKind.REFUSED_BILL,
             run -> refuse(run, "a name is long")));
   }
 
@@ -40,7 +40,7 @@ class RecountCommandAuditTest {
 
     refuse(run, "the log has lost some of its input");
     run.first().closing().putArray("reasons").add("missing_input");
-    assertThat(run.audit().breaches()).doesNotContain(ContractBreach.REFUSED_BILL);
+    assertThat(run.audit().breaches()).doesNotContain(ContractBreachKind.REFUSED_BILL);
   }
 
   @Test
@@ -54,7 +54,7 @@ class RecountCommandAuditTest {
   private static Lie wrongBill(String name, UnaryOperator<String> edit) {
     return new Lie(
         name,
-        ContractBreach.WRONG_BILL,
+        ContractBreachKind.WRONG_BILL,
         run -> run.bill = csv -> new Printed(true, edit.apply(csv), ""));
   }
 

@@ -45,14 +45,15 @@ class TotalsAuditTest {
   }
 
   /** A wrong total, and anything else that must be wrong for there to be one. */
-  record Lie(ContractBreach breach, List<ContractBreach> causes, Consumer<Run> tell) {}
+  record Lie(ContractBreachKind breach, List<ContractBreachKind> causes, Consumer<Run> tell) {}
 
   static Stream<Lie> lies() {
     return Stream.of(
-        new Lie(ContractBreach.TOTALS_COVERAGE, List.of(), run -> leaveOutARowOfEachShard(run, 1)),
         new Lie(
-            ContractBreach.WRONG_TOTAL,
-            List.of(ContractBreach.WRONG_RECOUNT),
+            ContractBreachKind.TOTALS_COVERAGE, List.of(), run -> leaveOutARowOfEachShard(run, 1)),
+        new Lie(
+            ContractBreachKind.WRONG_TOTAL,
+            List.of(ContractBreachKind.WRONG_RECOUNT),
             run -> {
               leaveOutARowOfEachShard(run, 10_000);
               run.recounts.addAll(new Run().commits.subList(0, 2));

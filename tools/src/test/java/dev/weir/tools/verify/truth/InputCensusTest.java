@@ -55,7 +55,7 @@ class InputCensusTest {
 
   @Test
   void retentionSpoilsEveryWindowUpToThatOfTheFirstSurvivor() {
-    PartitionCensus partition = partition(0, List.of(acked(0, 10)));
+    PartitionCensusBuilder partition = partition(0, List.of(acked(0, 10)));
     partition.deletedBefore(7);
     InputCensus census = feed(partition, 7, 12_000, 25_000).finish(9);
 
@@ -65,7 +65,7 @@ class InputCensusTest {
 
   @Test
   void findsAcknowledgedEventsThatWereChangedOverwrittenOrCutOff() {
-    PartitionCensus partition =
+    PartitionCensusBuilder partition =
         partition(0, List.of(acked(0, 3), acked(1, 3), acked(3, 4), acked(4, 14)));
     feed(partition, 0, 1, 1, 1).accept(3, 1, KEY, "[".getBytes(UTF_8));
 
@@ -76,7 +76,7 @@ class InputCensusTest {
   @Test
   void findsTheSavedRangeAmongThoseThatALostTailLeftAtTheSameOffsets() {
     AckedRange lost = new AckedRange(0, 0, 3, 1234, 0, 0);
-    PartitionCensus partition = partition(0, List.of(lost, acked(1, 4)));
+    PartitionCensusBuilder partition = partition(0, List.of(lost, acked(1, 4)));
 
     assertThat(feed(partition, 0, 1, 1, 1, 1).finish(4).acks())
         .isEqualTo(new AckOutcomeCounts(3, 3, 0));
@@ -84,7 +84,7 @@ class InputCensusTest {
 
   @Test
   void aRecordStampedByItsProducerIsInTheWindowOfBothItsNeighbours() {
-    PartitionCensus partition = feed(partition(0, List.of()), 0, 1_000);
+    PartitionCensusBuilder partition = feed(partition(0, List.of()), 0, 1_000);
     partition.acceptUnstamped(1, 0, KEY, VALUE);
     InputCensus census = feed(partition, 2, 2_000, 15_000).finish(4);
 
@@ -94,7 +94,7 @@ class InputCensusTest {
 
   @Test
   void betweenNeighboursOfDifferentWindowsItIsCountedInNoneAndOwedAFlag() {
-    PartitionCensus partition = feed(partition(0, List.of()), 0, 1_000);
+    PartitionCensusBuilder partition = feed(partition(0, List.of()), 0, 1_000);
     partition.acceptUnstamped(1, 0, KEY, VALUE);
     InputCensus census =
         JsonRecords.read(
@@ -176,15 +176,16 @@ class InputCensusTest {
     return values;
   }
 
-  private static PartitionCensus partition(int number, List<AckedRange> acked) {
-    return new PartitionCensus(PACING, number, SPAN, 0, acked);
+  private static PartitionCensusBuilder partition(int number, List<AckedRange> acked) {
+    return new PartitionCensusBuilder(PACING, number, SPAN, 0, acked);
   }
 
-  private static PartitionCensus span(long fromMs, long toMs, long offset) {
-    return new PartitionCensus(PACING, 0, new WindowRange(fromMs, toMs), offset, List.of());
+  private static PartitionCensusBuilder span(long fromMs, long toMs, long offset) {
+    return new PartitionCensusBuilder(PACING, 0, new WindowRange(fromMs, toMs), offset, List.of());
   }
 
-  private static PartitionCensus feed(PartitionCensus partition, long offset, long... stamps) {
+  private static PartitionCensusBuilder feed(
+      PartitionCensusBuilder partition, long offset, long... stamps) {
     for (int i = 0; i < stamps.length; i++) {
       partition.accept(offset + i, stamps[i], KEY, VALUE);
     }

@@ -1,0 +1,163 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.BoundAccumulator.Kind;
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.Result;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/** One shard's answer for one pane, and what it says of its errors and of groups without a row. */
+final class ShardPaneAnswer {
+
+  private final PaneColumns columns;
+  private final Result.Answer answer;
+  private final int shard;
+  private final boolean skipped;
+
+  /** Whether its bounds include a worst case, such as for missing input, beside sampling error. */
+  private final boolean hasWorstCase;
+
+  private final AbsentGroupAllowance ofAnyGroup;
+
+  /** By {@linkplain PaneColumns#wholeOf whole}, what a part without a row may have. */
+  private final Map<List<String>, List<AbsentGroupAllowance>> ofParts = new LinkedHashMap<>();
+
+  /**
+   * By group and measure, the sum of the {@linkplain #spread spreads} of the group's rows. It is
+   * filled only if offsets were skipped and one window can hold several event-time slots.
+   */
+  private final Map<List<String>, double[]> spreads = new HashMap<>();
+
+  ShardPaneAnswer(PaneColumns columns, Result result, Result.Answer answer) {
+    this.columns = columns;
+    this.answer = answer;
+    shard = result.shard();
+    skipped = result.eventsUnopened() > 0;
+    hasWorstCase =
+        answer.reasons().contains(Result.Reason.MISSING_INPUT)
+            || (skipped && columns.job.bounds() == Job.Bounds.WORST_CASE)
+            || (unlisted(0).together() > 0 && unlisted(0).likely() >= unlisted(0).together());
+    ofAnyGroup =
+        new AbsentGroupAllowance(
+            columns, m -> hasWorstCase ? unlisted(m).each() : unlisted(m).likely(), !hasWorstCase);
+    for (Result.Row part : answer.absentParts()) {
+      List<AbsentGroupAllowance> absences =
+          ofParts.computeIfAbsent(columns.wholeOf(part.group()), whole -> newAbsences());
+      absences.add(AbsentGroupAllowance.upTo(columns, part.measures(), !hasWorstCase));
+      absences.removeIf(AbsentGroupAllowance::isNone);
+    }
+    if (hasWorstCase && columns.hasSlotInStratum() && !columns.breakdown) {
+      allowForOtherSlots();
+    }
+    if (skipped && columns.hasSeveralSlotsInAWindow()) {
+      answer.rows().forEach(this::addSpreads);
+    }
+  }
+
+  /**
+   * Allows for a group's missing events being in slots where it has no row. The widths of its rows'
+   * bounds already cover all that it may have in the missing input, so they serve as the amount.
+   */
+  private void allowForOtherSlots() {
+    for (Result.Row row : answer.rows()) {
+      List<Bound> bounds = row.measures();
+      ofParts
+          .computeIfAbsent(columns.groupOf(row.group()), group -> new ArrayList<>())
+          .add(
+              new AbsentGroupAllowance(
+                  columns,
+                  m -> bounds.get(m).isExact() ? 0 : bounds.get(m).high() - bounds.get(m).low(),
+                  false));
+    }
+  }
+
+  private void addSpreads(Result.Row row) {
+    double[] sums =
+        spreads.computeIfAbsent(columns.groupOf(row.group()), g -> new double[columns.measures()]);
+    for (int measure : columns.sums) {
+      sums[measure] += spread(row.measures().get(measure));
+    }
+  }
+
+  /** The part of an arm that comes from variance, and so adds in squares over independent draws. */
+  private double spread(Bound bound) {
+    if (bound.isExact()) {
+      return 0;
+    }
+    return Double.isNaN(bound.standardError()) ? bound.arm() : columns.z * bound.standardError();
+  }
+
+  /**
+   * The arm that a row's variance alone would give a sum, or NaN. A group's rows in several slots
+   * come from the same draw, so their errors may be perfectly correlated. Each arm is therefore
+   * enlarged, so that adding them in squares gives the plain sum of the original arms.
+   */
+  double armOfVariance(Result.Row row, int measure) {
+    Bound bound = row.measures().get(measure);
+    double[] ofGroup = spreads.isEmpty() ? null : spreads.get(columns.groupOf(row.group()));
+    return ofGroup == null
+        ? columns.z * bound.standardError()
+        : Math.sqrt(spread(bound) * ofGroup[measure]);
+  }
+
+  /**
+   * The allowances that every whole starts with. Where the slot is part of the stratum, a whole
+   * that was seen in some slots may still have been missed altogether in others.
+   */
+  private List<AbsentGroupAllowance> newAbsences() {
+    return new ArrayList<>(columns.hasSlotInStratum() ? List.of(ofAnyGroup) : List.of());
+  }
+
+  int shard() {
+    return shard;
+  }
+
+  List<Result.Row> rows() {
+    return answer.rows();
+  }
+
+  Result.Unlisted unlisted(int measure) {
+    return answer.unlisted().get(columns.nameOf(measure));
+  }
+
+  boolean listsEveryGroup() {
+    return IntStream.of(columns.sums).allMatch(measure -> unlisted(measure).together() == 0);
+  }
+
+  /**
+   * How a measure's error is added over panes. That goes by the measure's own bound and not by the
+   * row's flag, since a MAX or a sum of zeros is always off target, and would turn the row's other
+   * measures into worst cases.
+   */
+  Kind kindOf(Result.Row row, int measure) {
+    Bound bound = row.measures().get(measure);
+    boolean onTarget = bound.estimate() == 0 || bound.isWithin(columns.query.target());
+    boolean troubled = hasWorstCase || row.reasons().contains(Result.Reason.INVALID_INPUT);
+    // Only one part of a breakdown is added over panes, and each pane has a draw of its own.
+    return Kind.ofRow(columns.breakdown && !skipped, skipped, troubled, !troubled && onTarget);
+  }
+
+  /** The wholes for which it has a specific allowance for absent parts. */
+  Iterable<List<String>> wholes() {
+    return ofParts.keySet();
+  }
+
+  /**
+   * Allows for a group of this shard that has no row.
+   *
+   * @param whole null if it is not known
+   */
+  void allowForAbsent(List<String> whole, GroupTotalOverPanes total) {
+    List<AbsentGroupAllowance> ofPart = ofParts.get(whole);
+    if (ofPart != null) {
+      ofPart.forEach(total::allowFor);
+    } else {
+      total.allowFor(ofAnyGroup);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package dev.weir.core.recount;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.PastStratumRates;
+import dev.weir.core.merge.PriorWindowEvidence;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.merge.WindowSums;
+import dev.weir.core.sample.Partial;
+import java.util.List;
+
+/** A job as recounts run it: by the mergers' own code, but with no breakdown ever sampled. */
+public final class RecountResultBuilder {
+
+  private RecountResultBuilder() {}
+
+  /** Compiles some queries over a job's input, with a sum for every value of a breakdown. */
+  public static CompiledJob compiled(Job job, List<Query> queries) {
+    return new CompiledJob(job.with(queries, Integer.MAX_VALUE));
+  }
+
+  /**
+   * Adds up one shard's partials, which the caller knows to leave no gap and not to overlap.
+   *
+   * @param room how many strata it may hold
+   */
+  public static Result result(
+      CompiledJob compiled, long windowMs, int shard, List<Partial> partials, int room) {
+    return result(compiled, windowMs, shard, sums(compiled, partials, room));
+  }
+
+  /** Adds up the partials, for a caller that needs the sums as well as the result. */
+  public static WindowSums sums(CompiledJob compiled, List<Partial> partials, int room) {
+    return new WindowSums(compiled, partials, List.of(), PastStratumRates.NONE, room);
+  }
+
+  /** Turns those sums into a result. */
+  public static Result result(CompiledJob compiled, long windowMs, int shard, WindowSums sums) {
+    return ResultBuilder.result(
+        compiled, windowMs, shard, sums, PriorWindowEvidence.none(compiled));
+  }
+
+  /** False if something did not fit: a group, a name or a sum. */
+  public static boolean isExact(Result.Answer answer) {
+    return answer.reasons().stream().allMatch(reason -> reason == Result.Reason.INVALID_INPUT)
+        && answer.rows().stream().allMatch(row -> row.basis() == Result.Basis.EXACT)
+        && answer.unlisted().values().stream().allMatch(most -> most.together() == 0);
+  }
+}

@@ -1,0 +1,30 @@
+package dev.weir.engine;
+
+import dev.weir.core.job.Job;
+import dev.weir.kafka.KafkaSettings;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * What it takes to open an {@link InputSource}.
+ *
+ * @param node a name for the process, which its cuts carry
+ * @param failure is completed, exceptionally, if cutting cannot go on
+ */
+public record InputSourceContext(
+    KafkaSettings kafka,
+    JobHistoryFollower history,
+    LogClock clock,
+    InputSettingsWatcher settings,
+    String node,
+    CompletableFuture<Void> failure) {
+
+  /** The job's first version, which fixed how its input is divided into windows. */
+  public JobManifest first() {
+    return history.get().first();
+  }
+
+  /** Its latest version, which has the same input and namespace as every other. */
+  public Job job() {
+    return history.get().job(history.get().latest());
+  }
+}

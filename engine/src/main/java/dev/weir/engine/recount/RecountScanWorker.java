@@ -1,0 +1,168 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
+import dev.weir.core.recount.ExactPartitionScan;
+import dev.weir.core.recount.NodeRecountQueue;
+import dev.weir.core.recount.PartitionRecountOutcome;
+import dev.weir.core.recount.RecountResultBuilder;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.Partial;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.query.Decoders;
+import io.micrometer.core.instrument.Counter;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One thread that reads requested partitions of past windows, when its {@link RecountCpuThrottle}
+ * allows. It has its own connections, opened when first needed, so that no live record ever waits
+ * behind its own.
+ */
+final class RecountScanWorker implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RecountScanWorker.class);
+
+  private static final long PATIENCE_MS = 10_000;
+
+  private final NodeContext context;
+  private final Supplier<LivePipelineState> live;
+  private final RecountCpuThrottle throttle;
+  private final RecountRequestFollower requests;
+  private final Counter events;
+  private final SecureRandom random = new SecureRandom();
+  private final List<Future<?>> unacknowledged = new ArrayList<>();
+
+  private JobManifest scannedVersion;
+  private BatchScanner.Setup scanning;
+  private RecountInputReader input;
+  private Producer<byte[], byte[]> producer;
+
+  // The task in hand; null if there is none.
+  private NodeRecountQueue.Task task;
+  private ExactPartitionScan scan;
+  private long spanId;
+
+  RecountScanWorker(
+      NodeContext context,
+      Supplier<LivePipelineState> live,
+      RecountCpuThrottle throttle,
+      RecountRequestFollower requests,
+      Counter events) {
+    this.context = context;
+    this.live = live;
+    this.throttle = throttle;
+    this.requests = requests;
+    this.events = events;
+  }
+
+  @Override
+  public void step() {
+    if (task == null) {
+      task = requests.take(live.get().readerThreads().partitions()).orElse(null);
+    } else if (!requests.isWanted(task)) {
+      endTask();
+    } else {
+      long waitMs = throttle.waitMs();
+      if (waitMs > 0) {
+        WorkerThread.rest(waitMs);
+      } else {
+        throttle.run(this::work);
+      }
+    }
+  }
+
+  private void work() {
+    try {
+      if (scan == null) {
+        begin();
+      } else if (!scan.read().isDone()) {
+        input.step();
+      } else {
+        report();
+        endTask();
+      }
+    } catch (KafkaException e) {
+      LOG.info("A recount will be tried again: {}", e.getMessage());
+      endTask();
+      finish();
+    }
+  }
+
+  private void begin() {
+    JobManifest version = context.history().get().at(task.windowMs());
+    Job job = context.history().get().job(version);
+    if (!version.equals(scannedVersion)) {
+      scannedVersion = version;
+      CompiledJob compiled = RecountResultBuilder.compiled(job, job.queries());
+      scanning =
+          new BatchScanner.Setup(
+              compiled, Decoders.of(compiled.job()), 0, version.shards(), (p, offset, why) -> {});
+    }
+    if (input == null) {
+      producer = context.kafka().producer(RecountPublisher.PRODUCER);
+      input = new RecountInputReader(context.source(), job.topic(), PATIENCE_MS);
+    }
+    spanId = random.nextLong();
+    scan = new ExactPartitionScan(scanning, task, spanId, this::send);
+    input.begin(scan.read());
+  }
+
+  private void send(List<Partial> partials) {
+    for (int shard = 0; shard < partials.size(); shard++) {
+      byte[] partial = partials.get(shard).toBytes();
+      unacknowledged.add(
+          producer.send(
+              new ProducerRecord<>(context.topics().recountPartials(), shard, null, partial)));
+    }
+    events.increment((double) partials.get(0).counts().events());
+  }
+
+  private void report() {
+    Optional<UnrecountableReason> obstacle = scan.obstacle();
+    try {
+      unacknowledged.forEach(KafkaFutures::await);
+    } catch (RecordTooLargeException e) {
+      obstacle = Optional.of(UnrecountableReason.TOO_LARGE);
+    }
+    byte[] report =
+        new PartitionRecountOutcome(task.requestId(), task.partition(), spanId, obstacle).toBytes();
+    byte[] key = RecountPublisher.key(RecountPublisher.REPORT);
+    KafkaFutures.await(
+        producer.send(new ProducerRecord<>(context.topics().recountLedger(), 0, key, report)));
+  }
+
+  private void endTask() {
+    requests.ended(task);
+    unacknowledged.clear();
+    task = null;
+    scan = null;
+  }
+
+  @Override
+  public void finish() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+      producer = null;
+    }
+    if (input != null) {
+      input.close();
+      input = null;
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package dev.weir.engine.warm;
+
+import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.sample.Partial;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.ReaderCpuBudget;
+import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.read.ReaderThreads;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.producer.ProducerRecord;
+
+/**
+ * Reads live partitions that other nodes own, merges what it reads, and throws the results away. It
+ * runs the real code on the real traffic, so the JIT compiles the branches that the node will take.
+ */
+final class LiveInputDryRun implements AutoCloseable {
+
+  private static final int MOST_PARTIALS = 64;
+  private static final int MOST_PARTIAL_BYTES = 256 << 10;
+  private static final int ROOM = 20_000;
+
+  private final NodeContext context;
+  private final ReaderThreads readerThreads;
+  private final BlockingQueue<byte[]> partials = new ArrayBlockingQueue<>(MOST_PARTIALS);
+
+  LiveInputDryRun(
+      NodeContext real,
+      ReaderCpuBudget cpu,
+      Supplier<LatestSamplePlans> plans,
+      List<Integer> partitions) {
+    context = real.withProducer(new DiscardingProducer(this::keep));
+    readerThreads = new ReaderThreads(context, cpu, plans, () -> false);
+    Checkpoint now = Checkpoint.startOf(context.compiled().job().windowOf(context.clock().nowMs()));
+    partitions.forEach(partition -> readerThreads.assign(partition, now));
+  }
+
+  private void keep(ProducerRecord<byte[], byte[]> record) {
+    if (record.topic().equals(context.topics().partials())
+        && record.partition() == 0
+        && record.value().length <= MOST_PARTIAL_BYTES) {
+      partials.offer(record.value());
+    }
+  }
+
+  /** Drafts and renders a result from the partials that have been made since the last call. */
+  void merge() {
+    List<byte[]> latest = new ArrayList<>();
+    partials.drainTo(latest);
+    long nowMs = context.clock().nowMs();
+    var settings = new Merger.Settings(0, false, ROOM, (long) MOST_PARTIALS * MOST_PARTIAL_BYTES);
+    Merger merger =
+        new Merger(context.compiled(), settings, PublicationLedger.startingAt(0), 0, nowMs);
+    long windowMs = -1;
+    for (byte[] bytes : latest) {
+      Partial partial = Partial.parse(bytes).orElseThrow();
+      merger.accept(partial, 0, nowMs);
+      windowMs = partial.windowMs();
+    }
+    if (windowMs >= 0) {
+      Merger.Draft draft = merger.draft(windowMs);
+      MergeDecision decision = merger.decide(draft, nowMs);
+      var unused =
+          ResultJson.records(
+              context.compiled().job(),
+              context.manifest().shards(),
+              draft.result(),
+              decision.late());
+    }
+  }
+
+  @Override
+  public void close() {
+    readerThreads.close();
+  }
+}

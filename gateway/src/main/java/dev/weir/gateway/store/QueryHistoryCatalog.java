@@ -1,0 +1,161 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * The versions of a job, and a {@link QueryResultHistory} for each query of each. A {@link Query}
+ * object belongs to one version, and so says which history is meant. Guarded by the {@link
+ * ResultStore}.
+ */
+final class QueryHistoryCatalog {
+
+  /**
+   * A breakdown's bytes count this many times when choosing what to evict, since breakdowns are
+   * large and seldom read.
+   */
+  private static final int BREAKDOWN_WEIGHT = 8;
+
+  private record Version(Job job, long firstWindowMs) {}
+
+  private final int shards;
+  private final List<Version> versions = new ArrayList<>();
+  private final Map<String, QueryResultHistory> byKey = new LinkedHashMap<>();
+  private final IdentityHashMap<Query, String> keys = new IdentityHashMap<>();
+  private final Map<String, QueryAcrossVersions> lineages = new HashMap<>();
+
+  /** The number of the version that holds now. */
+  private int current = 1;
+
+  QueryHistoryCatalog(Job job, int shards, long firstWindowMs) {
+    this.shards = shards;
+    versions.add(new Version(job, firstWindowMs));
+    open(1);
+  }
+
+  /** What a query of a version is called in saved sums. */
+  static String key(String query, int jobVersion) {
+    return jobVersion == 1 ? query : query + "@" + jobVersion;
+  }
+
+  /**
+   * Adds the next version. Its queries are copied, since an earlier version may be the same job.
+   */
+  void add(Job job, long firstWindowMs) {
+    List<Query> own = job.queries().stream().map(q -> q.withMeasures(q.measures())).toList();
+    versions.add(new Version(job.with(own, job.labelsPerStratum()), firstWindowMs));
+    open(versions.size());
+  }
+
+  /** Forgets every result. */
+  void clear() {
+    IntStream.rangeClosed(1, versions.size()).forEach(this::open);
+  }
+
+  private void open(int number) {
+    Version version = versions.get(number - 1);
+    if (number > 1) {
+      job(number - 1)
+          .queries()
+          .forEach(query -> history(query).endAt(version.firstWindowMs, version.job));
+    }
+    for (Query query : version.job.queries()) {
+      long firstEndMs =
+          number == 1
+              ? ResultSchedule.of(version.job, query).firstEndMs(version.firstWindowMs)
+              : ResultSchedule.firstEndAfterChangeMs(
+                  job(number - 1), version.job, query, version.firstWindowMs);
+      var history = new QueryResultHistory(version.job, query, shards, number, firstEndMs);
+      String key = key(query.name(), number);
+      QueryAcrossVersions earlier =
+          number == 1 ? null : lineages.get(key(query.name(), number - 1));
+      byKey.put(key, history);
+      keys.put(query, key);
+      lineages.put(
+          key,
+          earlier != null && earlier.extend(history)
+              ? earlier
+              : new QueryAcrossVersions(history, earlier));
+    }
+  }
+
+  /** Tells it that the log's clock has reached a time. */
+  void advanceTo(long timeMs) {
+    while (current < versions.size() && versions.get(current).firstWindowMs <= timeMs) {
+      current++;
+    }
+    byKey.values().forEach(history -> history.forgetIfLongOver(timeMs));
+  }
+
+  int versions() {
+    return versions.size();
+  }
+
+  int current() {
+    return current;
+  }
+
+  Job job(int number) {
+    return versions.get(number - 1).job;
+  }
+
+  long firstWindowMs(int number) {
+    return versions.get(number - 1).firstWindowMs;
+  }
+
+  /** A query object from no known version stands for the current query of that name. */
+  String key(Query query) {
+    String key = keys.get(query);
+    return key != null ? key : key(query.name(), current);
+  }
+
+  QueryResultHistory history(Query query) {
+    return byKey.get(key(query));
+  }
+
+  QueryResultHistory history(ShardResult result) {
+    return byKey.get(key(result.summary().query(), result.jobVersion()));
+  }
+
+  Optional<QueryResultHistory> history(String key) {
+    return Optional.ofNullable(byKey.get(key));
+  }
+
+  QueryAcrossVersions lineage(Query query) {
+    return lineages.get(key(query));
+  }
+
+  Collection<QueryResultHistory> all() {
+    return byKey.values();
+  }
+
+  long bytes() {
+    return all().stream().mapToLong(QueryResultHistory::bytes).sum();
+  }
+
+  /** Evicts from the heaviest histories until all fit in a budget, or none can shrink further. */
+  void shrinkTo(long budgetBytes) {
+    boolean shrunk = true;
+    while (shrunk && bytes() > budgetBytes) {
+      shrunk =
+          all().stream()
+              .sorted(Comparator.comparingLong(QueryHistoryCatalog::weight).reversed())
+              .anyMatch(QueryResultHistory::shrink);
+    }
+  }
+
+  private static long weight(QueryResultHistory history) {
+    return history.bytes() * (history.job().isBreakdown(history.query()) ? BREAKDOWN_WEIGHT : 1);
+  }
+}

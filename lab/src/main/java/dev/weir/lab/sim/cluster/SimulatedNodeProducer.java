@@ -1,0 +1,79 @@
+package dev.weir.lab.sim.cluster;
+
+import dev.weir.lab.sim.network.ConnectionDirection;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Queue;
+
+/**
+ * One of a node's Kafka producers. It has one connection to each broker, so a record waits behind
+ * all that was sent to that broker before it. One that is not acknowledged is sent again later.
+ */
+final class SimulatedNodeProducer {
+
+  /** From a record's arrival at the leader until the followers have it. */
+  private static final long REPLICATION_MS = 5;
+
+  private static final class Write {
+    final ConnectionDirection.Message message;
+    final long delayMs;
+    final Runnable append;
+    final Runnable acknowledge;
+    boolean isAppended;
+
+    Write(
+        ConnectionDirection.Message message, long delayMs, Runnable append, Runnable acknowledge) {
+      this.message = message;
+      this.delayMs = delayMs;
+      this.append = append;
+      this.acknowledge = acknowledge;
+    }
+
+    boolean isDue(long nowMs) {
+      return message.arrivalMs() + REPLICATION_MS + delayMs <= nowMs;
+    }
+  }
+
+  private record Connection(ConnectionDirection flow, Queue<Write> writes) {}
+
+  private final SimulatedNode node;
+  private final Map<SimulatedBroker, Connection> connections = new LinkedHashMap<>();
+
+  SimulatedNodeProducer(SimulatedNode node) {
+    this.node = node;
+  }
+
+  /**
+   * Writes to nothing that is shared until a later {@link #deliver}.
+   *
+   * @param append puts the record in the log; it may be run twice
+   * @param acknowledge is run once, when the node learns that the record is saved
+   */
+  void send(
+      SimulatedBroker broker, long bytes, double atMs, Runnable append, Runnable acknowledge) {
+    Connection connection =
+        connections.computeIfAbsent(
+            broker, to -> new Connection(node.link().flowTo(to.link()), new ArrayDeque<>()));
+    ConnectionDirection.Message message = connection.flow().send(bytes, atMs);
+    connection.writes().add(new Write(message, node.delayMs(), append, acknowledge));
+  }
+
+  /** Appends and acknowledges the records that have reached a broker which is up. */
+  void deliver(long nowMs) {
+    for (SimulatedBroker broker : connections.keySet().toArray(SimulatedBroker[]::new)) {
+      Queue<Write> writes = connections.get(broker).writes();
+      while (broker.isUp(nowMs) && !writes.isEmpty() && writes.peek().isDue(nowMs)) {
+        Write write = writes.peek();
+        if (!write.isAppended || node.hears()) {
+          write.isAppended = true;
+          write.append.run();
+        }
+        if (!node.hears()) {
+          break;
+        }
+        writes.remove().acknowledge.run();
+      }
+    }
+  }
+}

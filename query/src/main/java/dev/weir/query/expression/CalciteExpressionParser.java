@@ -1,0 +1,186 @@
+package dev.weir.query.expression;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Field;
+import java.math.RoundingMode;
+import java.nio.charset.Charset;
+import java.util.List;
+import java.util.Properties;
+import org.apache.calcite.avatica.util.Casing;
+import org.apache.calcite.config.CalciteConnectionConfigImpl;
+import org.apache.calcite.jdbc.CalciteSchema;
+import org.apache.calcite.jdbc.JavaTypeFactoryImpl;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.hep.HepPlanner;
+import org.apache.calcite.plan.hep.HepProgram;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rel.type.RelDataTypeSystemImpl;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.sql.validate.SqlConformance;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.calcite.sql.validate.SqlDelegatingConformance;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorUtil;
+import org.apache.calcite.sql2rel.ConvertToChecked;
+import org.apache.calcite.sql2rel.SqlToRelConverter;
+import org.apache.calcite.sql2rel.StandardConvertletTable;
+
+/** Has Calcite parse an expression and find its types, with the settings of Flink's dialect. */
+final class CalciteExpressionParser {
+
+  /**
+   * Large enough that Calcite never drops digits after the point to make room for those before it.
+   */
+  private static final int MOST_DECIMAL_DIGITS = 1000;
+
+  private static final int DIGITS_OF_A_LONG = 19;
+
+  static final SqlConformance DIALECT =
+      new SqlDelegatingConformance(SqlConformanceEnum.LENIENT) {
+        /** Otherwise the branches of a CASE are padded with spaces to one length. */
+        @Override
+        public boolean shouldConvertRaggedUnionTypesToVarying() {
+          return true;
+        }
+      };
+
+  private static final class Decimals extends RelDataTypeSystemImpl {
+    @Override
+    public int getMaxPrecision(SqlTypeName type) {
+      return type == SqlTypeName.DECIMAL ? MOST_DECIMAL_DIGITS : super.getMaxPrecision(type);
+    }
+
+    @Override
+    public int getMaxScale(SqlTypeName type) {
+      return type == SqlTypeName.DECIMAL ? MOST_DECIMAL_DIGITS : super.getMaxScale(type);
+    }
+
+    @Override
+    public int getDefaultPrecision(SqlTypeName type) {
+      return type == SqlTypeName.TIMESTAMP ? 3 : super.getDefaultPrecision(type);
+    }
+
+    @Override
+    public boolean shouldConvertRaggedUnionTypesToVarying() {
+      return true;
+    }
+
+    @Override
+    public RoundingMode roundingMode() {
+      return RoundingMode.HALF_UP;
+    }
+  }
+
+  final JavaTypeFactoryImpl types =
+      new JavaTypeFactoryImpl(new Decimals()) {
+        @Override
+        public Charset getDefaultCharset() {
+          return UTF_8;
+        }
+      };
+
+  final RexBuilder builder = new RexBuilder(types);
+  final RelDataType rowType;
+
+  CalciteExpressionParser(List<Field> fields) {
+    RelDataTypeFactory.Builder row = types.builder();
+    fields.forEach(
+        f -> row.add(f.name(), types.createTypeWithNullability(typeOf(f), f.optional())));
+    rowType = row.build();
+  }
+
+  private RelDataType typeOf(Field field) {
+    return switch (field.type()) {
+      case TEXT -> types.createSqlType(SqlTypeName.VARCHAR);
+      case INTEGER -> types.createSqlType(SqlTypeName.BIGINT);
+      case DECIMAL -> types.createSqlType(SqlTypeName.DECIMAL, DIGITS_OF_A_LONG, field.scale());
+      case BOOLEAN -> types.createSqlType(SqlTypeName.BOOLEAN);
+      case TIMESTAMP -> types.createSqlType(SqlTypeName.TIMESTAMP, 3);
+    };
+  }
+
+  /** The expression, in which every field's name is in double quotes. */
+  RexNode translate(String expression) throws SqlParseException {
+    // The constant keeps Calcite from dropping the projection when it only repeats the table.
+    String sql = "SELECT (" + expression + ") AS \"value\", 0 AS \"constant\" FROM \"event\"";
+    var syntax = SqlParser.config().withUnquotedCasing(Casing.TO_UPPER).withConformance(DIALECT);
+    SqlNode select = SqlParser.create(sql, syntax).parseQuery();
+    AllowedFunctions.check(((SqlSelect) select).getSelectList().get(0));
+
+    CalciteCatalogReader catalog = catalog();
+    SqlValidator validator =
+        SqlValidatorUtil.newValidator(
+            AllowedFunctions.TABLE,
+            catalog,
+            types,
+            SqlValidator.Config.DEFAULT.withConformance(DIALECT).withIdentifierExpansion(true));
+    var settings =
+        SqlToRelConverter.config()
+            .withInSubQueryThreshold(Integer.MAX_VALUE)
+            .addRelBuilderConfigTransform(config -> config.withSimplify(false));
+    RelOptCluster cluster =
+        RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), builder);
+    RelNode plan =
+        new SqlToRelConverter(
+                null, validator, catalog, cluster, StandardConvertletTable.INSTANCE, settings)
+            .convertQuery(select, true, true)
+            .rel;
+    Project checked = (Project) plan.accept(new ConvertToChecked(builder, true));
+    return RexUtil.expandSearch(builder, null, checked.getProjects().get(0))
+        .accept(new Casts())
+        .accept(new CalciteKeywordCodegenFix(types));
+  }
+
+  private CalciteCatalogReader catalog() {
+    CalciteSchema root = CalciteSchema.createRootSchema(false, false);
+    root.add(
+        "event",
+        new AbstractTable() {
+          @Override
+          public RelDataType getRowType(RelDataTypeFactory unused) {
+            return rowType;
+          }
+        });
+    var config = new CalciteConnectionConfigImpl(new Properties());
+    return new CalciteCatalogReader(root, List.of(), types, config);
+  }
+
+  /** Makes a cast to an integer drop the fraction, as Flink's does, and guards casts of text. */
+  private final class Casts extends RexShuttle {
+    @Override
+    public RexNode visitCall(RexCall original) {
+      RexCall call = (RexCall) super.visitCall(original);
+      if (call.getKind() != SqlKind.CAST && call.getKind() != SqlKind.SAFE_CAST) {
+        return call;
+      }
+      RexNode operand = call.getOperands().get(0);
+      RelDataType from = operand.getType();
+      if (SqlTypeUtil.isIntType(call.getType())
+          && SqlTypeUtil.isNumeric(from)
+          && !SqlTypeUtil.isIntType(from)) {
+        operand = builder.makeCall(from, SqlStdOperatorTable.TRUNCATE, List.of(operand));
+      } else if (SqlTypeUtil.isDecimal(call.getType()) && SqlTypeUtil.isCharacter(from)) {
+        operand = builder.makeCall(from, AllowedFunctions.MODEST_NUMBER, List.of(operand));
+      }
+      return call.clone(call.getType(), List.of(operand));
+    }
+  }
+}
