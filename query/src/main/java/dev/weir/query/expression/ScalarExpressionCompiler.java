@@ -75,7 +75,7 @@ public final class ScalarExpressionCompiler {
   /** False also if the expression is wrong, which {@link #compile} explains. */
   public static boolean isExactNumber(String sql, List<Field> fields) {
     try {
-      return isExact(new CalciteTranslator(fields).translate(sql).getType());
+      return isExact(new CalciteExpressionParser(fields).translate(sql).getType());
     } catch (SqlParseException | RuntimeException | AssertionError wrong) {
       return false;
     }
