@@ -21,7 +21,7 @@ classes, so those did, and a reader's threads are now `reader-N`.
 unchanged. Three seeded studies (`faults`, `coverage` and `unread`) printed the same before and after.
 `HotCodeTest` shows that the compiler's directives still name real methods. Speed was not measured again.
 
-## The trial
+## The first trial
 
 The aim was that a reader who has not seen the code says rightly what 18 of 20 classes do, and finds
 where to make three changes. **The first was missed: 15 were right, 4 partly right and 1 wrong.** All
@@ -64,6 +64,26 @@ first sentence of its comment, and 184 were changed. The misses had three causes
 Many variables still bore the names that their classes had before the first round, such as `pace` for a
 `LoadShedder` and `founding` for a `JobBootstrap`. Those were renamed too, and about 500 comments were
 rewritten. An *arc* became a circular sample, and a *layout* a compiled job. Words that the formulas define, such as arm, reach and phantom, stay in the glossary.
+
+## The later trials
+
+Each had a new reader, a new seed and three new changes to locate. Readers marked their own guesses, which they had
+written down first. From the fourth on, a guess that added a purpose which the class lacks was only partly right.
+
+| Trial | Commit, seed | Right | Partly | Wrong | Changes found | What followed |
+|--:|---|--:|--:|--:|---|---|
+| 2 | `472b4cb2`, 2027 | 15 of 20 | 4 | 1 | All | Blind readers guessed all 873 classes and missed 53. We renamed 52 |
+| 3 | `48cc5ce1`, 2028 | 17 of 20 | 1 | 2 | All | 64 were renamed, and a test now forbids two classes with one name |
+| 4 | `9f59d49b`, 2029 | 17 of 20 | 3 | 0 | All | Two were renamed, and the limit on a `HOP` was explained |
+| 5 | `a02c96b0`, 2030 | 86 of 100 | 12 | 2 | All | Blind readers guessed the other 774 and had 716 right. We renamed 49 |
+| 6 | `0042d732`, 2031 | **90 of 100** | 9 | 1 | All | Nothing |
+
+Drawing twenty again and again would pass in the end by luck, so the last two trials drew a hundred, of which 90 were to be
+right. **The sixth meets the aim with nothing to spare.** Its five sets of twenty had 20, 16, 20, 19 and 15, and its
+reader thought that a harsher marker would give 83. The only wrong guess was `KeyReader`, which reads a Kafka record's key and lives in `json`.
+
+Reading a name beside its comment, as in the second round, found far less than guessing it blind. Most of what is still
+missed is a class that does a second thing, which no name of a fair length can say.
 
 ## Old names
 
