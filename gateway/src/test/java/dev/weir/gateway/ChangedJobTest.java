@@ -154,6 +154,25 @@ class ChangedJobTest {
   }
 
   @Test
+  void aStreamIsNotResumedPastTheLastWindowsOfAQueryThatWasRemovedAndBroughtBack()
+      throws Exception {
+    served.add(window(0, 1).commit());
+    String id;
+    try (var stream = served.subscribe("")) {
+      id = stream.next().id();
+    }
+    ShardResult last = window(1, 1).commit();
+    log.change(store, 2, file -> file.replace("  pacing:", "  renamed:"));
+    served.add(last);
+    assertThat(served.get(PACING + "stream", "Last-Event-ID", id).error())
+        .isEqualTo("410 job_changed");
+
+    log.change(store, 4, file -> file);
+    served.add(window(4, 1).commit());
+    assertThat(served.get(PACING + "stream", "Last-Event-ID", id).error()).isEqualTo("410 too_old");
+  }
+
+  @Test
   void aStreamOfARemovedQueryEndsAfterItsLastWindow() throws Exception {
     served.add(window(0, 1).commit());
     Log.Draft last = window(1, 1);

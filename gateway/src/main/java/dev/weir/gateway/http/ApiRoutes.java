@@ -51,6 +51,9 @@ record ApiRoutes(
   private Reply results(String queryName, String question, Request request, AccessRights access) {
     QueryParameters params = new QueryParameters(request);
     Job job = job(params);
+    if (question.equals("stream") && request.getHeaders().contains("Last-Event-ID")) {
+      requireNotRemoved(job, queryName);
+    }
     Query query = query(job, queryName);
     ResultStore store = store();
     ResultsApi results = new ResultsApi(store, job, params, access, source.clock().getAsLong());
@@ -81,6 +84,18 @@ record ApiRoutes(
       throw ApiError.badRequest("Make 'job_version' a number from 1 to " + current + ".");
     }
     return store.job(Integer.parseInt(asked)).orElseThrow();
+  }
+
+  /** A client that resumes may have yet to get a removed query's last windows. */
+  private void requireNotRemoved(Job job, String name) {
+    int last = source.store().lastVersionWith(name);
+    if (last > 0 && job.queries().stream().noneMatch(query -> query.name().equals(name))) {
+      throw new ApiError(
+          410,
+          "job_changed",
+          "The query was removed. Resume with job_version=%d to get its last windows."
+              .formatted(last));
+    }
   }
 
   private static Query query(Job job, String name) {

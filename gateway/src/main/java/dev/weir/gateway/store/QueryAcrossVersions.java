@@ -25,7 +25,7 @@ final class QueryAcrossVersions {
   /** Oldest first. */
   private final List<QueryResultHistory> versions = new ArrayList<>();
 
-  /** The query that had this name in the version before and is not continued here, or null. */
+  /** The query that last had this name before and is not continued here, or null. */
   private final QueryAcrossVersions replaced;
 
   QueryAcrossVersions(QueryResultHistory first, QueryAcrossVersions replaced) {

@@ -78,16 +78,25 @@ final class QueryHistoryCatalog {
                   job(number - 1), version.job, query, version.firstWindowMs);
       var history = new QueryResultHistory(version.job, query, shards, number, firstEndMs);
       String key = key(query.name(), number);
-      QueryAcrossVersions earlier =
-          number == 1 ? null : lineages.get(key(query.name(), number - 1));
+      int before = lastVersionWith(query.name(), number - 1);
+      QueryAcrossVersions earlier = before == 0 ? null : lineages.get(key(query.name(), before));
       byKey.put(key, history);
       keys.put(query, key);
       lineages.put(
           key,
-          earlier != null && earlier.extend(history)
+          earlier != null && before == number - 1 && earlier.extend(history)
               ? earlier
               : new QueryAcrossVersions(history, earlier));
     }
+  }
+
+  /** The last version up to a number that has a query of this name, or 0. */
+  int lastVersionWith(String name, int upTo) {
+    int number = upTo;
+    while (number > 0 && !byKey.containsKey(key(name, number))) {
+      number--;
+    }
+    return number;
   }
 
   /** Tells it that the log's clock has reached a time. */

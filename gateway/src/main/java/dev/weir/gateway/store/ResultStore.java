@@ -80,6 +80,11 @@ public final class ResultStore {
     return catalog.current();
   }
 
+  /** The last version so far that has had a query of this name, or 0. */
+  public synchronized int lastVersionWith(String query) {
+    return catalog.lastVersionWith(query, catalog.current());
+  }
+
   /** The job as it is now. */
   public synchronized Job job() {
     return catalog.job(catalog.current());
