@@ -15,12 +15,20 @@ final class KeyOverridingDecoder implements Decoder {
   private final Decoder values;
   private final int[] keyFields;
   private final Event fromKey;
+  private final boolean hasCheapPeek;
   private KafkaRecord record;
 
   KeyOverridingDecoder(Job job, Decoder values) {
     this.values = values;
     keyFields = job.keyFields().stream().mapToInt(Integer::intValue).toArray();
     fromKey = new Event(job.fields().size());
+    hasCheapPeek = Decoders.hasCheapPeek(job);
+  }
+
+  /** Every event needs a peek for its slot, whatever its key gives. */
+  @Override
+  public boolean gainsByShedding() {
+    return hasCheapPeek;
   }
 
   @Override

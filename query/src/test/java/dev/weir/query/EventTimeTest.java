@@ -49,6 +49,24 @@ class EventTimeTest {
     assertThat(composition.closeMs(endMs) % paneMs).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"ts, true", "at.ts, false"})
+  void aKeyedJobGainsBySheddingOnlyIfItCanPeekAtTheTime(String path, boolean gains) {
+    Job job =
+        JobFile.parse(
+            """
+            topic: t
+            key: k
+            fields: {k: {type: text}, ts: {type: timestamp, path: %s}}
+            queries:
+              q:
+                sql: SELECT k, COUNT(*) FROM t GROUP BY k, %s
+            """
+                .formatted(path, TUMBLE));
+
+    assertThat(Decoders.of(job).gainsByShedding()).isEqualTo(gains);
+  }
+
   @Test
   void onlyTheQueriesThatAreNotThePaneItselfAreComposed() {
     Job job = job("", "TUMBLE(INTERVAL '10' SECOND)", "TUMBLE(INTERVAL '1' MINUTE)");
