@@ -4,6 +4,7 @@ import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.JobHistory;
@@ -327,7 +328,8 @@ final class JobBootstrap {
 
   /**
    * Unless told otherwise, a job begins with the window in which this process started. If there was
-   * no input topic yet, it owes nothing for the empty windows before its first event.
+   * no input topic yet, it owes nothing for the empty windows before its first event. Those in
+   * event time that were still open when that event came need not be empty.
    */
   private long startMs(OptionalLong asked, long nowMs) {
     if (asked.isPresent() && asked.getAsLong() != Node.EARLIEST) {
@@ -337,8 +339,13 @@ final class JobBootstrap {
     if (asked.isEmpty() && !waitedForInput) {
       return launchedMs;
     }
-    return Math.min(
-        nowMs, firstEventMs(asked.isPresent() ? 0 : job.windowOf(launchedMs), nowMs).orElse(nowMs));
+    long sinceMs = asked.isPresent() ? 0 : job.windowOf(launchedMs);
+    long firstMs = Math.min(nowMs, firstEventMs(sinceMs, nowMs).orElse(nowMs));
+    long latenessMs =
+        job.queries().stream()
+            .mapToLong(query -> ResultSchedule.of(job, query).latenessMs())
+            .reduce(0, Math::max);
+    return Math.max(Math.min(sinceMs, firstMs), firstMs - latenessMs);
   }
 
   private OptionalLong firstEventMs(long sinceMs, long nowMs) {

@@ -8,6 +8,7 @@ import dev.weir.cli.watch.WindowSummary;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -36,6 +37,33 @@ class FirstWindowIT {
       assertThat(windows).allMatch(window -> window.windowStart() > waitingMs);
       assertThat(Impressions.total(site.results(site.topics().results()), "spend"))
           .isEqualTo(sent.spend());
+    }
+  }
+
+  @Test
+  void fromTheEarliestEventAJobOwesTheWindowsThatWereStillOpenWhenItCame() throws Exception {
+    String job =
+        """
+        topic: impressions
+        lateness: 10s
+        earliness: 1s
+        fields: {sold: {type: timestamp}}
+        queries:
+          timed:
+            deadline: 2s
+            sql: SELECT COUNT(*) AS sales FROM impressions GROUP BY TUMBLE(sold, INTERVAL '1' SECOND)
+        """;
+    try (Site site = new Site(folder, "2s", job);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      producer.partitionsFor(site.input());
+      long soldMs = System.currentTimeMillis() - 4000;
+      producer.send(new ProducerRecord<>(site.input(), "{\"sold\":" + soldMs + "}")).get();
+
+      site.startNode("--start", "earliest");
+      site.awaitWindowsPast(soldMs);
+
+      assertThat(Impressions.total(site.results(site.topics().results()), "sales")).isEqualTo(1);
     }
   }
 }
