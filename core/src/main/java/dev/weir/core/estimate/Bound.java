@@ -92,6 +92,9 @@ public record Bound(double estimate, double low, double high, double standardErr
    * for a double to hold exactly.
    */
   public Bound times(RationalFactor scale) {
+    if (scale.isOne() && low <= high && high < LARGEST_EXACT_SUM) {
+      return this;
+    }
     Bound scaled = over(ONE, scale);
     return scaled.isExact() && scaled.high >= LARGEST_EXACT_SUM
         ? new Bound(scaled.estimate, Math.nextDown(scaled.low), Math.nextUp(scaled.high))

@@ -108,6 +108,9 @@ public final class LargeEventRateEstimator {
       }
       atRisk -= bin.events;
     }
+    if (sizeByWeightAbove.isEmpty()) {
+      return allowed -> 0;
+    }
     return allowed -> {
       Map.Entry<Double, Double> first = sizeByWeightAbove.higherEntry(allowed);
       if (first == null) {

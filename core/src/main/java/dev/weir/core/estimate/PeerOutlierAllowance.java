@@ -2,9 +2,7 @@ package dev.weir.core.estimate;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * An allowance for outliers that a group may have in its skipped blocks, judged from the outliers
@@ -25,15 +23,15 @@ public final class PeerOutlierAllowance {
 
   private static final double STEP = Math.sqrt(2);
 
-  /** New groups are kept apart, since they are often brief and so more clumped than the rest. */
-  private record SizeClass(int number, boolean isNew) {}
+  /** Enough for any double, with an empty class at each end. */
+  private static final int CLASSES = (Double.MAX_EXPONENT + 1) / CLASS_BITS + 3;
 
   private record Outlier(double residual, double allowance, double standsFor) {}
 
   /** The groups of one class. */
   private static final class Members {
     /** For each, the allowance that it would have without its highest block. */
-    final List<Double> allowances = new ArrayList<>();
+    final DoubleList allowances = new DoubleList();
 
     final List<Outlier> outliers = new ArrayList<>();
   }
@@ -49,8 +47,10 @@ public final class PeerOutlierAllowance {
    */
   private final double unevenness;
 
-  private final Map<SizeClass, Members> classes = new HashMap<>();
-  private final Map<SizeClass, Floor> floors = new HashMap<>();
+  // By class, and null until needed. New groups have classes of their own, after the others, since
+  // they are often brief and so more clumped than the rest.
+  private final Members[] classes = new Members[2 * CLASSES];
+  private final Floor[] floors = new Floor[2 * CLASSES];
 
   public PeerOutlierAllowance(double statedConfidence) {
     confidence = ConfidenceConstants.stated(statedConfidence);
@@ -67,7 +67,7 @@ public final class PeerOutlierAllowance {
     if (group.exposure() == 0) {
       return;
     }
-    Members members = classes.computeIfAbsent(classOf(group, estimate, isNew), c -> new Members());
+    Members members = members(classOf(group, estimate, isNew));
     members.allowances.add(allowance(group, group.highestOfTheRest(remembered)));
     if (group.hasOutlier(remembered)) {
       members.outliers.add(
@@ -78,7 +78,11 @@ public final class PeerOutlierAllowance {
 
   /** The reach that a group must allow for, because of what its peers saw. */
   public double reach(SkippedSumEstimate group, double estimate, boolean isNew) {
-    Floor floor = floors.computeIfAbsent(classOf(group, estimate, isNew), this::floor);
+    int sizeClass = classOf(group, estimate, isNew);
+    if (floors[sizeClass] == null) {
+      floors[sizeClass] = floor(sizeClass);
+    }
+    Floor floor = floors[sizeClass];
     return Math.min(
         floor.allowance() / confidence.phantoms(), group.exposure() * floor.largestOutlier());
   }
@@ -91,23 +95,29 @@ public final class PeerOutlierAllowance {
    * A group's size class. Its highest block is left out, so that seeing an outlier cannot change
    * its class.
    */
-  private static SizeClass classOf(SkippedSumEstimate group, double estimate, boolean isNew) {
+  private static int classOf(SkippedSumEstimate group, double estimate, boolean isNew) {
     double size = estimate - group.highestAmount();
-    return new SizeClass(Math.getExponent(Math.max(1, size)) / CLASS_BITS, isNew);
+    return (isNew ? CLASSES : 0) + 1 + Math.getExponent(Math.max(1, size)) / CLASS_BITS;
   }
 
-  private Floor floor(SizeClass centre) {
+  private Members members(int sizeClass) {
+    if (classes[sizeClass] == null) {
+      classes[sizeClass] = new Members();
+    }
+    return classes[sizeClass];
+  }
+
+  private Floor floor(int centre) {
     Members pool = new Members();
-    for (int number = centre.number() - 1; number <= centre.number() + 1; number++) {
-      Members members = classes.getOrDefault(new SizeClass(number, centre.isNew()), new Members());
-      pool.allowances.addAll(members.allowances);
-      pool.outliers.addAll(members.outliers);
+    for (int sizeClass = centre - 1; sizeClass <= centre + 1; sizeClass++) {
+      pool.allowances.addAll(members(sizeClass).allowances);
+      pool.outliers.addAll(members(sizeClass).outliers);
     }
     if (pool.outliers.isEmpty()) {
       return new Floor(0, 0);
     }
     pool.outliers.sort(Comparator.comparingDouble(Outlier::residual).reversed());
-    double[] allowances = pool.allowances.stream().mapToDouble(a -> a).sorted().toArray();
+    double[] allowances = pool.allowances.sorted();
     double floor = allowances[0];
     for (int raised = 0; ; floor *= STEP) {
       while (raised < allowances.length && allowances[raised] <= floor) {

@@ -26,6 +26,10 @@ public record RationalFactor(BigInteger numerator, BigInteger denominator) {
     return new RationalFactor(plain.unscaledValue(), BigInteger.TEN.pow(plain.scale()));
   }
 
+  public boolean isOne() {
+    return numerator.equals(denominator);
+  }
+
   public RationalFactor times(RationalFactor other) {
     return new RationalFactor(
         numerator.multiply(other.numerator), denominator.multiply(other.denominator));

@@ -9,6 +9,8 @@ import java.util.List;
 /**
  * The strata that share the values of a query's GROUP BY fields, as far as those are stratum
  * fields; a breakdown query divides them further.
+ *
+ * <p>Its loops go by index, because the quick compiler would allocate an iterator for each.
  */
 final class GroupSums {
 
@@ -99,7 +101,8 @@ final class GroupSums {
   /** How many of its strata add to a source. */
   int strataIn(int source) {
     int count = 0;
-    for (StratumSums stratum : strata) {
+    for (int i = 0; i < strata.size(); i++) {
+      StratumSums stratum = strata.get(i);
       count += addsTo(stratum, source) ? 1 : 0;
     }
     return count;
@@ -108,7 +111,8 @@ final class GroupSums {
   /** The events that those strata have among the offsets that were read. */
   double events(int source) {
     double events = 0;
-    for (StratumSums stratum : strata) {
+    for (int i = 0; i < strata.size(); i++) {
+      StratumSums stratum = strata.get(i);
       events += addsTo(stratum, source) ? stratum.events() : 0;
     }
     return events;
@@ -117,7 +121,8 @@ final class GroupSums {
   /** Roughly the events that they have in skipped blocks. */
   double skippedEvents(int source) {
     double events = 0;
-    for (StratumSums stratum : strata) {
+    for (int i = 0; i < strata.size(); i++) {
+      StratumSums stratum = strata.get(i);
       events += addsTo(stratum, source) ? stratum.estimatedEvents() - stratum.events() : 0;
     }
     return Math.max(0, events);

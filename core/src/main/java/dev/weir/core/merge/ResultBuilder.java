@@ -2,6 +2,7 @@ package dev.weir.core.merge;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.ErrorMargins;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
@@ -341,6 +342,9 @@ public final class ResultBuilder {
     private final GroupSums group;
     private final SkippedRangeBounds skipped;
 
+    /** By source, made when first needed. A ratio's sums are often measures of their own too. */
+    private final ErrorMargins[] armsAlone = new ErrorMargins[caps.length];
+
     Extrapolated(GroupSums group, SkippedRangeBounds skipped) {
       this.group = group;
       this.skipped = skipped;
@@ -348,14 +352,26 @@ public final class ResultBuilder {
 
     @Override
     public Bound bound(int source, ConfidenceConstants confidence) {
-      return skipped.bound(group, source, confidence);
+      ErrorMargins arms =
+          confidence.z() == alone.z() ? armsAlone(source) : skipped.arms(group, source, confidence);
+      return skipped.bound(group, source, arms, confidence);
+    }
+
+    private ErrorMargins armsAlone(int source) {
+      if (armsAlone[source] == null) {
+        armsAlone[source] = skipped.arms(group, source, alone);
+      }
+      return armsAlone[source];
     }
 
     @Override
     public Optional<Bound> ratio(Formula formula) {
-      return worstCases[formula.top()] > 0 || worstCases[formula.bottom()] > 0
+      int top = formula.top();
+      int bottom = formula.bottom();
+      return worstCases[top] > 0 || worstCases[bottom] > 0
           ? Optional.empty()
-          : skipped.ratio(group, formula.measure(), formula.top(), formula.bottom(), alone);
+          : skipped.ratio(
+              group, formula.measure(), top, armsAlone(top), bottom, armsAlone(bottom), alone);
     }
   }
 }

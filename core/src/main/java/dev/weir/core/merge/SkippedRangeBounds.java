@@ -22,8 +22,6 @@ import java.util.Optional;
  */
 final class SkippedRangeBounds {
 
-  private static final double NEARLY_ALL = 0.99;
-
   /** Even if none was seen, this share of the skipped offsets may hold no event. */
   private static final double UNSEEN_EMPTY_SHARE = 0.0035;
 
@@ -40,7 +38,6 @@ final class SkippedRangeBounds {
   private static final double LEAST_EXCESS = 2;
 
   private final boolean learned;
-  private final CompiledJob.Output output;
 
   /** By measure. */
   private final boolean[] averages;
@@ -58,15 +55,14 @@ final class SkippedRangeBounds {
   private final double[] mostSkipped;
   private final double[] unlistedReaches;
   private final double[] runLengths;
+  private final double[] caps;
 
-  // By source and group: of a phantom block, and of one large event.
-  private final double[][] reaches;
-  private final double[][] tailReaches;
+  /** By source; empty if bounds are worst cases. */
+  private final LearnedReaches[] reaches;
 
   SkippedRangeBounds(
       CompiledJob compiled, CompiledJob.Output output, WindowSums sums, GroupHistory history) {
     learned = compiled.job().bounds() == Job.Bounds.LEARNED;
-    this.output = output;
     averages = new boolean[output.query().measures().size()];
     for (int measure = 0; measure < averages.length; measure++) {
       averages[measure] = CompiledJob.isAverage(output.query().measures().get(measure));
@@ -76,87 +72,27 @@ final class SkippedRangeBounds {
             + EMPTY_SHARE_MARGIN * Math.max(0, history.emptyShare() - sums.emptyShare());
     worstReach = sums.unopened().reach();
     List<GroupSums> groups = sums.groups(output);
-    mostSkipped = new double[output.sources().size()];
-    unlistedReaches = new double[mostSkipped.length];
-    runLengths = new double[mostSkipped.length];
-    reaches = new double[mostSkipped.length][groups.size()];
-    tailReaches = new double[mostSkipped.length][groups.size()];
-    for (int source = 0; source < mostSkipped.length; source++) {
-      double cap = compiled.cap(output.sources().get(source).channel());
-      mostSkipped[source] = sums.unopened().events() * cap;
-      if (learned) {
-        runLengths[source] = SkippedRangeExtrapolator.runLength(groups, source);
-        LargeEventAllowance tail =
-            new LargeEventAllowance(history, source, output.query().confidence());
-        learnReaches(
-            groups, source, history, new PeerOutlierAllowance(output.query().confidence()));
-        learnTailReaches(groups, source, tail);
-        unlistedReaches[source] = unlistedReach(groups, source, sums.samples().exposure(), tail);
-      } else {
-        unlistedReaches[source] = worstReach * cap;
-        Arrays.fill(reaches[source], worstReach * cap);
-      }
+    caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
+    mostSkipped = Arrays.stream(caps).map(cap -> sums.unopened().events() * cap).toArray();
+    runLengths = sums.runLengths(output);
+    reaches = new LearnedReaches[learned ? caps.length : 0];
+    double confidence = output.query().confidence();
+    Arrays.setAll(
+        reaches, source -> new LearnedReaches(source, groups.size(), history, confidence));
+    groups.forEach(this::learnFrom);
+    unlistedReaches = new double[caps.length];
+    for (int source = 0; source < caps.length; source++) {
+      unlistedReaches[source] =
+          learned
+              ? reaches[source].ofUnlisted(sums.samples().exposure(), runLengths[source])
+              : worstReach * caps[source];
     }
   }
 
-  private void learnReaches(
-      List<GroupSums> groups, int source, GroupHistory history, PeerOutlierAllowance peers) {
-    for (GroupSums group : groups) {
-      boolean isNew = history.newGroups().get(group.number());
-      double remembered = history.outlier(group.number(), source);
-      peers.add(group.extrapolation(source), group.estimate(source), isNew, remembered);
+  private void learnFrom(GroupSums group) {
+    for (LearnedReaches ofSource : reaches) {
+      ofSource.add(group);
     }
-    for (GroupSums group : groups) {
-      SkippedSumEstimate skipped = group.extrapolation(source);
-      boolean isNew = history.newGroups().get(group.number());
-      double ofPast = skipped.exposure() * history.outlier(group.number(), source);
-      double ofPeers = peers.reach(skipped, group.estimate(source), isNew);
-      reaches[source][group.number()] = Math.max(skipped.reach(), Math.max(ofPast, ofPeers));
-    }
-  }
-
-  /**
-   * Sets each group's allowance for large events among its skipped ones. Those number as many as
-   * were extrapolated, plus a few that the sample may not have shown.
-   */
-  private void learnTailReaches(List<GroupSums> groups, int source, LargeEventAllowance tail) {
-    double phantoms = ConfidenceConstants.stated(output.query().confidence()).phantoms();
-    for (GroupSums group : groups) {
-      double unseen = group.skippedEvents(source) + group.extrapolation(source).exposure();
-      if (unseen > 0) {
-        tailReaches[source][group.number()] =
-            tail.of(group, group.events(source), unseen) / phantoms;
-      }
-    }
-  }
-
-  /**
-   * The reach for a group that has no row. It may be in the partition that was read least. Its
-   * blocks are assumed to be like a run of an average group's events, or like the groups that were
-   * seen in only one block. If no group was seen at all, nothing is known.
-   */
-  private double unlistedReach(
-      List<GroupSums> groups, int source, double meanExposure, LargeEventAllowance tail) {
-    if (groups.isEmpty()) {
-      return Double.POSITIVE_INFINITY;
-    }
-    double exposure = meanExposure;
-    double eventWorth = 0;
-    double lone = 0;
-    int loners = 0;
-    for (GroupSums group : groups) {
-      SkippedSumEstimate skipped = group.extrapolation(source);
-      exposure = Math.max(exposure, skipped.exposure());
-      eventWorth += skipped.eventWorth() / groups.size();
-      if (skipped.highestWorth() > NEARLY_ALL * group.estimator(source).scannedEstimate()) {
-        lone += skipped.highestWorth();
-        loners++;
-      }
-    }
-    double run = eventWorth * runLengths[source];
-    double phantoms = ConfidenceConstants.stated(output.query().confidence()).phantoms();
-    return Math.max(
-        exposure * Math.max(run, lone / Math.max(1, loners)), tail.ofAnyGroup(exposure) / phantoms);
   }
 
   /** What a total must allow for the groups that were skipped altogether. */
@@ -166,7 +102,9 @@ final class SkippedRangeBounds {
 
   /** What one phantom block is worth to a group. */
   double reach(GroupSums group, int source) {
-    return Math.max(reaches[source][group.number()], tailReaches[source][group.number()]);
+    return learned
+        ? Math.max(reaches[source].ofBlock(group), reaches[source].ofLargeEvent(group))
+        : worstReach * caps[source];
   }
 
   /** The error of the extrapolation, together with that of decoding only some events. */
@@ -197,8 +135,9 @@ final class SkippedRangeBounds {
     return Math.min(skipped.amount(), Math.max(abortedShare * skipped.amount(), ofPhantoms));
   }
 
-  Bound bound(GroupSums group, int source, ConfidenceConstants confidence) {
-    Bound bound = possible(arms(group, source, confidence), group, source);
+  /** The bound that a source's {@link #arms} give. */
+  Bound bound(GroupSums group, int source, ErrorMargins arms, ConfidenceConstants confidence) {
+    Bound bound = possible(arms, group, source);
     return learned ? bound.withStandardError(standardError(group, source, confidence)) : bound;
   }
 
@@ -221,9 +160,13 @@ final class SkippedRangeBounds {
    * or if the denominator may be 0.
    */
   Optional<Bound> ratio(
-      GroupSums group, int measure, int top, int bottom, ConfidenceConstants confidence) {
-    ErrorMargins ofTop = arms(group, top, confidence);
-    ErrorMargins ofBottom = arms(group, bottom, confidence);
+      GroupSums group,
+      int measure,
+      int top,
+      ErrorMargins ofTop,
+      int bottom,
+      ErrorMargins ofBottom,
+      ConfidenceConstants confidence) {
     Bound numerator = possible(ofTop, group, top);
     Bound denominator = possible(ofBottom, group, bottom);
     if (!learned || denominator.low() == 0) {
@@ -259,11 +202,11 @@ final class SkippedRangeBounds {
             group.estimator(top).largest() - mean, LEAST_EXCESS * Math.max(mean, sum.eventWorth()));
     // An outlier from the past or from peers is assumed to be one large event, unless the counts
     // had outliers too.
-    double ofSum = reaches[top][group.number()];
-    boolean isDear = ofSum > sum.reach() && reaches[bottom][group.number()] <= count.reach();
+    double ofSum = reaches[top].ofBlock(group);
+    boolean isDear = ofSum > sum.reach() && reaches[bottom].ofBlock(group) <= count.reach();
     double ofBlock = isDear ? ofSum : ofValues * ofSum;
     double reachAbove =
-        Math.max(Math.max(diluted * excess, ofBlock), tailReaches[top][group.number()]);
+        Math.max(Math.max(diluted * excess, ofBlock), reaches[top].ofLargeEvent(group));
 
     // As with a sum, a few large values skew it.
     double above = confidence.arm(variance, reachAbove) + Math.max(diluted * excess, ofBlock) / 2;

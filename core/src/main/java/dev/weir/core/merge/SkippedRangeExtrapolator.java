@@ -18,6 +18,9 @@ import java.util.List;
  * everywhere. If they are hashed, so that nearly all events are in their stratum's home partition,
  * it is only in those partitions; unless the group has fewer strata than others do, since a stratum
  * that was never seen could be anywhere.
+ *
+ * <p>Thousands of groups do not fit in the CPU's cache, so the time goes by the passes over them.
+ * There are three, each for all sources, since each needs what the one before found in all groups.
  */
 final class SkippedRangeExtrapolator {
 
@@ -30,19 +33,6 @@ final class SkippedRangeExtrapolator {
   /** A spread group may be this much more common in the skipped offsets than in all. */
   private static final double UNEVENNESS = 2;
 
-  /** Unequal event values can raise the dispersion this far even if events do not come in runs. */
-  private static final double DISPERSION_OF_PRICES = 4;
-
-  /**
-   * A few groups with large values may raise the typical event to at most this many times the
-   * median group's.
-   */
-  private static final double MOST_OVER_MEDIAN = 4;
-
-  /** The dispersion of other groups is used only if there are at least this many of them. */
-  private static final int ENOUGH_GROUPS = 20;
-
-  private final CompiledJob.Output output;
   private final ConfidenceConstants confidence;
   private final WindowSums sums;
   private final KeyPartitioningDetector partitioning;
@@ -50,15 +40,25 @@ final class SkippedRangeExtrapolator {
   private final BitSet thinReaders = new BitSet();
   private final double windowExposure;
   private final double skippedShare;
+
+  /** A Poisson variable with a lower mean is 0 as often as an arm must hold. */
+  private final double rareBelow;
+
   private final int[] termOf;
 
   /** Source 0 often only says whether a group exists, and then needs no extrapolation. */
   private final int firstMeasured;
 
+  // By measure, the sources of its numerator and of its denominator, which is negative if it has
+  // none.
+  private final int[] tops;
+  private final int[] bottoms;
+
   // By source, over all groups.
+  private final SourceSurvey[] surveys;
   private final double[] typicalEvent;
-  private final double[] strayShare;
-  private final int[] mostStrata;
+  private final double[] commonDispersion;
+  private final double[] runLength;
 
   // Scratch space for the current group.
   private final SkippedBlockEstimateCodec[] worths;
@@ -76,8 +76,8 @@ final class SkippedRangeExtrapolator {
   private final int[] sourcesFed;
 
   SkippedRangeExtrapolator(CompiledJob compiled, CompiledJob.Output output, WindowSums sums) {
-    this.output = output;
     confidence = ConfidenceConstants.stated(output.query().confidence());
+    rareBelow = StrictMath.exp(-confidence.phantoms()) / 2;
     this.sums = sums;
     partitioning = sums.homes();
     samples = sums.samples();
@@ -88,9 +88,17 @@ final class SkippedRangeExtrapolator {
     windowExposure = samples.exposure();
     skippedShare = sums.unopened().events() / (double) sums.counts().events();
     termOf = output.sources().stream().mapToInt(CompiledJob.Source::term).toArray();
+    List<Measure> measures = output.query().measures();
+    tops = measures.stream().mapToInt(m -> output.sourceOf().get(m.numerator())).toArray();
+    bottoms =
+        measures.stream()
+            .mapToInt(m -> m.denominator().map(output.sourceOf()::get).orElse(-1))
+            .toArray();
+    surveys = new SourceSurvey[termOf.length];
+    Arrays.setAll(surveys, source -> new SourceSurvey(source, partitioning));
     typicalEvent = new double[termOf.length];
-    strayShare = new double[termOf.length];
-    mostStrata = new int[termOf.length];
+    commonDispersion = new double[termOf.length];
+    runLength = new double[termOf.length];
     worths = new SkippedBlockEstimateCodec[compiled.terms().size()];
     Arrays.setAll(worths, term -> new SkippedBlockEstimateCodec());
     slots = new double[termOf.length][samples.slots()];
@@ -103,97 +111,39 @@ final class SkippedRangeExtrapolator {
     firstMeasured = Arrays.stream(output.measuredSources()).min().orElseThrow();
   }
 
-  void extrapolate(List<GroupSums> groups) {
-    for (int source = 0; source < termOf.length; source++) {
-      double value = 0;
-      double events = 0;
-      for (GroupSums group : groups) {
-        value += group.estimator(source).scannedEstimate();
-        events += group.events(source);
-        mostStrata[source] = Math.max(mostStrata[source], group.strataIn(source));
-      }
-      typicalEvent[source] =
-          Math.min(value / Math.max(1, events), MOST_OVER_MEDIAN * medianEvent(groups, source));
-      strayShare[source] = strayShare(groups, source);
-    }
+  /**
+   * Gives each group its extrapolations, and returns each source's {@link SourceSurvey#runLength}.
+   */
+  double[] extrapolate(List<GroupSums> groups) {
+    groups.forEach(this::survey);
+    Arrays.setAll(typicalEvent, source -> surveys[source].typicalEvent());
     groups.forEach(this::extrapolate);
+    Arrays.setAll(commonDispersion, source -> surveys[source].commonDispersion());
+    Arrays.setAll(runLength, source -> surveys[source].runLength());
+    groups.forEach(this::widen);
+    return runLength;
+  }
+
+  private void survey(GroupSums group) {
+    for (SourceSurvey survey : surveys) {
+      survey.addRead(group);
+    }
+  }
+
+  private void widen(GroupSums group) {
     for (int source = 0; source < termOf.length; source++) {
-      double run = runLength(groups, source);
-      double dispersion = commonDispersion(groups, source);
-      for (GroupSums group : groups) {
-        group.extrapolation(source).borrow(dispersion);
-        allowForTheUnseen(group, source, run);
-      }
+      group.extrapolation(source).borrow(commonDispersion[source]);
+      allowForTheUnseen(group, source, runLength[source]);
     }
-  }
-
-  /** The mean event of the median group, among those that are worth anything. */
-  private static double medianEvent(List<GroupSums> groups, int source) {
-    double[] means = new double[groups.size() + 1];
-    int found = 0;
-    for (GroupSums group : groups) {
-      double worth = group.estimator(source).scannedEstimate();
-      if (worth > 0) {
-        means[found++] = worth / Math.max(1, group.events(source));
-      }
-    }
-    Arrays.sort(means, 0, found);
-    return means[found / 2];
-  }
-
-  /**
-   * The upper quartile of the groups' dispersions, which is a little over the true one even if each
-   * rests on a single block. It is 0 if too few groups were seen.
-   */
-  private static double commonDispersion(List<GroupSums> groups, int source) {
-    double[] dispersions =
-        groups.stream()
-            .map(group -> group.extrapolation(source))
-            .filter(sum -> sum.amount() > 0)
-            .mapToDouble(SkippedSumEstimate::dispersion)
-            .sorted()
-            .toArray();
-    return dispersions.length < ENOUGH_GROUPS ? 0 : dispersions[3 * dispersions.length / 4];
-  }
-
-  /**
-   * A cautious guess at how many events come together, from the median group. Groups that rest on
-   * thin series are left out, since their variance is not in proportion to their amount.
-   */
-  static double runLength(List<GroupSums> groups, int source) {
-    double[] dispersions =
-        groups.stream()
-            .map(group -> group.extrapolation(source))
-            .filter(sum -> sum.amount() > 0 && 2 * sum.thinAmount() < sum.amount())
-            .mapToDouble(SkippedSumEstimate::dispersion)
-            .sorted()
-            .toArray();
-    return dispersions.length == 0
-        ? 1
-        : Math.max(1, dispersions[dispersions.length / 2] / DISPERSION_OF_PRICES);
-  }
-
-  /**
-   * The share of a source's events that were outside their stratum's home partition: 0 if keys are
-   * hashed. Strata with a single event are ignored. If there are no others, keys count as spread.
-   */
-  private double strayShare(List<GroupSums> groups, int source) {
-    double events = 0;
-    double strays = 0;
-    for (GroupSums group : groups) {
-      for (StratumSums stratum : group.strata()) {
-        if (stratum.events() > 1 && group.addsTo(stratum, source)) {
-          events += stratum.estimatedEvents();
-          strays += partitioning.strays(stratum);
-        }
-      }
-    }
-    return events == 0 ? 1 : strays / events;
   }
 
   private void extrapolate(GroupSums group) {
-    Arrays.setAll(ratios, source -> group.estimator(source).ratio());
-    group.strata().forEach(stratum -> fillSlots(group, stratum));
+    for (int source = 0; source < termOf.length; source++) {
+      ratios[source] = group.estimator(source).ratio();
+    }
+    for (int i = 0; i < group.strata().size(); i++) {
+      fillSlots(group, group.strata().get(i));
+    }
     SkippedSumEstimate[] extrapolations = new SkippedSumEstimate[termOf.length];
     for (int source = 0; source < termOf.length; source++) {
       SkippedSumEstimate sum = new SkippedSumEstimate();
@@ -208,10 +158,13 @@ final class SkippedRangeExtrapolator {
       }
       double value = group.estimator(source).scannedEstimate();
       sum.describeEvents(value, group.events(source), typicalEvent[source]);
+      surveys[source].addSkipped(sum);
       extrapolations[source] = sum;
     }
-    double[] covariances =
-        output.query().measures().stream().mapToDouble(this::covariance).toArray();
+    double[] covariances = new double[tops.length];
+    for (int measure = 0; measure < covariances.length; measure++) {
+      covariances[measure] = bottoms[measure] < 0 ? 0 : covariance(tops[measure], bottoms[measure]);
+    }
     group.extrapolated(extrapolations, covariances);
     for (int source = 0; source < termOf.length; source++) {
       for (int p = seenIn[source].nextSetBit(0); p >= 0; p = seenIn[source].nextSetBit(p + 1)) {
@@ -283,12 +236,7 @@ final class SkippedRangeExtrapolator {
    * The covariance of a ratio's two sums. That of a thin sample is uncertain, so it is used only if
    * it widens the bound.
    */
-  private double covariance(Measure measure) {
-    if (measure.denominator().isEmpty()) {
-      return 0;
-    }
-    int top = output.sourceOf().get(measure.numerator());
-    int bottom = output.sourceOf().get(measure.denominator().get());
+  private double covariance(int top, int bottom) {
     double sum = 0;
     for (int p = seenIn[top].nextSetBit(0); p >= 0; p = seenIn[top].nextSetBit(p + 1)) {
       BlockVarianceEstimator sample = samples.get(p);
@@ -303,7 +251,8 @@ final class SkippedRangeExtrapolator {
     double events = 0;
     double strays = 0;
     double home = 0;
-    for (StratumSums stratum : group.strata()) {
+    for (int i = 0; i < group.strata().size(); i++) {
+      StratumSums stratum = group.strata().get(i);
       if (group.addsTo(stratum, source)) {
         events += stratum.estimatedEvents();
         strays += partitioning.strays(stratum);
@@ -312,17 +261,18 @@ final class SkippedRangeExtrapolator {
             Math.max(home, series == SampledBlockLayout.NONE ? 0 : samples.get(series).exposure());
       }
     }
-    if (strayShare[source] > MOST_STRAYS || strays > MOST_STRAYS * events) {
+    double strayShare = surveys[source].strayShare();
+    if (strayShare > MOST_STRAYS || strays > MOST_STRAYS * events) {
       // Where little was skipped, the group's rate elsewhere limits what single events can add.
       double unseen = confidence.phantoms() / (1 - skippedShare);
       double limit = poissonLimit(UNEVENNESS * skippedShare * (events / run + unseen));
       sum.allowForBlocks(windowExposure);
       sum.allowForUpTo(
           run * Math.min(confidence.phantoms() * windowExposure, Math.max(1, limit)), confidence);
-    } else if (group.strataIn(source) < Math.max(1, mostStrata[source])) {
+    } else if (group.strataIn(source) < Math.max(1, surveys[source].mostStrata())) {
       sum.allowForRuns(run, Math.max(home, windowExposure));
     } else {
-      double limit = poissonLimit(strayShare[source] * skippedShare * events);
+      double limit = poissonLimit(strayShare * skippedShare * events);
       sum.allowForRuns(1, home);
       // A group that is expected from earlier windows has no events here. Without this allowance it
       // would get the worst case.
@@ -332,7 +282,6 @@ final class SkippedRangeExtrapolator {
 
   /** A count that a Poisson variable exceeds no more often than an arm may miss. */
   private double poissonLimit(double mean) {
-    boolean rare = mean < StrictMath.exp(-confidence.phantoms()) / 2;
-    return rare ? 0 : mean + confidence.z() * Math.sqrt(mean) + 2;
+    return mean < rareBelow ? 0 : mean + confidence.z() * Math.sqrt(mean) + 2;
   }
 }

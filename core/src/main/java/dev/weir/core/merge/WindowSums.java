@@ -36,6 +36,7 @@ public final class WindowSums {
       new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, BreakdownEstimator> breakdowns =
       new IdentityHashMap<>();
+  private final IdentityHashMap<CompiledJob.Output, double[]> runLengths = new IdentityHashMap<>();
   private final StratumSums overflow;
   private final int room;
   private final List<Partial> partials = new ArrayList<>();
@@ -177,6 +178,12 @@ public final class WindowSums {
     return groups.computeIfAbsent(output, this::group);
   }
 
+  /** By source, how many events come together. Only for a window that {@link #skipsAny}. */
+  double[] runLengths(CompiledJob.Output output) {
+    groups(output);
+    return runLengths.get(output);
+  }
+
   BreakdownEstimator breakdown(CompiledJob.Output output) {
     return breakdowns.computeIfAbsent(
         output, o -> new BreakdownEstimator(compiled, o, groups(o), unopened()));
@@ -201,7 +208,7 @@ public final class WindowSums {
       all.get(number).numbered(number);
     }
     if (skipsAny()) {
-      new SkippedRangeExtrapolator(compiled, output, this).extrapolate(all);
+      runLengths.put(output, new SkippedRangeExtrapolator(compiled, output, this).extrapolate(all));
     }
     return all;
   }

@@ -20,6 +20,10 @@ final class JsonRecordBuilder {
   private byte[] bytes = new byte[1024];
   private int size;
 
+  // An exact measure's estimate, low and high are one number, which is formatted only once.
+  private double lastFraction = Double.NaN;
+  private byte[] lastFractionText;
+
   /** Text that is JSON already. */
   JsonRecordBuilder raw(byte[] piece) {
     reserve(piece.length);
@@ -33,9 +37,28 @@ final class JsonRecordBuilder {
   }
 
   JsonRecordBuilder string(String value) {
-    return value == null
-        ? raw(NULL)
-        : raw(QUOTE).raw(JsonStringEncoder.getInstance().quoteAsUTF8(value)).raw(QUOTE);
+    if (value == null) {
+      return raw(NULL);
+    }
+    raw(QUOTE);
+    if (!copyIfPlain(value)) {
+      raw(JsonStringEncoder.getInstance().quoteAsUTF8(value));
+    }
+    return raw(QUOTE);
+  }
+
+  /** Writes text that is ASCII and needs no escape, and otherwise writes nothing. */
+  private boolean copyIfPlain(String text) {
+    reserve(text.length());
+    for (int i = 0; i < text.length(); i++) {
+      char c = text.charAt(i);
+      if (c < ' ' || c > '~' || c == '"' || c == '\\') {
+        return false;
+      }
+      bytes[size + i] = (byte) c;
+    }
+    size += text.length();
+    return true;
   }
 
   JsonRecordBuilder number(long value) {
@@ -49,9 +72,14 @@ final class JsonRecordBuilder {
     if (!Double.isFinite(value)) {
       return raw(NULL);
     }
-    return value == Math.rint(value) && Math.abs(value) < 0x1p62
-        ? number((long) value)
-        : raw(NumberOutput.toString(value, true));
+    if (value == Math.rint(value) && Math.abs(value) < 0x1p62) {
+      return number((long) value);
+    }
+    if (value != lastFraction) {
+      lastFraction = value;
+      lastFractionText = NumberOutput.toString(value, true).getBytes(UTF_8);
+    }
+    return raw(lastFractionText);
   }
 
   /** What has been written since the last take. */

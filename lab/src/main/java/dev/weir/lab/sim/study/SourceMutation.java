@@ -56,22 +56,22 @@ enum SourceMutation {
       "MULTIPLE = 1",
       "unread --traffic drift --gap last-4s --windows 4 --rate 20000"),
   PEERS_IGNORED(
-      "merge/SkippedRangeBounds",
+      "merge/LearnedReaches",
       "Math.max(ofPast, ofPeers)",
       "ofPast",
       SourceMutation.SKIPPING + "--traffic mostly-zero --overload keep-5"),
   KEYS_TAKEN_TO_BE_HASHED(
       "merge/SkippedRangeExtrapolator",
-      "strayShare[source] > MOST_STRAYS || strays > MOST_STRAYS * events",
+      "strayShare > MOST_STRAYS || strays > MOST_STRAYS * events",
       "false",
       SourceMutation.SKIPPING + "--traffic clumped.spread-keys --overload keep-20,slow-node"),
   TAILS_IGNORED(
       "merge/SkippedRangeBounds",
-      "Math.max(reaches[source][group.number()], tailReaches[source][group.number()])",
-      "reaches[source][group.number()]",
+      "Math.max(reaches[source].ofBlock(group), reaches[source].ofLargeEvent(group))",
+      "reaches[source].ofBlock(group)",
       "tails --traffic heavy.few.alike.spread --read 5 --runs 10"),
   OUTLIERS_FORGOTTEN(
-      "merge/SkippedRangeBounds",
+      "merge/LearnedReaches",
       "history.outlier(group.number(), source)",
       "0",
       "skipping --traffic spikes --campaign c00(03|10|17) --overload keep-5 --rate 40000 --windows 30 --draws 4");

@@ -1,0 +1,86 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.PeerOutlierAllowance;
+import dev.weir.core.estimate.SkippedSumEstimate;
+
+/**
+ * The reach of the phantom that each group's bound on one source allows for, as the group's own
+ * blocks, its past and its peers suggest it. Add every group before asking about any.
+ */
+final class LearnedReaches {
+
+  private static final double NEARLY_ALL = 0.99;
+
+  private final int source;
+  private final int groups;
+  private final GroupHistory history;
+  private final double phantoms;
+  private final PeerOutlierAllowance peers;
+  private final LargeEventAllowance tail;
+
+  // Over all groups, for one that has no row.
+  private double highestExposure = Double.NEGATIVE_INFINITY;
+  private double meanEventWorth;
+  private double loneWorth;
+  private int loners;
+
+  LearnedReaches(int source, int groups, GroupHistory history, double statedConfidence) {
+    this.source = source;
+    this.groups = groups;
+    this.history = history;
+    phantoms = ConfidenceConstants.stated(statedConfidence).phantoms();
+    peers = new PeerOutlierAllowance(statedConfidence);
+    tail = new LargeEventAllowance(history, source, statedConfidence);
+  }
+
+  void add(GroupSums group) {
+    SkippedSumEstimate skipped = group.extrapolation(source);
+    peers.add(skipped, group.estimate(source), isNew(group), remembered(group));
+    highestExposure = Math.max(highestExposure, skipped.exposure());
+    meanEventWorth += skipped.eventWorth() / groups;
+    if (skipped.highestWorth() > NEARLY_ALL * group.estimator(source).scannedEstimate()) {
+      loneWorth += skipped.highestWorth();
+      loners++;
+    }
+  }
+
+  /** The reach of a whole skipped block. */
+  double ofBlock(GroupSums group) {
+    SkippedSumEstimate skipped = group.extrapolation(source);
+    double ofPast = skipped.exposure() * remembered(group);
+    double ofPeers = peers.reach(skipped, group.estimate(source), isNew(group));
+    return Math.max(skipped.reach(), Math.max(ofPast, ofPeers));
+  }
+
+  /**
+   * The allowance for large events among a group's skipped ones. Those number as many as were
+   * extrapolated, plus a few that the sample may not have shown.
+   */
+  double ofLargeEvent(GroupSums group) {
+    double unseen = group.skippedEvents(source) + group.extrapolation(source).exposure();
+    return unseen > 0 ? tail.of(group, group.events(source), unseen) / phantoms : 0;
+  }
+
+  /**
+   * The reach for a group that has no row. It may be in the partition that was read least. Its
+   * blocks are assumed to be like a run of an average group's events, or like the groups that were
+   * seen in only one block. If no group was seen at all, nothing is known.
+   */
+  double ofUnlisted(double meanExposure, double runLength) {
+    if (groups == 0) {
+      return Double.POSITIVE_INFINITY;
+    }
+    double exposure = Math.max(meanExposure, highestExposure);
+    double block = Math.max(meanEventWorth * runLength, loneWorth / Math.max(1, loners));
+    return Math.max(exposure * block, tail.ofAnyGroup(exposure) / phantoms);
+  }
+
+  private boolean isNew(GroupSums group) {
+    return history.newGroups().get(group.number());
+  }
+
+  private double remembered(GroupSums group) {
+    return history.outlier(group.number(), source);
+  }
+}
