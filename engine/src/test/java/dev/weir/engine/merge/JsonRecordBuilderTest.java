@@ -1,0 +1,40 @@
+package dev.weir.engine.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import org.junit.jupiter.api.Test;
+
+class JsonRecordBuilderTest {
+
+  private final JsonRecordBuilder json = new JsonRecordBuilder();
+
+  @Test
+  void everyCharacterIsWrittenAsJacksonWritesIt() {
+    for (char c = 0; c < Character.MIN_SURROGATE; c++) {
+      String text = "before" + c + "after";
+      String escaped = new String(JsonStringEncoder.getInstance().quoteAsUTF8(text), UTF_8);
+
+      assertThat(json.string(text).take()).asString(UTF_8).isEqualTo('"' + escaped + '"');
+    }
+  }
+
+  @Test
+  void textThatIsLongerThanItsBufferIsWrittenWhole() {
+    String text = "x".repeat(5000);
+
+    assertThat(json.string(text).take()).asString(UTF_8).isEqualTo('"' + text + '"');
+  }
+
+  @Test
+  void aNumberIsWrittenTheSameWhateverCameBefore() {
+    for (double number : new double[] {0.1, 0.1, 7, 0.1, Double.NaN, -0.1, 1e30, 1e30, 0.25}) {
+      json.number(number).raw(" ");
+    }
+
+    assertThat(json.take())
+        .asString(UTF_8)
+        .isEqualTo("0.1 0.1 7 0.1 null -0.1 1.0E30 1.0E30 0.25 ");
+  }
+}
