@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.DoubleSupplier;
 
 /**
  * The CPU that a node may use, and what is left of it for reading once the rest of the process has
@@ -25,14 +26,18 @@ public final class ReaderCpuBudget {
    */
   private static final double MOST_OVERHEAD = 0.4;
 
+  /** Above this quota, a merger that competes with two reader threads has over half a core. */
+  private static final double ENOUGH_FOR_A_MERGER = 1.5;
+
   private static final Path CGROUPS = Path.of("/sys/fs/cgroup");
 
   private final OperatingSystemMXBean system =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private final double asked;
+  private final DoubleSupplier grant;
   private final AtomicLong readerThreadCpuNs = new AtomicLong();
   private final AtomicLong backgroundCpuNs = new AtomicLong();
-  private volatile double granted = granted();
+  private volatile double granted;
   private volatile double overhead;
   private volatile double used;
   private volatile double usedInForeground;
@@ -46,7 +51,13 @@ public final class ReaderCpuBudget {
    * @param asked the most that the process may use, or infinity for all that it is granted
    */
   public ReaderCpuBudget(double asked) {
+    this(asked, ReaderCpuBudget::granted);
+  }
+
+  ReaderCpuBudget(double asked, DoubleSupplier grant) {
     this.asked = asked;
+    this.grant = grant;
+    granted = grant.getAsDouble();
   }
 
   /** Notes CPU time that a reader thread has used. */
@@ -89,7 +100,7 @@ public final class ReaderCpuBudget {
 
   /** Looks again at what the system grants, which can change under a running process. */
   public void recheck() {
-    granted = granted();
+    granted = grant.getAsDouble();
   }
 
   /** The cores that are left for reading. */
@@ -100,6 +111,14 @@ public final class ReaderCpuBudget {
   /** Whether the kernel holds the process to {@link #cpus}, so that it need not do so itself. */
   public boolean isEnforced() {
     return asked >= granted;
+  }
+
+  /**
+   * Whether busy reader threads would leave a merger no more than half a core. A quota is shared
+   * equally between the threads that want it, and one of just over a core has two reader threads.
+   */
+  public boolean readersWouldStarveMerger() {
+    return cpus() <= 1 || (isEnforced() && cpus() <= ENOUGH_FOR_A_MERGER);
   }
 
   public double cpus() {

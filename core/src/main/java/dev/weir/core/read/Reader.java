@@ -333,7 +333,7 @@ public final class Reader {
 
   /**
    * Whether a cursor should wait until the previous window is published. An overloaded reader would
-   * take half of the core that it shares with the publisher. Waiting costs it nothing, since the
+   * take half of the core that it shares with the publisher. Waiting costs it little, since the
    * core has the same work to do in either order.
    */
   private boolean givesWay(PartitionCursor cursor, long nowMs) {

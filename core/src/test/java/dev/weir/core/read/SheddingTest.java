@@ -6,6 +6,7 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
+import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
@@ -46,6 +47,13 @@ class SheddingTest {
   private long slowLinkUntilMs;
   private long fetchedOffsets;
   private long ids;
+
+  /** How long after a window's end a publisher on the reader's core is done; 0 if there is none. */
+  private long publishingMs;
+
+  /** When it first fetched for each window. */
+  private final Map<Long, Long> begunMs = new HashMap<>();
+
   private Predicate<EventBatch> decodable = batch -> true;
 
   /** All the tries of a property share one instance. */
@@ -111,6 +119,23 @@ class SheddingTest {
 
     assertThat(partials()).anyMatch(partial -> !partial.ranges().isEmpty());
     assertOnTime();
+  }
+
+  @Test
+  void aReaderThatSkipsLetsAPublisherOnItsCoreFinishBeforeItBeginsTheNextWindow() {
+    publishingMs = 800;
+    play(new Random(1), 0, 0.5);
+
+    assertThat(begunMs.get(window(2)) - window(2)).isBetween(800L, 850L);
+    assertOnTime();
+  }
+
+  @Test
+  void aReaderThatSkipsNothingDoesNotWaitForThePublisher() {
+    publishingMs = 800;
+    play(new Random(1), 0, 1.5);
+
+    assertThat(begunMs.get(window(2)) - window(2)).isLessThan(100L);
   }
 
   @Property(tries = 30)
@@ -226,10 +251,16 @@ class SheddingTest {
     IntStream.range(0, PARTITIONS).forEach(partition -> logs.add(log(random, markerShare)));
     Reader reader = reader();
     CursorGroup live = reader.cursorGroups().get(0);
+    LatestSamplePlans noPlans = new LatestSamplePlans(Toy.COMPILED, 1);
     double busyMs = 0;
     for (double tickedMs = nowMs; nowMs < window(WINDOWS) + 1500; nowMs += 1) {
+      if (publishingMs > 0) {
+        reader.shareCoreWithPublisher(true);
+        reader.follow(noPlans, Toy.COMPILED.job().windowOf((long) nowMs - publishingMs));
+      }
       reader.schedule((long) nowMs);
       for (PartitionCursor cursor : live.ready()) {
+        begunMs.putIfAbsent(cursor.windowMs(), (long) nowMs);
         double tookMs = (double) fetch(reader, live, cursor) / (speed * EVENTS_PER_MS);
         tookMs *= nowMs < halfSpeedUntilMs ? 2 : 1;
         busyMs += tookMs;

@@ -225,7 +225,8 @@ final class ReaderThread implements WorkerThread.Task {
     LatestSamplePlans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
     reader.endAt(endMs.getAsLong());
-    reader.shareCoreWithPublisher(shared.cpu().cpus() <= 1 && shared.publishes().getAsBoolean());
+    reader.shareCoreWithPublisher(
+        shared.cpu().readersWouldStarveMerger() && shared.publishes().getAsBoolean());
     reader.tick(tickedMs, busyShare);
     stats = reader.stats();
     demand =
