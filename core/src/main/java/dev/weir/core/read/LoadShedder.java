@@ -62,7 +62,7 @@ final class LoadShedder {
   private static final double OLDEST_BACKLOG = 1.55;
 
   /** The share of the lag allowed at a close that a reader in a lasting overload aims at. */
-  private static final double USUAL_LAG = 0.1;
+  private static final double USUAL_LAG = 0.33;
 
   /**
    * The fewest record batches that a turn reads, since each turn also fetches about a batch and a
