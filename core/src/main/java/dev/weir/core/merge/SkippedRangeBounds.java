@@ -58,7 +58,7 @@ final class SkippedRangeBounds {
   private final double[] caps;
 
   /** By source; empty if bounds are worst cases. */
-  private final LearnedReaches[] reaches;
+  private final PhantomReachEstimator[] reaches;
 
   SkippedRangeBounds(
       CompiledJob compiled, CompiledJob.Output output, WindowSums sums, GroupHistory history) {
@@ -75,10 +75,10 @@ final class SkippedRangeBounds {
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
     mostSkipped = Arrays.stream(caps).map(cap -> sums.unopened().events() * cap).toArray();
     runLengths = sums.runLengths(output);
-    reaches = new LearnedReaches[learned ? caps.length : 0];
+    reaches = new PhantomReachEstimator[learned ? caps.length : 0];
     double confidence = output.query().confidence();
     Arrays.setAll(
-        reaches, source -> new LearnedReaches(source, groups.size(), history, confidence));
+        reaches, source -> new PhantomReachEstimator(source, groups.size(), history, confidence));
     groups.forEach(this::learnFrom);
     unlistedReaches = new double[caps.length];
     for (int source = 0; source < caps.length; source++) {
@@ -90,7 +90,7 @@ final class SkippedRangeBounds {
   }
 
   private void learnFrom(GroupSums group) {
-    for (LearnedReaches ofSource : reaches) {
+    for (PhantomReachEstimator ofSource : reaches) {
       ofSource.add(group);
     }
   }

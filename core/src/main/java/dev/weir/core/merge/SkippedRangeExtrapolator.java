@@ -55,7 +55,7 @@ final class SkippedRangeExtrapolator {
   private final int[] bottoms;
 
   // By source, over all groups.
-  private final SourceSurvey[] surveys;
+  private final CrossGroupStatistics[] statistics;
   private final double[] typicalEvent;
   private final double[] commonDispersion;
   private final double[] runLength;
@@ -94,8 +94,8 @@ final class SkippedRangeExtrapolator {
         measures.stream()
             .mapToInt(m -> m.denominator().map(output.sourceOf()::get).orElse(-1))
             .toArray();
-    surveys = new SourceSurvey[termOf.length];
-    Arrays.setAll(surveys, source -> new SourceSurvey(source, partitioning));
+    statistics = new CrossGroupStatistics[termOf.length];
+    Arrays.setAll(statistics, source -> new CrossGroupStatistics(source, partitioning));
     typicalEvent = new double[termOf.length];
     commonDispersion = new double[termOf.length];
     runLength = new double[termOf.length];
@@ -112,21 +112,22 @@ final class SkippedRangeExtrapolator {
   }
 
   /**
-   * Gives each group its extrapolations, and returns each source's {@link SourceSurvey#runLength}.
+   * Gives each group its extrapolations, and returns each source's {@link
+   * CrossGroupStatistics#runLength}.
    */
   double[] extrapolate(List<GroupSums> groups) {
-    groups.forEach(this::survey);
-    Arrays.setAll(typicalEvent, source -> surveys[source].typicalEvent());
+    groups.forEach(this::addToStatistics);
+    Arrays.setAll(typicalEvent, source -> statistics[source].typicalEvent());
     groups.forEach(this::extrapolate);
-    Arrays.setAll(commonDispersion, source -> surveys[source].commonDispersion());
-    Arrays.setAll(runLength, source -> surveys[source].runLength());
+    Arrays.setAll(commonDispersion, source -> statistics[source].commonDispersion());
+    Arrays.setAll(runLength, source -> statistics[source].runLength());
     groups.forEach(this::widen);
     return runLength;
   }
 
-  private void survey(GroupSums group) {
-    for (SourceSurvey survey : surveys) {
-      survey.addRead(group);
+  private void addToStatistics(GroupSums group) {
+    for (CrossGroupStatistics ofSource : statistics) {
+      ofSource.addRead(group);
     }
   }
 
@@ -158,7 +159,7 @@ final class SkippedRangeExtrapolator {
       }
       double value = group.estimator(source).scannedEstimate();
       sum.describeEvents(value, group.events(source), typicalEvent[source]);
-      surveys[source].addSkipped(sum);
+      statistics[source].addSkipped(sum);
       extrapolations[source] = sum;
     }
     double[] covariances = new double[tops.length];
@@ -261,7 +262,7 @@ final class SkippedRangeExtrapolator {
             Math.max(home, series == SampledBlockLayout.NONE ? 0 : samples.get(series).exposure());
       }
     }
-    double strayShare = surveys[source].strayShare();
+    double strayShare = statistics[source].strayShare();
     if (strayShare > MOST_STRAYS || strays > MOST_STRAYS * events) {
       // Where little was skipped, the group's rate elsewhere limits what single events can add.
       double unseen = confidence.phantoms() / (1 - skippedShare);
@@ -269,7 +270,7 @@ final class SkippedRangeExtrapolator {
       sum.allowForBlocks(windowExposure);
       sum.allowForUpTo(
           run * Math.min(confidence.phantoms() * windowExposure, Math.max(1, limit)), confidence);
-    } else if (group.strataIn(source) < Math.max(1, surveys[source].mostStrata())) {
+    } else if (group.strataIn(source) < Math.max(1, statistics[source].mostStrata())) {
       sum.allowForRuns(run, Math.max(home, windowExposure));
     } else {
       double limit = poissonLimit(strayShare * skippedShare * events);

@@ -56,7 +56,7 @@ enum SourceMutation {
       "MULTIPLE = 1",
       "unread --traffic drift --gap last-4s --windows 4 --rate 20000"),
   PEERS_IGNORED(
-      "merge/LearnedReaches",
+      "merge/PhantomReachEstimator",
       "Math.max(ofPast, ofPeers)",
       "ofPast",
       SourceMutation.SKIPPING + "--traffic mostly-zero --overload keep-5"),
@@ -71,7 +71,7 @@ enum SourceMutation {
       "reaches[source].ofBlock(group)",
       "tails --traffic heavy.few.alike.spread --read 5 --runs 10"),
   OUTLIERS_FORGOTTEN(
-      "merge/LearnedReaches",
+      "merge/PhantomReachEstimator",
       "history.outlier(group.number(), source)",
       "0",
       "skipping --traffic spikes --campaign c00(03|10|17) --overload keep-5 --rate 40000 --windows 30 --draws 4");

@@ -8,7 +8,7 @@ import dev.weir.core.estimate.SkippedSumEstimate;
  * The reach of the phantom that each group's bound on one source allows for, as the group's own
  * blocks, its past and its peers suggest it. Add every group before asking about any.
  */
-final class LearnedReaches {
+final class PhantomReachEstimator {
 
   private static final double NEARLY_ALL = 0.99;
 
@@ -25,7 +25,7 @@ final class LearnedReaches {
   private double loneWorth;
   private int loners;
 
-  LearnedReaches(int source, int groups, GroupHistory history, double statedConfidence) {
+  PhantomReachEstimator(int source, int groups, GroupHistory history, double statedConfidence) {
     this.source = source;
     this.groups = groups;
     this.history = history;

@@ -8,7 +8,7 @@ import dev.weir.core.estimate.SkippedSumEstimate;
  * group's own sample is often too small to show these things. Groups are added one at a time, so
  * that one pass over them serves every source.
  */
-final class SourceSurvey {
+final class CrossGroupStatistics {
 
   /** Unequal event values can raise the dispersion this far even if events do not come in runs. */
   private static final double DISPERSION_OF_PRICES = 4;
@@ -41,7 +41,7 @@ final class SourceSurvey {
   /** Without the groups that rest on thin series, whose variance does not follow their amount. */
   private final DoubleList firmDispersions = new DoubleList();
 
-  SourceSurvey(int source, KeyPartitioningDetector partitioning) {
+  CrossGroupStatistics(int source, KeyPartitioningDetector partitioning) {
     this.source = source;
     this.partitioning = partitioning;
   }
