@@ -173,6 +173,22 @@ class ChangedJobTest {
   }
 
   @Test
+  void aStreamIsNotResumedWhileAReplacedQuerysLastWindowIsYetToBePublished() throws Exception {
+    served.add(window(0, 1).commit());
+    String id;
+    try (var stream = served.subscribe("")) {
+      id = stream.next().id();
+    }
+    log.change(
+        store,
+        2,
+        file -> file.replace("FROM impressions", "FROM impressions WHERE region = 'east'"));
+    served.add(window(2, 1).commit());
+
+    assertThat(served.get(PACING + "stream", "Last-Event-ID", id).error()).isEqualTo("410 too_old");
+  }
+
+  @Test
   void aStreamOfARemovedQueryEndsAfterItsLastWindow() throws Exception {
     served.add(window(0, 1).commit());
     Log.Draft last = window(1, 1);

@@ -179,7 +179,9 @@ final class QueryAcrossVersions {
   void requirePastReplaced(ResultsCursor cursor, int shards) {
     for (QueryAcrossVersions old = replaced; old != null; old = old.replaced) {
       old.requireResumable(cursor);
-      if (old.after(cursor, shards) != null) {
+      // After an outage its last windows may be published later than this one's first.
+      boolean isOwedMore = old.latest().isPresent() && !old.isOver();
+      if (isOwedMore || old.after(cursor, shards) != null) {
         throw new UnanswerableException(
             UnanswerableException.Why.FORGOTTEN,
             "The query was replaced after this event id. Resume with job_version=%d to get its last windows, and then subscribe without Last-Event-ID."
