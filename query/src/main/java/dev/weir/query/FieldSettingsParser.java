@@ -23,6 +23,11 @@ final class FieldSettingsParser {
     if (entry.name().equals(SqlTableSchema.LOG_TIME)) {
       throw entry.wrong("%s names the log's clock, so no field can have that name.", entry.name());
     }
+    if (SqlTableSchema.isReserved(entry.name())) {
+      throw entry.wrong(
+          "in SQL that is an edge of the query's window. Give the field another name, and `path: %s`.",
+          entry.name());
+    }
     entry.allowOnly("type", "optional", "path", "values", "scale", "min", "max");
     JobFileYamlNode type = entry.require("type", "text");
     Field typed =

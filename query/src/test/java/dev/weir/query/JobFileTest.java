@@ -146,6 +146,7 @@ class JobFileTest {
           region: {          => region: {path: a..b,       => join members' names with dots
           [impression, click] => []                        => a list such as
           region: {          => log_time: {                => log_time names the log's clock
+          region: {          => window_end: {              => another name, and `path: window_end`
           region: {          => re gion: {                 => a name may use
           region: {          => region: {optional: true,   => region is optional
           region: {          => region: {optional: maybe,  => true or false

@@ -107,7 +107,9 @@ public final class JobDraft {
       String name = member.getKey();
       JsonNode value = member.getValue();
       boolean dotted = name.contains(".");
-      if (!JobFile.isName(name) || value.isNull() || (dotted && !parent.isEmpty())) {
+      if (!JobFile.isName(name)
+          || value.isNull()
+          || (dotted && (!parent.isEmpty() || name.endsWith(".")))) {
         continue;
       }
       List<String> path = Stream.concat(parent.stream(), Stream.of(name)).toList();
@@ -215,7 +217,7 @@ public final class JobDraft {
   private void name(JsonMemberProfile member) {
     String whole = String.join("_", member.path());
     String name = whole.substring(Math.max(0, whole.length() - 90));
-    for (int n = 2; names.containsValue(name) || name.equals(SqlTableSchema.LOG_TIME); n++) {
+    for (int n = 2; names.containsValue(name) || SqlTableSchema.isReserved(name); n++) {
       name = whole.substring(Math.max(0, whole.length() - 90)) + n;
     }
     names.put(member, name);

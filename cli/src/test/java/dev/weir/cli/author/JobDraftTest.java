@@ -82,6 +82,16 @@ class JobDraftTest {
   }
 
   @Test
+  void aMemberWithTheNameOfAWindowsEdgeIsStillGroupedBy() {
+    byte[] event = "{\"window_start\":\"a\",\"n.\":1}".getBytes(UTF_8);
+    Job job = JobFile.parse(JobDraft.of(sample("t", List.of(event)), "weir"));
+
+    assertThat(job.queries().get(0).groupBy())
+        .map(field -> job.fields().get(field).path())
+        .containsExactly(List.of("window_start"));
+  }
+
+  @Test
   void eventsThatAreNotJsonAreExplained() {
     assertThatThrownBy(
             () -> JobDraft.of(sample("orders", List.of(new byte[] {0, 0, 0, 0, 7})), "weir"))

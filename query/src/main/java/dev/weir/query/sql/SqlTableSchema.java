@@ -39,6 +39,11 @@ public final class SqlTableSchema {
     fields = new ArrayList<>(declared);
   }
 
+  /** Whether SQL gives a name a meaning of its own, so that no field can have it. */
+  public static boolean isReserved(String name) {
+    return name.equals(LOG_TIME) || WindowCall.isEdgeName(name);
+  }
+
   String topic() {
     return topic;
   }

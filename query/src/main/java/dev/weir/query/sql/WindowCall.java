@@ -69,6 +69,11 @@ record WindowCall(WindowSpec windows, Expression time) {
     return edge(expression).isPresent();
   }
 
+  static boolean isEdgeName(String column) {
+    String name = column.toUpperCase(Locale.ROOT);
+    return name.startsWith("WINDOW_") && EDGE.matcher(name).matches();
+  }
+
   private static Optional<String> edge(Expression wrapped) {
     Expression expression = SqlParsing.unwrap(wrapped);
     String name = expression instanceof Function call ? SqlParsing.nameOf(call) : "";
