@@ -50,3 +50,11 @@ The coverage study's breakdowns now sum one device and sample four, so that both
 `./weir simulate coverage --stages merge,decode-merge,decode-summed,all-three` passed on 182db53. The
 lowest slice of 10,000 answers or more covered 96.0, 98.4 and 99.7% at a stated 90, 95 and 99%, no bias
 was beyond 2.1 standard errors, and neither ceiling on unlisted parts was ever exceeded.
+
+## Later: more labels in a job with no key
+
+A job that groups by an optional field, or whose second query groups by something else, may have a single
+stratum. With 256 labels, 3,000 products were then sampled even on an idle node. The default is now 4,096 where
+there is no key, and such a query was exact at 10,000 events a second. Jobs with a key keep 256, since they
+tend to have thousands of strata. A merger that runs short of room now halves the labels before the sample.
+The cost of the larger default under overload was not measured.
