@@ -220,7 +220,8 @@ final class ReaderThread implements WorkerThread.Task {
   }
 
   private void tick() {
-    double busyShare = meter.lap(shared.readerThreads().getAsInt());
+    double busyShare =
+        meter.lap(shared.readerThreads().getAsInt(), reader.isClosing(clock.nowMs()));
     tickedMs = clock.nowMs();
     LatestSamplePlans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
