@@ -14,7 +14,6 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Reads some partitions, and finishes each window by the clock. It is handed the time and does no
@@ -325,13 +324,6 @@ public final class Reader {
         && cursor.windowEndMs() != closedMs
         && settledBeforeMs < closedMs
         && nowMs - closedMs < Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 5);
-  }
-
-  /** Whether it has yet to finish a window that has ended, and that can still be on time. */
-  public boolean isClosing(long nowMs) {
-    return Stream.concat(live.cursors().stream(), rescue.cursors().stream())
-        .filter(cursor -> !cursor.isDone())
-        .anyMatch(c -> c.windowEndMs() <= nowMs && nowMs < schedule.cutoffMs(c.windowMs()));
   }
 
   /** Tells it whether a merger that publishes results must share this reader's core. */

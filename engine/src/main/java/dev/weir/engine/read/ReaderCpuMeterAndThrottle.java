@@ -14,14 +14,16 @@ final class ReaderCpuMeterAndThrottle {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private static final double MOST_OWED_NS = 200e6;
+  /** CPU time that was not used lately may be spent at once, as at a close. */
+  private static final double MOST_CREDIT_NS = 100e6;
+
+  private static final double MOST_OWED_NS = 2 * MOST_CREDIT_NS;
 
   private final ReaderCpuBudget cpu;
-  private final CpuTokenBucket allowance = new CpuTokenBucket();
   private long lapStartNs = System.nanoTime();
   private long lapStartCpuNs;
   private long waitedNs;
-  private boolean wasClosing;
+  private double creditNs;
 
   /** The time that recent work takes at a limited share of a core, and that has yet to pass. */
   private double owedNs;
@@ -41,18 +43,20 @@ final class ReaderCpuMeterAndThrottle {
    * Gives the busy share of the time since the last call.
    *
    * @param readerThreads how many reader threads share the node's CPU
-   * @param isClosing whether it is reading a window that has ended and can still be on time
    */
-  double lap(int readerThreads, boolean isClosing) {
+  double lap(int readerThreads) {
     long spentNs = THREADS.getCurrentThreadCpuTime() - lapStartCpuNs;
     double cores = Math.min(1, cpu.forReaderThreads() / readerThreads);
     boolean limits = !cpu.isEnforced() && cores < 1;
     if (limits) {
-      WorkerThread.rest(
-          allowance.restMs(
-              System.nanoTime() - lapStartNs, spentNs, cores, isClosing || wasClosing));
+      double earnedNs = cores * (double) (System.nanoTime() - lapStartNs);
+      creditNs = Math.min(MOST_CREDIT_NS * cores, creditNs + earnedNs - (double) spentNs);
+      if (creditNs < 0) {
+        long sleepMs = (long) (-creditNs / cores / 1e6);
+        WorkerThread.rest(sleepMs);
+        creditNs += cores * 1e6 * (double) sleepMs;
+      }
     }
-    wasClosing = isClosing;
     long elapsedNs = System.nanoTime() - lapStartNs;
     // The kernel may stop a thread for its quota while it waits for the network, and that wait is
     // not spare time. So under a limit, work is also measured by the CPU time that it took.

@@ -220,8 +220,7 @@ final class ReaderThread implements WorkerThread.Task {
   }
 
   private void tick() {
-    double busyShare =
-        meter.lap(shared.readerThreads().getAsInt(), reader.isClosing(clock.nowMs()));
+    double busyShare = meter.lap(shared.readerThreads().getAsInt());
     tickedMs = clock.nowMs();
     LatestSamplePlans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
