@@ -54,7 +54,7 @@ public enum PerformanceGoal {
                   run.setup().quota() ? "held to" : "told",
                   run.setup().cpus()));
       if (!(decoded <= 0.5)) {
-        slack.add(run.name() + " was not short of CPU; lower --cpus");
+        slack.add(run.name() + " was not short of CPU; raise --scale");
       }
     }
     return CheckedClaim.unless(
