@@ -64,3 +64,28 @@ hashes, which stayed the same if two groups swapped their bounds. Open bounds co
 held, which could hide misses. And totals were checked only for the groups that they listed.
 
 What the runs found is in [the audit](audit.md).
+
+## A load that had become too light
+
+The profiles `nodes`, `mixed` and `stock` demand that half of a burst is shed, so that they cannot pass on idle
+nodes. Decodes have become cheaper since their defaults were chosen, and after the renaming two of them failed that
+demand. Every promise held in all of these runs, and every window that a node's fault touched in `nodes` was on time.
+
+| Run | Shed | Faults after which input was missing too often or too late | Verdict |
+|---|--:|--:|---|
+| `stock` | 39% | | Too light |
+| `stock --scale 0.008` | 77% | | Passes |
+| `nodes --cpus 0.15` | 1% | 0 of 16 | Too light |
+| `nodes --cpus 0.1`, with a fifth of the machine's time stolen | 12% | **9 of 16** | Fails |
+| The same, on a quiet machine | 1% | **1 of 18** | Fails |
+| The same, at `966ff2b`, on another | 16% | **8 of 18** | Fails |
+| `nodes --cpus 0.15 --scale 0.015 --input-replicas 1` | | | Filled its disk, and gave no verdict |
+| The same at `--scale 0.012` | 16% | **1 of 18** | Fails |
+| The same at `--scale 0.015`, with `--nodes 3` | 74% | 0 of 19 | Passes |
+
+Lowering `--cpus` did not make nodes shed half, and it slows a rescue. So the load was raised instead, to four times as
+much for each node, and the docs now give that command. The failures stand all the same: with a tenth of a core to read with, a
+takeover can miss the cutoff, and that is among [the limits](../docs/faults.md#limits).
+
+We tried letting a reader that holds itself to `--cpus` borrow a second's allowance at a close (`1971c765`). In the last
+run's conditions 8 windows missed input, against 9 without, so it was taken out again.
