@@ -31,6 +31,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Where a node's CPU goes](speed.md)
 - [What a node pays whatever the load](fixed-costs.md)
 - [Closing a window with many groups](closing.md)
+- [A cheaper close](cheaper-close.md)
 - [A figure to size by](capacity-figure.md)
 - [Scaling out on separate machines](scale.md)
 - [The runs on 904 machines](904-machines.md)

@@ -47,7 +47,7 @@ At `095ecf1` and `966ff2b`, in the same two runs as [the curve](level-keep.md#th
 
 With hashed keys, decompression is about two fifths of what is left, and nothing here touches it. A reader that
 skips aims to finish 0.23 s after the close, and `--exact` needs about 0.26 s to send and merge 13,000 strata, so
-a close of 0.3 s would need a cheaper merge as well. No design for that was tried.
+a close of 0.3 s would need a cheaper merge as well. No design for that was tried until [later](cheaper-close.md).
 
 With 820 spread campaigns and too little CPU, closes are slow. On 1.3 CPUs the slowest took 1.4 s and **2.3 s**,
 against 1.2 s in both runs before; we do not know whether that is chance. On 0.3 CPUs, before a reader gave way to its
