@@ -20,7 +20,7 @@ milliseconds in one run, with a one-core reader and a merger on other cores.
 |---|--:|--:|--:|
 | The reader reaches the window's end | 34-52 | 647 | 235, 294 |
 | It encodes, saves and sends its partial, and the merger adds it | 18-25 | 27 | 31, 67 |
-| Groups and extrapolation | 8-13 | 12 | 71, 71 |
+| Groups and extrapolation | 7-13 | 12 | 74, 71 |
 | Bounds | 5-7 | 6 | 52, 44 |
 | JSON | 9-15 | 13 | 24, 28 |
 | The ledger, the producer and the commit | 24-56 | 28 | 45, 41 |
@@ -55,7 +55,7 @@ These are median milliseconds of its thread's CPU from the last partial to the l
 `CrossGroupStatistics` and `PhantomReachEstimator` take one group at a time, so a pass serves every source while
 that group is in the cache. A ratio also reuses its sums' arms, and JSON formats a repeated number once. Every sum
 is added in the order that it had. Rows, ledgers, decisions and plans were the same byte for byte in all these
-runs, and so were the bounds of 685 results from the simulator's studies of skipping, tails, unread input and faults.
+runs, and so were the bounds of 685 results from the simulator's studies of coverage, skipping, tails, unread input and faults.
 
 The compiler's settings were left alone. The first three gain no more than the noise. The last saves CPU in the
 merger's thread but spends it on compiling: by the clock, the first close took 225 ms against 159, and later ones
@@ -87,7 +87,7 @@ is one run with a burst of 45 s, and the new build has both changes.
 Most of the gain is from giving way. With the cheaper merge alone, the slowest close was 957 ms beside 743 with both
 changes, and 1,230 ms beside the old build's 1,114.
 
-The last five loads are at the edge of what the node can scan, and a core's neighbours decide whether it skips. The
+The last five loads are at the edge of what the node can scan, so small differences in speed decide whether it skips. The
 new rule cannot cause a first skip, since it applies only after one. It could prolong skipping, and these runs are
 too few to rule that out: the node idles while it waits, and where both skipped throughout, it fetched between 2% less
 and 1% more. It also waits for shards that other nodes publish, as a one-core node always has. Both closes of 1.16 s
