@@ -4,8 +4,8 @@ Someone who had written none of Weir listed what the README and `docs/` promise,
 changes for ways to get a wrong answer, a repeat, a gap or a crash, and then tried to get one: with
 [`./weir faults`](fault-harness.md), and from outside with a producer and a checker of their own.
 
-[The sixth audit](#the-sixth-audit-the-rebuilt-reader-and-close) is the latest, and is at the end,
-after the fifth. The sections before those describe the fourth, which followed [the tap that decodes](tap-decoding.md) and
+[The eighth audit](#the-eighth-audit-composed-queries-and-changed-jobs-under-faults) is the latest, and is at the end,
+after the fifth to seventh. The sections before those describe the fourth, which followed [the tap that decodes](tap-decoding.md) and
 [closing on the leader's word](tapped-close.md). The audited commit is `7691fde`, and then `2556d6a`,
 which adds only the fix for finding 18. The README's four promises held in every run, and nothing was
 found wrong with the tap. Three runs missed another goal; one of those misses is open (finding 19).
@@ -306,3 +306,132 @@ loosened, and most replacements are as strict as the design allows. These were r
 
 Not checked: timeliness on whole cores, clocks, power cuts, streams and `latest` from outside, other
 formats of input, and nodes of different versions together.
+
+## The seventh audit: a round whose record is gone
+
+One round of 13 scenarios followed event time, windows by arrival and changes of a job. **Its harness and
+its record were lost before it was written up**, so what follows is from notes, and cannot be checked.
+It found no wrong exact value, repeat or failure of coverage, and replay was identical. The last column
+is the eighth audit's own check.
+
+| | What | Outcome | Checked again by |
+|---|---|---|---|
+| 31 | A node that was started without `--job` misbehaved beside an existing job | Fixed in `da0224ea` | Nearly every restart had no `--job`, and none made a version |
+| 32 | A false `input_lost` on topics that producers stamp | Fixed in `39d32f74` | No such window or bill was refused as lost, through kills, wipes and changes of leader |
+| 33 | A query that changed from event time to plain lost a window | Fixed in `da0224ea` | Made in four scenarios; no window was absent |
+| 34 | The docs overstated what `HAVING` and top-N promise of groups that were never seen | Corrected, and such a window is flagged | No qualifying row was absent from an unflagged window |
+| 35 | One wild timestamp moved a cut | Fixed in `355606e4` | With 0.5% of timestamps wild, none moved a cut by more than a second and ten events |
+| 36 | A stream had a gap across a change of the job | Fixed in `472b4cb2`, but only for a query that was replaced at once | **Found again**, as finding 40 |
+| 37 | A window that was read past a cut by timestamps cannot be recounted or billed | **Open**, and [documented](../docs/windows-by-arrival.md#what-can-go-wrong) | One scenario tried to provoke it, and did not |
+
+## The eighth audit: composed queries and changed jobs under faults
+
+This audit gave most of its time to two things that had not been tried: brokers failing under composed
+queries, and a job that is changed during a fault. **It found no wrong exact value, no repeated or absent
+result, no failure of coverage and no difference in replay.** It found a silent gap in resumed streams, now
+fixed, and that event-time windows beside a change stay open for good. The same 18 scenarios ran three times: on
+`09637eb0`, on `e6d93375` with most of the fixes, and on `c95cf861`, the final code. Their faults and
+loads did not change. Resuming streams from old ids was added during the first round.
+
+The auditor had written none of Weir. The truth was a stock producer's record of each event's fields and
+acknowledged offset. A `read_committed` consumer and an HTTP client recorded what arrived, and when. The
+checker placed each event itself, and used neither Weir's code nor `weir verify`. For windows by arrival
+it took Weir's cuts, and held them to the producer's times. It objected, as it should, to each of eight
+deliberate changes to a record. None of these programs is in the repository.
+
+Each scenario had three nodes, two shards, eight partitions and, in all but one, three brokers. Traffic was
+skewed and swung by 25%, with heavy-tailed prices, runs, brief campaigns and invalid events. Of the events' own
+times, 12% were up to 14 or 60 s old, and 1% were null or days to decades out. Overload was 84,000 to 140,000 events a
+second of 2.5 KB on nodes told `--cpus 0.14`; otherwise the rate was 8,000 or 15,000. Three or four scenarios
+shared ten saturated cores, so **the counts of late windows say nothing of speed**. Restarted nodes had
+their old folder or an empty one.
+
+### Scenarios
+
+The figures are the last round's. A window is counted once for each query. *Composed* is `TUMBLE`, `HOP` and
+`CUMULATE` in event time, with `HAVING` and top-N; *mixed* has plain and composed queries. No profile of the fault suite has a
+composed query or a change of job, or begins on a topic that producers stamp, so only the first two rows resemble it.
+
+| Job | What failed | Faults | Windows | Skipping | Late | Missing input |
+|---|---|--:|--:|--:|--:|--:|
+| Plain, overload | Nodes killed and paused near a close, alone and all together | 15 | 36 | 32 | 12 | 16 |
+| Plain, overload, transactions | Brokers and nodes killed and paused together; partitions added | 10 | 34 | 24 | 22 | 14 |
+| Composed | Brokers killed, paused and wiped at closes, then all killed; the export killed | 13 | 100 | 0 | 35 | 0 |
+| Composed, overload | Brokers killed and paused at closes; two nodes paused | 10 | 80 | 65 | 60 | 55 |
+| Composed, by arrival, transactions | Brokers with stock settings killed and paused | 4 | 85 | 37 | 50 | 23 |
+| Mixed, overload | The publisher paused; every node down for 22 s; two brokers down | 10 | 68 | 50 | 61 | 12 |
+| Mixed | The composer's snapshots and ledger deleted, with nodes up and down | 12 | 105 | 28 | 37 | 13 |
+| Mixed | Unread input deleted while every node was down | 5 | 52 | 15 | 23 | 20 |
+| Plain, by arrival | Brokers killed and wiped; every node killed, then paused; partitions added | 9 | 34 | 8 | 18 | 2 |
+| Mixed, by arrival | A producer's clock an hour ahead, just before every node is killed | 4 | 40 | 0 | 18 | 0 |
+| Plain, 5 changes | Two `apply` at once, `apply` killed, a stale file, and faults at boundaries | 17 | 49 | 6 | 12 | 2 |
+| Mixed, 4 changes | Brokers and the publisher lost at boundaries; every node down across one | 8 | 96 | 6 | 27 | 17 |
+| Composed, by arrival, 3 changes | Lateness changed, with all brokers killed at the boundary | 6 | 95 | 11 | 31 | 28 |
+| Mixed, by arrival, overload, 3 changes | One change made by a restart; brokers and nodes lost | 8 | 48 | 43 | 24 | 11 |
+| Mixed, `--exact`, transactions, 1 change | Nodes and brokers killed and paused | 6 | 68 | 0 | 29 | 3 |
+| Mixed, by arrival, 4 changes | Three changes while no node runs; `--back-to` | 5 | 70 | 25 | 35 | 8 |
+| Mixed, 7 changes | A random fault during each `apply`, and another at a close soon after | 18 | 82 | 0 | 22 | 19 |
+| The same by arrival, transactions | The same | 17 | 77 | 13 | 15 | 33 |
+
+Faults include each kill of the export, and the three restarts with more CPU that ended each overload.
+
+### Promises
+
+They were listed afresh from the README, `docs/` and the contract.
+
+| Promise | First round | Second | Final code |
+|---|---|---|---|
+| *Faults (of brokers), changes of job, windows* | 177 (48), 34, 1,251 | 176 (48), 34, 1,183 | 177 (48), 34, 1,219 |
+| An acknowledged event is saved, by offset and checksum | 82 million | 86 million | 81 million |
+| An exact value is never wrong | 374,378 right | 374,794 | 330,916 |
+| Sampled bounds hold at 95% | 99.9% of 4,881 | 99.97% of 3,532 | 99.96% of 5,060 |
+| So do learned bounds over skipped ranges | 99.8% of 138,851 | 99.8% of 123,060 | 99.8% of 151,095 |
+| So do those over unread input | 99.9% of 84,081 | 99.97% of 65,968 | 99.95% of 85,602 |
+| Bounds weighted by spend; the worst window of 100 bounds or more | 99.9%; 98.1% | 99.95%; 98.5% | 99.9%; 98.3% |
+| `MAX` never misses, and `unlisted` covers the groups with no row | Held | Held | Held, 8,559 and 3,854 times |
+| Partitions are rescued, by the nodes' own count, and all the above still holds | 130 | 127 | 118 |
+| One final result for each window and shard, whole, never revised, and under its own version | Held | Held | Held |
+| A result written after its deadline is marked. These were delayed unmarked after being written | 1 | 4 | 5, at one close, by 1.3 s |
+| Wide bounds and missing or lost input are flagged, and `events` is the log's count | Held | Held | Held |
+| Event time places each event, and `events_late` and `events_wild` are exact unless sampled | 494 windows | 478 | 481; see below |
+| A certain row passes `HAVING` or is in the top N, and an unflagged window lacks none | 12,372 rows | 12,175 | 11,732 |
+| A cut is within 0.6 s of its boundary by the producer's clock, or is marked | 1,680 cuts | 1,732 | 1,702; see below |
+| Replay gives the same bytes, or refuses deleted input | 1,644; 18 refused | 1,540; 18 | 1,593; 19 |
+| Each estimated window is recounted once, and exactly | 530 | 440 | 513 |
+| Those that cannot be say so: they lie beside a change of their query, or their input was deleted | 108 | 107 | 91 and 16 |
+| A bill is exact, or is refused for one of those two reasons | 83; 27 refused | 83; 27 | 81; 26 |
+| Totals hold, and their exact values are right | 7 of 251,968 bounds missed | 10 of 223,114 | 11 of 251,709; 489,520 exact |
+| Totals end up exact | **69 of 90** | **75 of 90** | **75 of 90** |
+| `latest` and streams have the topic's rows, and nothing is stale without saying so | Held | Held | Held, 3,573 times |
+| A stream resumes on any gateway with no gap or repeat, or gets 410 | **Failed**: finding 40 | **Failed**, after an outage | Held, also from 248 old ids |
+| An export copies each row once, through kills | 10,124 rows | 10,629 | 10,795 |
+| No node exits by itself, and `--exact` leaves no window short but for a new query's first | Held | Held | Held |
+
+Of the 15 totals that stayed open in the last round, 9 had a window beside a change (finding 39), and 6 had
+deleted input. In the first round 6 more were still being recounted when their time was up.
+
+The checker made two objections in the last round, and both were to documented behaviour:
+
+- Four of 417 cuts by timestamps had 58 to 274 events on the wrong side. One producer had stalled for 4 s, and
+  the other's newer records were written before its older ones. Each cut lay where the stalled one's timestamps
+  pass the boundary, and was marked.
+- One `events_late` was 879,218 for 879,048. It was an estimate, and the checker had taken a window with no
+  rows for an exact one. That window was rightly empty, but it drew on a pane that was 39% skipped, and
+  had no flag. Only its `unlisted` showed that.
+
+### Findings
+
+| | What | Outcome |
+|---|---|---|
+| 38 | `/metrics` answered 500 once, when a scrape met a change of the job | Fixed in `04d808f3` |
+| 39 | An event-time window beside a change is `missing_input` and can never be recounted, even if it starts at the boundary. A total that holds it stays open. A bill was refused with advice to do what had just been done | The refusal names a range that works, and the docs say so (`a6e670ef`). **The total still stays open** |
+| 40 | A resumed stream passed silently over up to 26 windows if its query had been removed and brought back, and got 404 in between. It also did so if a replaced query's last windows were still owed after an outage | Fixed in `d46545ef` and `1a9cf123`. Both now get 410 |
+| 41 | When `lateness` changes, a window that is open at the boundary is due by the new lateness, and may hold events up to the longer of the two. The docs did not say which applies | [The API's page](../docs/api.md#when-the-job-changes) now says when it is due. Such windows are flagged and have no upper bound. The checker was changed to judge them in this way; before that, 4 to 42 of their lower bounds a round seemed to miss |
+
+### Not checked
+
+Network partitions, slow links, brokers' clocks, power cuts and enforced CPU quotas. The figures for speed, cost
+and the time that a fault takes, for which see [faults](../docs/faults.md) and [benchmarks](../docs/benchmarks.md). Upgrades
+between builds, Kafka 3.9, Avro and Protobuf, lookups, expressions, decimals, negative sums and `bounds: worst-case`.
+Sign-in, tokens, TLS, the dashboard, `history`, `pace`, the gateway's own audit, PostgreSQL, the demo and the release.
+Several of these have tests of their own. Scenarios lasted minutes, so nothing here tests a day's totals or retention.
