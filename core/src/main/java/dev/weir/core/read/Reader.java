@@ -86,6 +86,12 @@ public final class Reader {
   private static final int LATE_WINDOWS_AHEAD = 30;
 
   /**
+   * Late windows that are more than so many windows old are hurried. Otherwise a busy reader would
+   * take about as long to work off an outage as the outage lasted.
+   */
+  private static final int VERY_OLD_WINDOWS = 20;
+
+  /**
    * The most spans that are read past an open transaction, since each costs a partial. Any others
    * are left missing.
    */
@@ -302,15 +308,17 @@ public final class Reader {
   }
 
   /**
-   * Sets when the oldest late window is due. It gets four fifths of a window's length, and that
-   * time starts again if no batch has come for a while.
+   * Sets when the oldest late window is due. It gets four fifths of a window's length, or half of
+   * that if it is very old. That time starts again if no batch has come for a while.
    */
   private void allowForLateWindow(long nowMs) {
     long oldestMs =
         late.ready().stream().mapToLong(PartitionCursor::windowMs).min().orElse(lateWindowMs);
     if (oldestMs != lateWindowMs || nowMs - late.deliveredMs() > 4 * LATE_TRICKLE_MS) {
       lateWindowMs = oldestMs;
-      lateDueMs = nowMs + schedule.windowLengthMs() * 4 / 5;
+      long lengthMs = schedule.windowLengthMs();
+      boolean isVeryOld = nowMs - oldestMs > VERY_OLD_WINDOWS * lengthMs;
+      lateDueMs = nowMs + lengthMs * (isVeryOld ? 2 : 4) / 5;
     }
   }
 
