@@ -98,3 +98,8 @@ core. The simulator charges a merger for all of a window's partials at the close
 now adds them as they arrive. The model was wrong there, so it now makes that charge on arrival,
 unless the window is late, and again at the close if a partial that was added is not used after all. No
 limit or seed changed. With that, all 1,000 seeds pass: 11,997 faults over 18,058 windows.
+
+After [the shedder's later changes](level-keep.md), seeds 70 and 525 failed. Each has over four minutes of outages on a busy
+cluster, and some windows were still unpublished five minutes after the last fault. Nothing was stuck: each late window used
+all of its 8 s, so a backlog went at about the pace of the clock. A late window that is over twenty windows old now gets 4 s. Its bounds
+are wider for that, if it cannot be read in full in that time, until it is recounted. All 1,000 seeds pass again, over 18,314 windows, and `BacklogTest` keeps one.
