@@ -3,6 +3,154 @@
 What [the benchmarks](../docs/benchmarks.md) said before their latest runs, kept for the runs that were
 not repeated and for the bad ones. The method is the same. [Speed](speed.md#earlier-runs) has older ones.
 
+## With learned bounds, before the reader was rebuilt
+
+On a virtual machine with 32 AMD EPYC vCPUs, on a shared host. The load is `--scale 0.05`, a burst
+from 400,000 to 2M events/s, unless the text says otherwise. `weir:1.2` is Weir under a quota of 1.2
+CPUs, which the kernel enforces. "Good" is the lower of the shares by group and by spend. Systems in one
+run read the same broker at the same time, and ratios are within a run. `verify` passed for Weir in every run.
+
+The figures are of commit `744132d`. **Later commits changed the controller and the reader** (`29f89d8`,
+`c03a973`, `8c40713`), and these runs were not repeated on them. "Weir 0.1" is `5746425`, whose bounds on
+skipped input were worst cases. Older results are further down,
+among them those against the standard Flink job.
+
+### The overload curve
+
+CPU is a share of what `--exact` used in the burst: 1.80 CPUs with keys hashed by campaign, and 1.92 with
+keys spread. At normal load it used 0.45 and 0.43, so 30% is a node sized for normal load with a little to
+spare. Each cell has three runs, and each figure is from the **worst of the burst's three windows**.
+Every window was on time, within 791 ms with hashed keys and 1,255 ms with spread keys, and none missed input.
+
+```sh
+./weir bench overload --warm-up 30 --runs 3 --systems weir:60%,weir:30%,weir:15%   # and --scenario spread-keys
+```
+
+| Measure | CPU | Target, hashed / spread | Hashed keys | Spread keys | |
+|---|---|---|---|---|---|
+| Median bound on spend, ±% | 60% | 2 | 0.74, 0.74, 0.74 | 1.51, 0.74, 0.74 | Met |
+| | 30% | 4 | 2.18, 1.01, 0.91 | 2.76, 2.65, 2.67 | Met |
+| | 15% | 9 | 5.95, 4.65, 5.52 | 5.32, 5.85, 5.59 | Met |
+| Spend whose bound is within ±1%, % | 60% | 85 / 55 | 100, 100, 100 | 60, 100, 100 | Met |
+| | 30% | 70 / 55 | 74, 81, 82 | 60, 60, 60 | Met |
+| | 15% | 45 / 40 | **25**, 46, **38** | 49, 43, 49 | **Missed in two runs** |
+| Median bound on click rate, ±% | 60% | None | 0, 0, 0 | 12.2, 0, 0 | |
+| | 30% | None | 20.8, 6.8, 5.4 | 25.5, 24.1, 24.7 | |
+| | 15% | None | 56.4, 45.5, 48.4 | 52.6, 55.1, 54.9 | |
+| Most that five points less CPU multiplied the bound by | 60% to 15% | 2 | **2.5, 3.3, 2.6** | **2.2, 2.7**, 1.9 | **Missed in five runs** |
+| Bytes that the broker served, % of a full read | 30% | 50 | 49, **51, 53** | 50.0, 49, **50.3** | **Missed narrowly in three runs** |
+
+- The two misses at 15% are in the burst's first window. The later windows had 51% to 63%.
+- The steps that more than double the bound all start near ±1% or under it, and end at ±2.5% or under it.
+  Above 60%, only 75% and 90% were measured, and only with spread keys.
+- Click rates are exact while a node scans every event. Once it skips input, their bounds are wide, since
+  clicks are rare. An answer needs all four bounds to be good, so at 30% only 17% to 28% were good with
+  hashed keys, and none with spread keys.
+
+All the points follow.
+
+| CPU | Hashed: bound, ±% | Spend within ±1%, % | Spread: bound, ±% | Spend within ±1%, % | Weir 0.1, hashed: bound, ±% |
+|---|---|---|---|---|---|
+| 90% | | | 0.74, 0.74, 0.74 | 100, 100, 100 | |
+| 75% | | | 0.74, 0.74, 0.74 | 100, 100, 100 | |
+| 60% | 0.74, 0.74, 0.74 | 100, 100, 100 | 1.51, 0.74, 0.74 | 60, 100, 100 | 0.74, 0.74, 0.74 |
+| 55% | 1.43, 0.76, 0.74 | 72, 86, 100 | 0.74, 1.97, 1.44 | 100, 60, 60 | 954,923; 1,866,245; 9,349 |
+| 50% | 0.76, 0.75, 0.90 | 86, 87, 83 | 1.61, 3.32, 2.56 | 60, 58, 60 | 22,231; 10,086; 13,083 |
+| 45% | 0.76, 2.47, 0.76 | 86, 61, 87 | 1.73, 2.01, 1.65 | 60, 60, 60 | |
+| 40% | 0.77, 0.79, 0.76 | 85, 86, 87 | 1.95, 2.01, 2.26 | 60, 60, 60 | |
+| 35% | 0.87, 0.77, 1.06 | 82, 86, 79 | 2.34, 2.46, 2.19 | 60, 60, 60 | |
+| 30% | 2.18, 1.01, 0.91 | 74, 81, 82 | 2.76, 2.65, 2.67 | 60, 60, 60 | 57,662; 35,759; 35,195 |
+| 25% | 2.27, 1.78, 2.33 | 66, 73, 72 | 3.16, 3.45, 3.31 | 60, 58, 58 | |
+| 20% | 3.58, 2.71, 3.07 | 55, 65, 55 | 4.06, 4.25, 4.33 | 54, 54, 54 | |
+| 15% | 5.95, 4.65, 5.52 | 25, 46, 38 | 5.32, 5.85, 5.59 | 49, 43, 49 | 1,901,039; 247,106; 302,036 |
+
+### Good capacity
+
+The target is to be no lower than Weir 0.1, and it is met. These are the same runs with hashed keys, in
+events/cpu-s, on the least CPU that was good. The first two differences are too small to call a gain.
+
+| Run | Weir | Weir 0.1 | Ratio | Good on 55%: Weir, Weir 0.1 |
+|---|---|---|---|---|
+| 1 | 1,877,000 on 60% | 1,839,000 on 60% | 1.02 | 47%, 0% |
+| 2 | 1,857,000 on 60% | 1,839,000 on 60% | 1.01 | 77%, 23% |
+| 3 | 2,108,000 on 55% | 1,857,000 on 60% | 1.14 | 100%, 23% |
+
+In one run beside the fastest Flink job, Weir had **3.8 times** its good capacity, and `--exact` 1.9 times.
+
+| System | Quota, as a share of `--exact`'s use | CPUs used | Events/cpu-s | Good | Worst delay |
+|---|---|---|---|---|---|
+| `weir:1.05` | 50% | 1.05 | 1,898,000 | 100% | 508 ms |
+| `weir:1.15` | 55% | 1.12 | 1,770,000 | 100% | 249 ms |
+| `exact:3` | 142% | 2.11 | 942,000 | 100% | 240 ms |
+| `flink-fastest:8` | 379% | 3.97 | 502,000 | 100% | 165 ms |
+| `flink-fastest:2` | 95% | 1.97 | 613,000 | 0% | 22.6 s |
+| `flink-fastest:1.25` | 59% | 1.25 | | 0% | Over 30 s; two results never came |
+| `flink-fastest:0.63` | 30% | 0.63 | | 0% | Over 40 s; three never came |
+
+### A twentyfold burst
+
+One run of `overload --cold --scale 0.0125 --burst-factor 20 --replay`, from 100,000 to 2M events/s. `--exact`
+used 0.19 CPUs at normal load and 1.86 in the burst. The target, on a node sized for normal load, is to
+be on time and within ±8% with no missing input. Each of these met it, and each replay was identical.
+
+| CPUs | Median bound on spend in each window, ±% | Spend within ±1%, % | Click rate, ±% | Worst delay, ms |
+|---|---|---|---|---|
+| 0.2 | 5.08, 3.26, 2.93 | 0, 42, 59 | 39, 27, 21 | 504 |
+| 0.21 | 4.51, 3.51, 3.14 | 0, 33, 52 | 36, 29, 23 | 540 |
+| 0.25 | 3.66, 2.80, 2.50 | 18, 60, 67 | 32, 22, 21 | 550 |
+| 0.3 | 3.30, 2.28, 1.97 | 36, 73, 73 | 26, 18, 17 | 676 |
+| 0.31 | 3.05, 2.09, 1.97 | 22, 73, 73 | 24, 18, 16 | 711 |
+
+### Other keys, zstd and a twentyfold burst
+
+These are of the later commit `a42f8ff`. Each run had an 8-core machine of its own, with `--load-cores 5 --warm-up 30`.
+`--exact` used only 1.4 to 1.7 CPUs there, so 30% is a smaller quota than above. Each figure is from the burst's
+worst window. Every window was on time, none missed input, and `verify` passed.
+
+| Load | CPUs | Median bound on spend, ±% | Target | Spend within ±1%, % | Click rate, ±% | Worst delay, ms |
+|---|---|---|---|---|---|---|
+| No keys, 30% | 0.43-0.45 | 4.30, 4.90, 3.85 | 6 | 54, 49, 58 | 41, 49, 37 | 1,065 |
+| Keyed by user, 30% | 0.42-0.51 | 4.56, 4.75, 3.94 | 6 | 49, 49, 58 | 46, 48, 37 | 888 |
+| zstd, 30% | 0.46-0.48 | 2.50, 3.18 | 6 | 66, 55 | 23, 30 | 678 |
+| Spread keys, 30% | 0.41-0.45 | 3.54, 3.69, 3.52 | 4 | 58, 58, 58 | 36, 36, 35 | 1,095 |
+| 20x, cold, as above | 0.22 | 4.14, 3.59, 3.44 | 8 | 1, 5, 35 | 33, 30, 25 | 1,338 |
+
+There is no third run with zstd, because that machine could not generate the load.
+
+### Single runs on slightly earlier code
+
+These are of `420f1a4` (the first two rows) and `196f3fd`. **Each is one run, where the targets ask for
+three.** The target for other keys and for zstd is ±6% at 30%, and it was met.
+
+| Load | `--exact` used | Quota | Median bound on spend in each window, ±% | |
+|---|---|---|---|---|
+| Keyed by user | 2.39 | 0.8 | 2.72, 2.22, 2.20 | At worst 796 ms, on any quota |
+| | | 0.7 (29%) | 3.03, 2.70, 2.56 | 78 bytes an event, of about 180 |
+| | | 0.35 | 5.87, 5.13, 5.09 | |
+| Spread keys, quota from the start | 2.09 | 0.6 (29%) | 2.70, 2.27, 2.10 | The nodes were told their CPU |
+| | | 0.3 | 5.78, 4.73, 4.54 | |
+| | | 0.2 | 10.9, 8.4, 7.2 | At worst 1,418 ms |
+| No keys | 1.99 | 0.6 (30%) | 3.27, 2.85, 2.89 | 67 bytes an event |
+| | | 0.33 | 5.53, 4.99, 5.10 | |
+| zstd | 2.60 | 0.8 (31%) | 1.54, 1.10, 0.80 | 48 bytes an event, of 101 |
+| | | 0.7 | 2.65, 1.91, 1.44 | |
+| | | 0.4 | 5.44, 4.61, 4.18 | |
+| 20x, as above | 1.91; 0.21 at normal load | 0.25 | 3.86, 2.74, 2.63 | 576 ms |
+| | | 0.2 | 5.06, 3.64, 3.37 | 560 ms |
+| | | 0.18 | **Open**, 4.49, 3.34 | **The first window missed input**; 1,643 ms |
+| | | 0.15 | 6.50, 5.35, 4.71 | 1,530 ms |
+
+**Sampling did not lose to `--exact`.** With no keys, both were exact and on time on 2.1 CPUs. Keyed by user,
+Weir was 100% good on 2.4 and 2.0. With gzip and no keys at `--scale 0.0125`, `--exact` was on time and Weir
+100% good on 1.25, 1.1 and 1.0 CPUs. On 0.9, `--exact` took 3.7 s and was 33% good, and Weir was on time and 67% good.
+
+**One slow node of twenty** (`--nodes 20 --slow-node 0.333`) left 100% of answers good: with spread keys on 4
+and 6 CPUs in all, and hashed keys on 6 and 9. The worst delays were 595, 851, 1,491 and 267 ms. Placement moves
+partitions off slow nodes, and we did not check whether the slow node kept one.
+
+Before the runs at `--scale 0.05`, tens of gigabytes of a fresh machine's memory should be touched once,
+because a first trial can otherwise stall.
+
 ## Version 0.1, with its cliff
 
 On a virtual machine with 32 AMD EPYC vCPUs, on a shared host. The load is `--scale 0.05`, a burst

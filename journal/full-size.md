@@ -96,4 +96,4 @@ skipped. So "99% good" asks that none of 32 readers falls behind in any window, 
 seconds at a time. A design that could meet it would hand a lagging reader's backlog to an idle one within the window, as a
 rescue does after it. That was not built.
 
-The two series used about 2,000 core-hours of machines.
+The two series, with the fault tests that ran on the same machines, used about 2,000 core-hours.

@@ -74,7 +74,7 @@ quota the reader was competing for them. Four changes were made together:
 - The controller judges a close by what is left of that window, and aims at half the lag that it did.
 
 In the next runs, down to 0.2 CPU, none of 96 burst windows was late or missing input, and the slowest took 1.4 s.
-[The benchmarks](../docs/benchmarks.md#the-overload-curve) have the final figures.
+[The benchmarks](earlier-benchmarks.md#the-overload-curve) have the final figures.
 
 ## Wrong guesses
 

@@ -102,7 +102,7 @@ final class OverloadCurvePlot {
             chart(
                 bySeries,
                 "Median bound on spend, either way",
-                Axis.log("", "%", 0.1, 1e5),
+                Axis.log("", "%", 0.1, 100),
                 Run::boundPercent,
                 "target",
                 1),
