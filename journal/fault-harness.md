@@ -88,4 +88,21 @@ much for each node, and the docs now give that command. The failures stand all t
 takeover can miss the cutoff, and that is among [the limits](../docs/faults.md#limits).
 
 We tried letting a reader that holds itself to `--cpus` borrow a second's allowance at a close (`1971c765`). In the last
-run's conditions 8 windows missed input, against 9 without, so it was taken out again.
+run's conditions 8 and 5 windows missed input, against 9 and 9 without. Both of its runs passed, and one of the two without. At
+`--cpus 0.1`, side by side, it was 0 against 1. That is too little to tell from chance, so it was taken out again. It is the first
+thing to try if fractions of a core matter.
+
+## The profiles after the renaming
+
+The first column is `09637eb0`, and the second `c95cf861`, which has the last renames. No run had a wrong answer, a lost event,
+a repeated or absent result, or a replay that differed. Hosts took up to a third of the machines' time in the second.
+
+| Profile | First | Second |
+|---|---|---|
+| `mixed`, `brokers --cpus 0.4`, `recounts`, `rolling --cpus 0.2`, `idle`, `clocks`, `operators --duration 0 --seed 801` | Pass | Pass |
+| `power-cuts` | Exact again after 20 of 20 | Not run |
+| `tenth --cpus 0.15 --duration 120` | Not run | Passes |
+| `outages --duration 0` | Passes | **Failed** where outgoing connections use ports from 16384, because one had taken the spare node's port. It passes with the usual range |
+| `stock --scale 0.008` | Passes | **Failed**, because 15,239 of 76 million acknowledgements could not be checked. The harness had deleted that input, probably before a delayed acknowledgement was heard |
+| `closes --cpus 0.15` | Passes | **Missed its goal for width**: struck windows had ±0.11%, and their neighbours were exact |
+| `nodes`, with the heavier load | Passed on a build between the two | **Missed its goal** after 1 of 18 faults: a window missed input 9 s after partitions had moved to the node that came back |
