@@ -189,6 +189,31 @@ class ChangedJobTest {
   }
 
   @Test
+  void aStreamIsNotResumedWhileAnEarlierWindowOfAReplacedQueryIsOwed() throws Exception {
+    served.add(window(0, 1).commit());
+    Log.Draft overtaken = window(1, 1);
+    String id;
+    try (var stream = served.subscribe("")) {
+      stream.next();
+      served.add(window(2, 1).commit());
+      id = stream.next().id();
+    }
+    log.change(
+        store,
+        3,
+        file -> file.replace("FROM impressions", "FROM impressions WHERE region = 'east'"));
+    served.add(window(3, 1).commit());
+
+    assertThat(served.get(PACING + "stream", "Last-Event-ID", id).error()).isEqualTo("410 too_old");
+
+    served.add(overtaken.commit());
+    try (var old = served.subscribe("job_version=1", "Last-Event-ID", id)) {
+      assertThat(old.next().name()).isEqualTo("window");
+      assertThat(old.next().data().get("error").asText()).isEqualTo("job_changed");
+    }
+  }
+
+  @Test
   void aStreamOfARemovedQueryEndsAfterItsLastWindow() throws Exception {
     served.add(window(0, 1).commit());
     Log.Draft last = window(1, 1);

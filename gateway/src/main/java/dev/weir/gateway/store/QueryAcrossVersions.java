@@ -83,9 +83,25 @@ final class QueryAcrossVersions {
         .reduce((older, newer) -> newer);
   }
 
-  /** Whether the query was removed or replaced, and its last window is here. */
+  /** Whether the query was removed or replaced, and all its windows have come. */
   boolean isOver() {
-    return latest().filter(window -> window.endMs() >= last().endPositionMs()).isPresent();
+    return latest().filter(window -> window.endMs() >= last().endPositionMs()).isPresent()
+        && !lacksAWindow();
+  }
+
+  /**
+   * Whether a window is absent that is newer than the oldest one held, and than any that was
+   * forgotten. After an outage, windows are published out of order.
+   */
+  private boolean lacksAWindow() {
+    long fromMs = Long.MAX_VALUE;
+    for (QueryResultHistory version : versions) {
+      fromMs = Math.min(fromMs, version.oldestPositionMs());
+    }
+    for (QueryResultHistory version : versions) {
+      fromMs = Math.max(fromMs, version.resultsFromMs());
+    }
+    return held(fromMs).size() < windowsIn(fromMs, last().endPositionMs());
   }
 
   long windowsIn(long fromMs, long toMs) {

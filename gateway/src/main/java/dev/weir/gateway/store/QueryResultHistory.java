@@ -264,6 +264,16 @@ final class QueryResultHistory {
         .toList();
   }
 
+  /** The position of the oldest result that is held, or {@link Long#MAX_VALUE} if none is. */
+  long oldestPositionMs() {
+    return byWindow.isEmpty() ? Long.MAX_VALUE : byWindow.firstKey();
+  }
+
+  /** No result from this position on has been forgotten. */
+  long resultsFromMs() {
+    return resultsFromMs;
+  }
+
   private void requireResultsFrom(long fromMs) {
     if (fromMs < resultsFromMs) {
       throw new UnanswerableException(

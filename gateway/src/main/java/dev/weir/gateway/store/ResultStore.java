@@ -145,7 +145,7 @@ public final class ResultStore {
     return catalog.lineage(query).isUniform(catalog.history(query), fromMs, toMs);
   }
 
-  /** Whether a query was removed or replaced, and its last window has come. */
+  /** Whether a query was removed or replaced, and all its windows have come. */
   public synchronized boolean isOver(Query query) {
     return catalog.lineage(query).isOver();
   }
