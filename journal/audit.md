@@ -330,7 +330,7 @@ This audit gave most of its time to two things that had not been tried: brokers 
 queries, and a job that is changed during a fault. **It found no wrong exact value, no repeated or absent
 result, no failure of coverage and no difference in replay.** It found a silent gap in resumed streams, now
 fixed, and that event-time windows beside a change stay open for good. The same 18 scenarios ran three times: on
-`09637eb0`, on `e6d93375` with most of the fixes, and on `c95cf861`, the final code. Their faults and
+`09637eb0`, on `e6d93375` with most of the fixes, and on `c95cf861`. [A fourth round](#a-fourth-round) followed one more fix. Their faults and
 loads did not change. Resuming streams from old ids was added during the first round.
 
 The auditor had written none of Weir. The truth was a stock producer's record of each event's fields and
@@ -348,7 +348,7 @@ their old folder or an empty one.
 
 ### Scenarios
 
-The figures are the last round's. A window is counted once for each query. *Composed* is `TUMBLE`, `HOP` and
+The figures are the third round's. A window is counted once for each query. *Composed* is `TUMBLE`, `HOP` and
 `CUMULATE` in event time, with `HAVING` and top-N; *mixed* has plain and composed queries. No profile of the fault suite has a
 composed query or a change of job, or begins on a topic that producers stamp, so only the first two rows resemble it.
 
@@ -379,7 +379,7 @@ Faults include each kill of the export, and the three restarts with more CPU tha
 
 They were listed afresh from the README, `docs/` and the contract.
 
-| Promise | First round | Second | Final code |
+| Promise | First round | Second | Third |
 |---|---|---|---|
 | *Faults (of brokers), changes of job, windows* | 177 (48), 34, 1,251 | 176 (48), 34, 1,183 | 177 (48), 34, 1,219 |
 | An acknowledged event is saved, by offset and checksum | 82 million | 86 million | 81 million |
@@ -407,10 +407,10 @@ They were listed afresh from the README, `docs/` and the contract.
 | An export copies each row once, through kills | 10,124 rows | 10,629 | 10,795 |
 | No node exits by itself, and `--exact` leaves no window short but for a new query's first | Held | Held | Held |
 
-Of the 15 totals that stayed open in the last round, 9 had a window beside a change (finding 39), and 6 had
+Of the 15 totals that stayed open in the third round, 9 had a window beside a change (finding 39), and 6 had
 deleted input. In the first round 6 more were still being recounted when their time was up.
 
-The checker made two objections in the last round, and both were to documented behaviour:
+The checker made two objections in the third round, and both were to documented behaviour:
 
 - Four of 417 cuts by timestamps had 58 to 274 events on the wrong side. One producer had stalled for 4 s, and
   the other's newer records were written before its older ones. Each cut lay where the stalled one's timestamps
@@ -427,6 +427,29 @@ The checker made two objections in the last round, and both were to documented b
 | 39 | An event-time window beside a change is `missing_input` and can never be recounted, even if it starts at the boundary. A total that holds it stays open. A bill was refused with advice to do what had just been done | The refusal names a range that works, and the docs say so (`a6e670ef`). **The total still stays open** |
 | 40 | A resumed stream passed silently over up to 26 windows if its query had been removed and brought back, and got 404 in between. It also did so if a replaced query's last windows were still owed after an outage | Fixed in `d46545ef` and `1a9cf123`. Both now get 410 |
 | 41 | When `lateness` changes, a window that is open at the boundary is due by the new lateness, and may hold events up to the longer of the two. The docs did not say which applies | [The API's page](../docs/api.md#when-the-job-changes) now says when it is due. Such windows are flagged and have no upper bound. The checker was changed to judge them in this way; before that, 4 to 42 of their lower bounds a round seemed to miss |
+
+### A fourth round
+
+Another auditor repeated all 18 scenarios, with the same checker, on `8f28a2e5`, which [hurries very old late
+windows](simulator-costs.md). There were 177 faults, 1,201 windows and 84 million events. All 360,232 exact values
+were right. Bounds held for 99.95% of 5,602 sampled values, 99.8% of 132,372 over skipped ranges, 99.9% of 69,751 over unread
+input and all 2,410 over other missing input; the worst window had 99.0%. No result was repeated or absent. Replay gave the same bytes for
+1,562 results and refused 24 for deleted input. Again 75 of 90 totals ended up exact. Five results arrived up to 0.17 s late, unmarked.
+The checker made three objections:
+
+- **A resumed stream passed silently over one window**, in a third form of finding 40. After an outage, a replaced query's last window was
+  published before an earlier one, and the gateway took the query to be over. This is fixed in `df36f4f7`, the final code.
+- A `HOP` window that was open when `lateness` changed had no `cut_by`, though its start was cut by timestamps. It had lost those panes at
+  the change, and was flagged `missing_input`, with no upper bounds. This was left as it is.
+- Two of 402 cuts by timestamps had 50 and 154 events on the wrong side, because one producer had stalled, as in the third round. Both were marked.
+
+Only four scenarios, all with changes of job, were repeated on `df36f4f7`: 47 faults and 283 windows, with no objection. Twelve streams ended
+with `job_changed`. The order of windows that caused the gap did not recur where it had, so the evidence for that fix is its unit test.
+
+No window of the round was more than 79 s late, so **the round does not reach the rule for very old windows**. One added scenario
+did. It ran beside the last of the others, with 5 s windows, 50,000 events a second and every node down for 170 s. The checker had no objection
+to its 57 windows, and 99.9% of 47,272 bounds held. But on those overloaded nodes, one of which was killed again, the backlog still went no faster than the clock:
+13 windows in 68 s. It cleared once the load fell and the nodes had more CPU. The scenario was not run without the rule.
 
 ### Not checked
 
