@@ -250,6 +250,11 @@ class SecurityTest {
   }
 
   @Test
+  void aLongPathOfDotsIsSimplyNotFound() throws Exception {
+    assertThat(served.get("/a" + ".a".repeat(7000)).status()).isEqualTo(404);
+  }
+
+  @Test
   void refusesAPublicAddressWithoutAuthentication() {
     assertThatThrownBy(() -> new Served(options("0.0.0.0", Optional.empty())))
         .isInstanceOf(SetupException.class)

@@ -1,13 +1,11 @@
 package dev.weir.gateway.auth;
 
-import com.nimbusds.jose.Header;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.JWKSource;
 import com.nimbusds.jose.proc.SecurityContext;
-import com.nimbusds.jose.util.Base64URL;
 import dev.weir.core.job.SetupException;
 import java.io.IOException;
 import java.net.URI;
@@ -102,17 +100,8 @@ final class IssuerKeys implements JWKSource<SecurityContext>, AutoCloseable {
    * If a token names an unknown key, a future that completes once the keys have been read again.
    */
   Optional<CompletableFuture<Void>> awaitKeyOf(String token) {
-    String id = keyIdOf(token);
+    String id = TokenHeader.of(token).map(JWSHeader::getKeyID).orElse(null);
     return id == null || current.getKeyByKeyId(id) != null ? Optional.empty() : joinNextRead();
-  }
-
-  private static String keyIdOf(String token) {
-    try {
-      Header header = Header.parse(new Base64URL(token.substring(0, token.indexOf('.'))));
-      return header instanceof JWSHeader signed ? signed.getKeyID() : null;
-    } catch (ParseException | RuntimeException notAToken) {
-      return null;
-    }
   }
 
   private synchronized Optional<CompletableFuture<Void>> joinNextRead() {

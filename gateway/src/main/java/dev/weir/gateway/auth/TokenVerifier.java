@@ -141,6 +141,9 @@ public final class TokenVerifier implements AutoCloseable {
 
   /** The access that a token grants, or empty if it is forged, expired or meant for another. */
   public Optional<AccessRights> verify(String token) {
+    if (TokenHeader.of(token).isEmpty()) {
+      return Optional.empty();
+    }
     try {
       return Optional.of(grants.in(processor.process(token, null)))
           .filter(access -> access.expiresMs() > System.currentTimeMillis());

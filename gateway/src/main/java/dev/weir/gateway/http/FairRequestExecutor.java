@@ -6,12 +6,15 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The threads that answer questions. Callers take turns, and no caller gets all of several threads,
  * so a flood of costly questions delays only the one who asks them.
  */
 final class FairRequestExecutor implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(FairRequestExecutor.class);
 
   /** One caller's tasks. It is in {@link #turns} whenever another of them may start. */
   private static final class Caller {
@@ -62,7 +65,6 @@ final class FairRequestExecutor implements AutoCloseable {
     }
   }
 
-  /** The work must not throw. */
   void submit(Object callerKey, Runnable work, Runnable refusal) {
     enqueue(callerKey, new Task(work, refusal)).forEach(task -> task.refusal.run());
   }
@@ -94,11 +96,21 @@ final class FairRequestExecutor implements AutoCloseable {
   private void work() {
     try {
       for (Task task = take(); task != null; task = take()) {
-        task.work.run();
-        finish(task);
+        run(task);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
+    }
+  }
+
+  /** No request may cost a worker, or its caller's turn, however it fails. */
+  private void run(Task task) {
+    try {
+      task.work.run();
+    } catch (RuntimeException | Error bug) {
+      LOG.error("A task of {} failed", name, bug);
+    } finally {
+      finish(task);
     }
   }
 

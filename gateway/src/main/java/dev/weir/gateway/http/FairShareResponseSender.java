@@ -72,14 +72,14 @@ record FairShareResponseSender(
             } else {
               done.failed(new EofException("The connection was closed"));
             }
-          } catch (RuntimeException bug) {
+          } catch (RuntimeException | StackOverflowError bug) {
             fail(bug);
           }
         };
     others.submit(caller, guarded, refusal);
   }
 
-  void fail(RuntimeException bug) {
+  void fail(Throwable bug) {
     LOG.error("Failed to answer a request", bug);
     done.failed(bug);
   }

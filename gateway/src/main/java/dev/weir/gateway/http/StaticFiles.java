@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
 final class StaticFiles {
 
   private static final Pattern FILE =
-      Pattern.compile("/([A-Za-z][A-Za-z-]*(?:\\.[a-z]+)*)\\.(\\w+)");
+      Pattern.compile("/([A-Za-z][A-Za-z-]*(?:\\.[a-z]+){0,3})\\.(\\w+)");
   private static final Map<String, String> TYPES =
       Map.of(
           "html", "text/html;charset=utf-8",

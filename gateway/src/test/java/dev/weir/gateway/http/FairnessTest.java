@@ -55,4 +55,20 @@ class FairnessTest {
       endless.release(10_000);
     }
   }
+
+  @Test
+  void workThatFailsCostsNeitherAWorkerNorItsCallersTurn() {
+    AtomicInteger answered = new AtomicInteger();
+    try (FairRequestExecutor workers = new FairRequestExecutor("test", 1, 10)) {
+      workers.start();
+      workers.submit(
+          "caller",
+          () -> {
+            throw new StackOverflowError();
+          },
+          () -> {});
+      workers.submit("caller", answered::incrementAndGet, () -> {});
+      await().until(() -> answered.get() == 1);
+    }
+  }
 }
