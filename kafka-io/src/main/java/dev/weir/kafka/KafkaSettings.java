@@ -46,6 +46,8 @@ public final class KafkaSettings {
           "metric.reporters", "",
           "enable.metrics.push", false);
 
+  private static final int PATIENT_REQUEST_TIMEOUT_MS = 5000;
+
   private final String bootstrap;
   private final Map<String, Object> fromUser = new HashMap<>();
 
@@ -76,6 +78,13 @@ public final class KafkaSettings {
   /** The same cluster, entered at other addresses. */
   public KafkaSettings at(String otherBootstrap) {
     return new KafkaSettings(otherBootstrap, fromUser);
+  }
+
+  /** The same cluster, for when it answers but too slowly for the usual timeout of a request. */
+  public KafkaSettings patient() {
+    KafkaSettings patient = new KafkaSettings(bootstrap, fromUser);
+    patient.fromUser.put("request.timeout.ms", PATIENT_REQUEST_TIMEOUT_MS);
+    return patient;
   }
 
   public Map<String, Object> with(Map<String, ?> required) {

@@ -5,6 +5,7 @@ import dev.weir.cli.export.ResultFlattener.Source;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.Transactions;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
@@ -78,7 +79,7 @@ public final class FlatRowExporter implements AutoCloseable {
         Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
         sources.forEach(each -> done.put(each, new OffsetAndMetadata(consumer.position(each))));
         producer.sendOffsetsToTransaction(done, consumer.groupMetadata());
-        producer.commitTransaction();
+        Transactions.commit(producer);
       }
     }
   }

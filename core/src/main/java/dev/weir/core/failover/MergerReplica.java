@@ -77,6 +77,9 @@ public final class MergerReplica {
 
     void published(Result result, MergeDecision decision);
 
+    /** The ledger shows that a commit took effect, although its request failed. */
+    default void publishedAfterAll(Result result, MergeDecision decision) {}
+
     void corruptPartial(long offset);
   }
 
@@ -101,6 +104,10 @@ public final class MergerReplica {
   private ShardLog.Reply reply;
   private long ledgerTimeoutAtMs = Long.MAX_VALUE;
   private Transaction transaction;
+
+  /** One whose commit failed, until the next claim in the ledger has settled its outcome. */
+  private Transaction unconfirmed;
+
   private String claimant = "";
   private long ownClaimOffset = -1;
   private long steppedMs;
@@ -346,6 +353,7 @@ public final class MergerReplica {
 
   private void backOff() {
     if (state.leads()) {
+      unconfirmed = state == COMMITTING ? transaction : unconfirmed;
       transaction = null;
       rewrite = Optional.empty();
       commitNoEarlierThanMs = 0;
@@ -395,6 +403,7 @@ public final class MergerReplica {
     @Override
     public void claimed(String node, long offset) {
       claimant = node;
+      unconfirmed = null;
       detector.ledgerMoved();
       if (state != CATCHING_UP && offset > ownClaimOffset && !node.equals(setup.node())) {
         backoff.rivalClaimed(log.nowMs());
@@ -408,6 +417,10 @@ public final class MergerReplica {
         ledgerAtStart = ledger;
       } else if (ledger.windowsMs() > merger.ledger().windowsMs()) {
         // A ledger with no more windows than it already knows of is one that it wrote itself.
+        if (unconfirmed != null && ledger.has(unconfirmed.decision().windowMs())) {
+          observer.publishedAfterAll(unconfirmed.draft().result(), unconfirmed.decision());
+          unconfirmed = null;
+        }
         settle(ledger);
       }
     }

@@ -97,7 +97,8 @@ public interface ShardLog {
 
   /**
    * False once it has dropped the last claim of its own accord. It does so when another broker
-   * comes to lead the shard, since a new claim is quicker than an old client's timeouts.
+   * comes to lead the shard, since a new claim is quicker than an old client's timeouts, and when a
+   * copy of a commit or an abort may still be on its way.
    */
   boolean holdsClaim();
 
@@ -110,6 +111,7 @@ public interface ShardLog {
    */
   Reply write(Result result, MergeDecision decision, PublicationLedger ledger);
 
+  /** It fails rather than ask again for an unmarked result's commit after its deadline. */
   Reply commit();
 
   Reply abort();

@@ -28,6 +28,7 @@ class MergerReplicaTest {
 
   private static final long END_MS = window(1);
 
+  private final List<Long> publishedAfterAll = new ArrayList<>();
   private final Log log = new Log();
   private final List<ReplicaState> states = new ArrayList<>();
   private final MergerReplica replica =
@@ -158,6 +159,13 @@ class MergerReplicaTest {
   }
 
   @Test
+  void aCommitWhoseAnswerWasLostIsReportedOnceTheLedgerShowsIt() {
+    log.losesCommitReply = true;
+    publishAt(300);
+    assertThat(publishedAfterAll).containsExactly(window(0));
+  }
+
+  @Test
   void aLeaderWhoseBrokerIsReplacedClaimsAgainWithoutBackingOff() {
     log.holdsClaim = false;
     assertThat(publishAt(1800)).containsExactly("on time");
@@ -205,6 +213,11 @@ class MergerReplicaTest {
 
     @Override
     public void published(Result result, MergeDecision decision) {}
+
+    @Override
+    public void publishedAfterAll(Result result, MergeDecision decision) {
+      publishedAfterAll.add(result.windowMs());
+    }
 
     @Override
     public void corruptPartial(long offset) {}

@@ -15,6 +15,8 @@ import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TransactionalPublisher;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.Transactions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private Producer<byte[], byte[]> producer;
 
   private long heardMs;
+
+  /** The first deadline among the windows last written that are not marked late. */
+  private long unmarkedDueMs;
 
   KafkaComposerLog(NodeContext context, ComposerTopics topics) {
     this.context = context;
@@ -79,7 +84,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public void poll(long timeoutMs, Listener listener) {
-    prepareProducer();
+    prepareProducer(context.kafka());
     Job job = context.history().get().jobAt(heardMs);
     long paneMs = job.windowLengthMs();
     long dueMs = new DeadlineSchedule(job).abandonMs(job.windowOf(heardMs));
@@ -96,9 +101,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     heardMs = nowMs();
   }
 
-  private void prepareProducer() {
+  private void prepareProducer(KafkaSettings kafka) {
     if (producer == null) {
-      producer = TransactionalPublisher.producer(context.kafka(), topics.transactionalId());
+      producer = TransactionalPublisher.producer(kafka, topics.transactionalId());
       for (TopicPartition each : List.of(topics.ledger(), topics.decisions(), topics.output())) {
         producer.partitionsFor(each.topic());
       }
@@ -107,19 +112,30 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public void claim(Listener listener) {
-    prepareProducer();
-    producer.initTransactions();
-    producer.beginTransaction();
-    var claim = send(topics.ledger(), ComposerConsumer.CLAIM_KEY, context.node().getBytes(UTF_8));
-    producer.commitTransaction();
-    consumer.readLedgerToClaim(KafkaFutures.await(claim).offset(), listener);
+    long offset;
+    try {
+      offset = commitClaim(context.kafka());
+    } catch (Transactions.StrayRequestException perhapsEveryCommitIsThisSlow) {
+      resign();
+      offset = commitClaim(context.kafka().patient());
+    }
+    consumer.readLedgerToClaim(offset, listener);
     if (producer != null && consumer.ledgerIsInDoubt()) {
       ComposerLedger recovered = recoverLedger();
       listener.published(recovered);
       producer.beginTransaction();
       send(topics.ledger(), ComposerConsumer.LEDGER_KEY, recovered.toBytes());
-      producer.commitTransaction();
+      Transactions.commit(producer);
     }
+  }
+
+  private long commitClaim(KafkaSettings kafka) {
+    prepareProducer(kafka);
+    producer.initTransactions();
+    producer.beginTransaction();
+    var claim = send(topics.ledger(), ComposerConsumer.CLAIM_KEY, context.node().getBytes(UTF_8));
+    Transactions.commit(producer);
+    return KafkaFutures.await(claim).offset();
   }
 
   /**
@@ -145,6 +161,11 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public long write(List<ComposedWindow> windows, ComposerLedger ledger) {
+    unmarkedDueMs =
+        windows.stream()
+            .filter(window -> !topics.ofRecounts() && !ledger.marksLate(window))
+            .mapToLong(ComposedWindow::dueMs)
+            .reduce(Transactions.NO_DEADLINE, Math::min);
     producer.beginTransaction();
     send(topics.decisions(), topics.decisionKey(), ledger.toBytes());
     Future<RecordMetadata> last =
@@ -167,12 +188,12 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public void commit() {
-    producer.commitTransaction();
+    Transactions.commitBy(producer, unmarkedDueMs, nowMs());
   }
 
   @Override
   public void abort() {
-    producer.abortTransaction();
+    Transactions.abort(producer);
   }
 
   /** Each fragment's key is its number, so compaction keeps only the latest snapshot. */
@@ -183,7 +204,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     for (byte[] fragment : MessageFragments.split(snapshot)) {
       send(topics.snapshots(), Integer.toString(number++).getBytes(UTF_8), fragment);
     }
-    producer.commitTransaction();
+    Transactions.commit(producer);
   }
 
   private Future<RecordMetadata> send(TopicPartition to, byte[] key, byte[] value) {

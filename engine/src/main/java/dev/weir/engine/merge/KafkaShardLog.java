@@ -12,12 +12,14 @@ import dev.weir.core.merge.Result;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
@@ -175,7 +177,14 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Reply claim(String node) {
-    long offset = claimInANewEpoch(node);
+    long offset;
+    try {
+      offset = claimInANewEpoch(node);
+    } catch (Transactions.StrayRequestException perhapsEveryCommitIsThisSlow) {
+      resign();
+      publisher = TransactionalPublisher.open(context, context.kafka().patient(), shard);
+      offset = claimInANewEpoch(node);
+    }
     holdsClaim = true;
     consumer.savedBy(publisher.ledgerLeaders());
     consumer.expectClaimAt(offset);
@@ -251,14 +260,35 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Reply commit() {
-    publisher.commit();
+    long dueMs = unmarkedDueMs(rendered.decision());
+    end(() -> publisher.commitBy(dueMs, nowMs()));
     rendered = null;
     return Reply.of(0);
   }
 
+  /** The first deadline among the queries whose records will say that they are on time. */
+  private long unmarkedDueMs(MergeDecision decision) {
+    Job job = context.compiled().job();
+    long endMs = decision.windowMs() + job.windowLengthMs();
+    return IntStream.range(0, job.queries().size())
+        .filter(query -> !decision.late().get(query))
+        .mapToObj(job.queries()::get)
+        .filter(query -> query.composition().isEmpty())
+        .mapToLong(query -> endMs + query.deadlineMs())
+        .reduce(Transactions.NO_DEADLINE, Math::min);
+  }
+
+  private void end(Runnable request) {
+    try {
+      request.run();
+    } catch (Transactions.StrayRequestException endedAllTheSame) {
+      resign();
+    }
+  }
+
   @Override
   public Reply abort() {
-    publisher.abort();
+    end(publisher::abort);
     return Reply.of(0);
   }
 

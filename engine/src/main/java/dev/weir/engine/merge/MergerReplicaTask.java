@@ -113,6 +113,13 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
   }
 
   @Override
+  public void publishedAfterAll(Result result, MergeDecision decision) {
+    if (!log.isLeadIn(result.windowMs())) {
+      metrics.published(result, decision, log.nowMs() - result.windowMs() - windowMs);
+    }
+  }
+
+  @Override
   public void corruptPartial(long offset) {
     metrics.corruptPartials().increment();
     LOG.warn("The partial at offset {} of shard {} is corrupt, and is ignored", offset, shard);

@@ -10,6 +10,7 @@ import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.Transactions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,7 +73,7 @@ public final class TransactionalPublisher implements AutoCloseable {
     producer.initTransactions();
     producer.beginTransaction();
     Future<RecordMetadata> claim = send(topics.ledger(), CLAIM_KEY.getBytes(UTF_8), record);
-    producer.commitTransaction();
+    Transactions.commit(producer);
     return KafkaFutures.await(claim).offset();
   }
 
@@ -103,12 +104,12 @@ public final class TransactionalPublisher implements AutoCloseable {
     return KafkaFutures.await(sent.get(sent.size() - 1)).timestamp();
   }
 
-  void commit() {
-    producer.commitTransaction();
+  void commitBy(long deadlineMs, long nowMs) {
+    Transactions.commitBy(producer, deadlineMs, nowMs);
   }
 
   void abort() {
-    producer.abortTransaction();
+    Transactions.abort(producer);
   }
 
   private Future<RecordMetadata> send(String topic, byte[] key, byte[] value) {

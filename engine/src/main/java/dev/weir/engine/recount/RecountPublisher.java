@@ -16,6 +16,7 @@ import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.Transactions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -124,7 +125,7 @@ final class RecountPublisher implements AutoCloseable {
             CLAIM,
             new LedgerClaimRecord(context.node())
                 .toBytes(context.history().get().latest().format()));
-    producer.commitTransaction();
+    Transactions.commit(producer);
     long claim = KafkaFutures.await(sent).offset();
     recountsId = recountsId(reader);
     context.history().refresh(); // The backlog may be of versions that this node has not heard of.
@@ -252,14 +253,14 @@ final class RecountPublisher implements AutoCloseable {
   void request(List<RecountRequest> requests) {
     producer.beginTransaction();
     send(REQUESTS, RecountRequest.toBytes(requests));
-    producer.commitTransaction();
+    Transactions.commit(producer);
   }
 
   /** Saves the backlog, so that the next coordinator need not read the same results again. */
   void save() {
     producer.beginTransaction();
     send(BACKLOG, backlog.toBytes());
-    producer.commitTransaction();
+    Transactions.commit(producer);
   }
 
   /**
@@ -275,7 +276,7 @@ final class RecountPublisher implements AutoCloseable {
     for (int shard = 0; shard < shards; shard++) {
       Optional<ShardRecount> records = recordsOfShard.apply(shard);
       if (records.isEmpty()) {
-        producer.abortTransaction();
+        Transactions.abort(producer);
         return false;
       }
       for (byte[] record : records.get().pane()) {
@@ -295,7 +296,7 @@ final class RecountPublisher implements AutoCloseable {
             ? Math.max(recountsEndAtClaim, backlog.recountsOffset())
             : KafkaFutures.await(first).offset());
     send(BACKLOG, backlog.toBytes());
-    producer.commitTransaction();
+    Transactions.commit(producer);
     return true;
   }
 

@@ -1,0 +1,87 @@
+package dev.weir.kafka;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/**
+ * Ends a producer's transactions, with two guards against the copies of a request that Kafka's
+ * client sends of its own accord. After any exception the producer must be closed.
+ */
+public final class Transactions {
+
+  /**
+   * The transaction has ended as asked, but a copy of that request may still be on its way. Before
+   * {@code transaction.version} 2 a request does not say which transaction it means, so the copy
+   * would end the next one half written. Only a new producer epoch makes it harmless.
+   */
+  public static final class StrayRequestException extends KafkaException {
+    private static final long serialVersionUID = 1;
+
+    StrayRequestException() {
+      super("A connection was lost as a transaction ended, so a new producer epoch is needed");
+    }
+  }
+
+  /** For {@link #commitBy}: there is no deadline left to meet. */
+  public static final long NO_DEADLINE = Long.MAX_VALUE;
+
+  private Transactions() {}
+
+  public static void commit(Producer<?, ?> producer) {
+    end(producer, producer::commitTransaction);
+  }
+
+  public static void abort(Producer<?, ?> producer) {
+    end(producer, producer::abortTransaction);
+  }
+
+  /**
+   * Commits records which say that they are on time. Once they no longer are it throws, so that the
+   * producer is closed before it can ask again. The outcome is then unknown.
+   */
+  public static void commitBy(Producer<?, ?> producer, long deadlineMs, long nowMs) {
+    if (nowMs >= deadlineMs) {
+      throw tooLate();
+    }
+    if (deadlineMs == NO_DEADLINE) {
+      commit(producer);
+      return;
+    }
+    CompletableFuture<Void> done =
+        CompletableFuture.runAsync(() -> commit(producer), Transactions::inNewThread);
+    try {
+      KafkaFutures.await(done.orTimeout(deadlineMs - nowMs, TimeUnit.MILLISECONDS));
+    } catch (KafkaException e) {
+      throw e.getCause() instanceof java.util.concurrent.TimeoutException ? tooLate() : e;
+    }
+  }
+
+  private static TimeoutException tooLate() {
+    return new TimeoutException("The commit was not confirmed by the result's deadline");
+  }
+
+  private static void inNewThread(Runnable commit) {
+    Thread thread = new Thread(commit, "weir-commit");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** The client gives up on an unanswered request only by closing its connection. */
+  private static void end(Producer<?, ?> producer, Runnable request) {
+    double closedBefore = connectionsClosed(producer);
+    request.run();
+    if (connectionsClosed(producer) > closedBefore) {
+      throw new StrayRequestException();
+    }
+  }
+
+  private static double connectionsClosed(Producer<?, ?> producer) {
+    return producer.metrics().entrySet().stream()
+        .filter(metric -> metric.getKey().name().equals("connection-close-total"))
+        .mapToDouble(metric -> (Double) metric.getValue().metricValue())
+        .sum();
+  }
+}
