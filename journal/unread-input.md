@@ -1,5 +1,7 @@
 # What unread input costs
 
+The learned allowance that this entry chose [was withdrawn](bug-unread-input-worst-case.md). The counting and the estimate remain.
+
 **Problem.** At full size something is always slow. When a thousandth of the events was unread at the
 cutoff, every group was priced at the cap for each of them, and went to about ±500,000%. The real
 errors were under 0.4%. Often the count was not even known, because it came from the straggler.

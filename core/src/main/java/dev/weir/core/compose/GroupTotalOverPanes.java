@@ -6,7 +6,6 @@ import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.estimate.MinMaxBounds;
 import dev.weir.core.job.Measure;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.UnreadInputBounds;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
@@ -173,9 +172,8 @@ final class GroupTotalOverPanes {
         BoundAccumulator.addCeiling(all, measure, eventsMissing);
       }
       Bound sum = BoundAccumulator.bound(all, measure, EXACT_BELOW);
-      sum = Double.isNaN(sum.estimate()) && !sum.isExact() ? new Bound(0, 0, sum.high()) : sum;
       bounds[measure] =
-          eventsMissing > 0 ? offTarget(sum, eventsMissing * columns.caps[measure]) : sum;
+          Double.isNaN(sum.estimate()) && !sum.isExact() ? new Bound(0, 0, sum.high()) : sum;
     }
     for (int i = 0; i < columns.ratios.size(); i++) {
       PaneColumns.Ratio ratio = columns.ratios.get(i);
@@ -191,16 +189,6 @@ final class GroupTotalOverPanes {
           Double.isInfinite(eventsMissing) ? extremeWithUnseen(i) : extremes[i];
     }
     return Arrays.asList(bounds);
-  }
-
-  /**
-   * Raises the upper end of a bound over missing input, until it is either outside the target or
-   * has room for the worst case.
-   */
-  private Bound offTarget(Bound sum, double worstCase) {
-    double leastHigh = sum.estimate() * (1 + UnreadInputBounds.leastArm(columns.query.target()));
-    double high = Math.max(sum.high(), Math.min(leastHigh, sum.high() + worstCase));
-    return new Bound(sum.estimate(), sum.low(), high);
   }
 
   private Bound narrowed(Bound divided, int index, double[] all, double bottom) {

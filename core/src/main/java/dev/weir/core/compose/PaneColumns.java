@@ -38,9 +38,6 @@ final class PaneColumns {
 
   final List<Ratio> ratios = new ArrayList<>();
 
-  /** By measure, the most that one event can add. */
-  final double[] caps;
-
   PaneColumns(CompiledJob compiled, CompiledJob.Output output) {
     this.compiled = compiled;
     job = compiled.job();
@@ -52,11 +49,6 @@ final class PaneColumns {
     sums = IntStream.range(0, measures.size()).filter(m -> measures.get(m).isAdditive()).toArray();
     extremes =
         IntStream.range(0, measures.size()).filter(m -> measures.get(m).isExtreme()).toArray();
-    caps = new double[measures.size()];
-    for (int m : sums) {
-      int source = output.sourceOf().get(measures.get(m).numerator());
-      caps[m] = compiled.cap(output.sources().get(source).channel());
-    }
     for (int m = 0; m < measures.size(); m++) {
       Measure measure = measures.get(m);
       if (measure.denominator().isPresent()) {
@@ -78,7 +70,7 @@ final class PaneColumns {
   }
 
   int measures() {
-    return caps.length;
+    return query.measures().size();
   }
 
   String nameOf(int measure) {

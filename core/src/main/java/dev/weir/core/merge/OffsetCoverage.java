@@ -20,14 +20,6 @@ final class OffsetCoverage {
   private final long[] gaps;
   private final long[] unread;
 
-  /**
-   * The index of the partial that has the partition's last covered offsets; negative if there is
-   * none.
-   */
-  private final int[] lastPlace;
-
-  private final long[] lastLength;
-
   private final long allCovered;
   private final long allRead;
   private final long allGaps;
@@ -37,7 +29,7 @@ final class OffsetCoverage {
   /**
    * Counts each partition's offsets.
    *
-   * @param learns whether any offset may count as unread; if not, each has its worst case
+   * @param learns whether any offset may count as unread, and so add to estimates
    */
   OffsetCoverage(List<Partial> partials, List<MergeDecision.Used> used, boolean learns) {
     int partitions = used.stream().mapToInt(MergeDecision.Used::partition).max().orElse(-1) + 1;
@@ -48,8 +40,6 @@ final class OffsetCoverage {
     skipped = new long[partitions];
     gaps = new long[partitions];
     unread = new long[partitions];
-    lastPlace = new int[partitions];
-    lastLength = new long[partitions];
     long[] first = addUp(partials);
     for (MergeDecision.Used each : used) {
       int p = each.partition();
@@ -71,21 +61,14 @@ final class OffsetCoverage {
   /** Gives each partition's first offset in any span. */
   private long[] addUp(List<Partial> partials) {
     long[] first = new long[covered.length];
-    long[] last = new long[covered.length];
     Arrays.fill(first, Long.MAX_VALUE);
-    Arrays.fill(lastPlace, -1);
-    for (int place = 0; place < partials.size(); place++) {
-      for (OffsetSpan span : partials.get(place).spans()) {
+    for (Partial partial : partials) {
+      for (OffsetSpan span : partial.spans()) {
         int p = span.partition();
         covered[p] += span.length();
         first[p] = Math.min(first[p], span.from());
-        if (span.length() > 0 && span.to() > last[p]) {
-          last[p] = span.to();
-          lastPlace[p] = place;
-          lastLength[p] = span.length();
-        }
       }
-      for (SampledRange range : partials.get(place).ranges()) {
+      for (SampledRange range : partial.ranges()) {
         skipped[range.partition()] += range.skipped();
       }
     }
@@ -128,15 +111,6 @@ final class OffsetCoverage {
   /** Empty if even their number is unknown. */
   OptionalLong missing() {
     return gapsAreAll ? OptionalLong.of(allGaps) : OptionalLong.empty();
-  }
-
-  int lastPlace(int partition) {
-    return lastPlace[partition];
-  }
-
-  /** How many of the partition's offsets that partial covers. */
-  long lastLength(int partition) {
-    return lastLength[partition];
   }
 
   /** The offsets that each partition is known to have. */

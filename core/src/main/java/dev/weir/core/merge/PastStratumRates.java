@@ -11,13 +11,10 @@ import java.util.stream.IntStream;
 /**
  * What strata were worth for each offset in an earlier window. It stands in where a window has more
  * unread offsets than covered ones, and the part of it that does is recorded for replay.
- *
- * @param offsetsRead by partition, how many offsets the rates rest on; empty if nothing is known
- * @param areKeysHashed whether they were in that window
  */
-public record PastStratumRates(List<Long> offsetsRead, boolean areKeysHashed, List<Rate> strata) {
+public record PastStratumRates(List<Rate> strata) {
 
-  public static final PastStratumRates NONE = new PastStratumRates(List.of(), false, List.of());
+  public static final PastStratumRates NONE = new PastStratumRates(List.of());
 
   /** A decision must fit in one Kafka record. */
   private static final int MOST_BYTES = 4 << 20;
@@ -28,22 +25,16 @@ public record PastStratumRates(List<Long> offsetsRead, boolean areKeysHashed, Li
    * @param home its partition, or {@link KeyPartitioningDetector#NONE} if the rates are for offsets
    *     of all partitions
    * @param perOffset by term
-   * @param largest by term, its largest event
    */
-  public record Rate(Stratum stratum, int home, List<Float> perOffset, List<Float> largest) {
+  public record Rate(Stratum stratum, int home, List<Float> perOffset) {
 
     private void write(WireWriter out) {
       out.bytes(stratum.name()).number(home + 1);
       out.list(perOffset, (rate, to) -> to.shortReal(rate));
-      out.list(largest, (most, to) -> to.shortReal(most));
     }
 
     private static Rate read(WireReader in) {
-      return new Rate(
-          new Stratum(in.bytes()),
-          in.integer() - 1,
-          in.list(WireReader::shortReal),
-          in.list(WireReader::shortReal));
+      return new Rate(new Stratum(in.bytes()), in.integer() - 1, in.list(WireReader::shortReal));
     }
   }
 
@@ -53,27 +44,20 @@ public record PastStratumRates(List<Long> offsetsRead, boolean areKeysHashed, Li
    */
   static PastStratumRates of(CompiledJob compiled, WindowSums sums) {
     OffsetCoverage coverage = sums.coverage();
-    PastStratumRates kept = sums.past();
-    List<Rate> rates = new ArrayList<>(kept.strata);
+    List<Rate> rates = new ArrayList<>(sums.past().strata);
     int terms = compiled.terms().size();
     for (StratumSums stratum : sums.strata()) {
       int home = sums.homes().of(stratum);
       if (sums.pastRate(stratum) == null && !isMostlyUnread(coverage, home)) {
         double offsets = (double) (home < 0 ? coverage.covered() : coverage.covered(home));
         Float[] perOffset = new Float[terms];
-        Float[] largest = new Float[terms];
         for (int term = 0; term < terms; term++) {
           perOffset[term] = (float) (stratum.estimatedWorth(term) / Math.max(1, offsets));
-          largest[term] = (float) stratum.estimator(term).largest();
         }
-        rates.add(new Rate(stratum.stratum(), home, List.of(perOffset), List.of(largest)));
+        rates.add(new Rate(stratum.stratum(), home, List.of(perOffset)));
       }
     }
-    List<Long> read =
-        IntStream.range(0, coverage.partitions())
-            .mapToObj(p -> isMostlyUnread(coverage, p) ? kept.offsetsRead(p) : coverage.read(p))
-            .toList();
-    return new PastStratumRates(read, sums.homes().areKeysHashed(), rates);
+    return new PastStratumRates(rates);
   }
 
   private static boolean isMostlyUnread(OffsetCoverage coverage, int home) {
@@ -89,20 +73,15 @@ public record PastStratumRates(List<Long> offsetsRead, boolean areKeysHashed, Li
     }
     List<Rate> needed = strata.stream().filter(r -> isMostlyUnread(coverage, r.home())).toList();
     long bytes =
-        needed.stream().mapToLong(r -> r.stratum().name().length + 8L * r.largest().size()).sum();
-    return bytes > MOST_BYTES ? NONE : new PastStratumRates(offsetsRead, areKeysHashed, needed);
-  }
-
-  long offsetsRead(int partition) {
-    return partition < offsetsRead.size() ? offsetsRead.get(partition) : 0;
+        needed.stream().mapToLong(r -> r.stratum().name().length + 4L * r.perOffset().size()).sum();
+    return bytes > MOST_BYTES ? NONE : new PastStratumRates(needed);
   }
 
   void write(WireWriter out) {
-    out.list(offsetsRead, (read, to) -> to.number(read)).flag(areKeysHashed);
     out.list(strata, Rate::write);
   }
 
   static PastStratumRates read(WireReader in) {
-    return new PastStratumRates(in.list(WireReader::number), in.flag(), in.list(Rate::read));
+    return new PastStratumRates(in.list(Rate::read));
   }
 }

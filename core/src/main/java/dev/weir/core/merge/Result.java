@@ -13,7 +13,7 @@ import java.util.Set;
  *
  * @param eventsUnopened the offsets that were skipped
  * @param eventsMissing empty if even their number is unknown
- * @param eventsUnread those of the missing events that have a learned allowance, not a worst case
+ * @param eventsUnread those of the missing events that are safe in the log, which estimates include
  * @param cutByTimestamps whether windows are by arrival, and producers' timestamps placed an edge
  */
 public record Result(

@@ -59,7 +59,7 @@ public final class ResultBuilder {
   private final Formula[] formulas;
 
   /** Null if no offset is unread. */
-  private UnreadInputBounds unread;
+  private UnreadInputEstimator unread;
 
   // By source.
   private final double[] caps;
@@ -129,7 +129,7 @@ public final class ResultBuilder {
   private Result.Answer answer(PriorWindowEvidence priorEvidence, int number) {
     BitSet tooSmall = priorEvidence.plannedTooSmall().get(number);
     if (sums.coverage().unread() > 0) {
-      unread = new UnreadInputBounds(compiled, output, sums, priorEvidence.histories().get(number));
+      unread = new UnreadInputEstimator(compiled, output, sums);
     }
     Optional<SkippedRangeBounds> skipped = Optional.empty();
     if (sums.skipsAny()) {
@@ -220,7 +220,7 @@ public final class ResultBuilder {
     boolean isOfWholes = output.breakdown() ? query.composition().isPresent() : skipped.isPresent();
     if (isOfWholes && !hasUnflaggedWorstCase(source)) {
       double skippedAltogether = skipped.map(s -> s.unlisted(source, alone)).orElse(0.0);
-      likely = Math.min(together, skippedAltogether + unaccounted(source));
+      likely = Math.min(together, skippedAltogether + worstCases[source]);
     }
     return new Result.Unlisted(
         scale.apply(together, 1), scale.apply(each, 1), scale.apply(likely, 1));
@@ -234,20 +234,17 @@ public final class ResultBuilder {
     return worstCases[source] > 0 && !ofWindow.contains(Reason.MISSING_INPUT);
   }
 
-  /**
-   * The most that all unlisted groups can have together. It is a worst case, except for the part
-   * from unread offsets.
-   */
+  /** The most that all unlisted groups can have together, in the worst case. */
   private double unseen(int source) {
-    return skippedEvents.events() * caps[source] + unaccounted(source);
-  }
-
-  private double unaccounted(int source) {
-    return worstCases[source] + (unread == null ? 0 : unread.unlisted(source));
+    return skippedEvents.events() * caps[source] + worstCases[source];
   }
 
   private void addRow(GroupSums group, Sampled covered, BitSet tooSmall) {
-    addRow(group, group.key(), unread == null ? covered : new WithUnread(group, covered), tooSmall);
+    Sampled sampled =
+        unread == null
+            ? covered
+            : (source, sure) -> unread.ofGroup(covered.bound(source, sure), group, source);
+    addRow(group, group.key(), sampled, tooSmall);
   }
 
   private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet plannedTooSmall) {
@@ -303,39 +300,6 @@ public final class ResultBuilder {
   /** Widens a bound for rounding, and by the worst case for missing and overflowed events. */
   private Bound widened(Bound sampled, int source) {
     return sampled.allowingForRounding().plusAtMost(worstCases[source]);
-  }
-
-  /** Adds the unread offsets to those that partials cover. */
-  private final class WithUnread implements Sampled {
-    private final GroupSums group;
-    private final Sampled covered;
-
-    WithUnread(GroupSums group, Sampled covered) {
-      this.group = group;
-      this.covered = covered;
-    }
-
-    @Override
-    public Bound bound(int source, ConfidenceConstants confidence) {
-      return unread.ofGroup(covered.bound(source, confidence), group, source);
-    }
-
-    @Override
-    public Optional<Bound> ratio(Formula formula) {
-      int top = formula.top();
-      int bottom = formula.bottom();
-      return covered
-          .ratio(formula)
-          .map(
-              ratio ->
-                  unread.ofRatio(
-                      ratio,
-                      group,
-                      top,
-                      covered.bound(top, alone),
-                      bottom,
-                      covered.bound(bottom, alone)));
-    }
   }
 
   private final class Extrapolated implements Sampled {

@@ -77,7 +77,7 @@ public final class SamplePlanner {
           output.breakdown()
               ? shares.get(q).tooSmall(sums.breakdown(output))
               : ratioVariance.get(q).tooSmall(sums.groups(output)));
-      if (sums.skipsAny() || sums.coverage().unread() > 0) {
+      if (sums.skipsAny()) {
         List<GroupSums> groups = sums.groups(output);
         histories.add(outliers.recall(q, output, groups, ratioVariance.get(q).newGroups(groups)));
       }

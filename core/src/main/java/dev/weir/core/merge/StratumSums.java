@@ -161,14 +161,6 @@ public final class StratumSums {
     return addsTo[query][source];
   }
 
-  /** Forgets its estimators and counts, so that it can read one cell after another. */
-  void clear() {
-    for (RatioEstimator estimator : estimators) {
-      estimator.clear();
-    }
-    events = eventsSkipped = 0;
-  }
-
   /** Its index among its window's strata. */
   int number() {
     return number;

@@ -55,7 +55,6 @@ public final class WindowSums {
 
   // Made when first needed.
   private SampledBlockLayout samples;
-  private UnreadOffsetsProjection lastPartials;
 
   /**
    * Adds up a window's partials, with nothing known of earlier windows or from the log's leaders.
@@ -244,13 +243,6 @@ public final class WindowSums {
     return samples;
   }
 
-  UnreadOffsetsProjection lastPartials() {
-    if (lastPartials == null) {
-      lastPartials = new UnreadOffsetsProjection(compiled, this);
-    }
-    return lastPartials;
-  }
-
   /** In the order in which they were added. */
   List<Partial> partials() {
     return partials;
@@ -272,11 +264,6 @@ public final class WindowSums {
   /** The stratum's past rate, or null if its estimate does not use one. */
   PastStratumRates.Rate pastRate(StratumSums stratum) {
     return pastRates.isEmpty() ? null : pastRates.get(stratum);
-  }
-
-  /** Reads a cell's name, and gives null if that stratum has no sums of its own. */
-  StratumSums find(WireReader cell) {
-    return strata.find(cell);
   }
 
   public Collection<StratumSums> strata() {
@@ -311,15 +298,10 @@ public final class WindowSums {
     return coverage.missing();
   }
 
-  /**
-   * The most that can be added to a channel of any group by the events that overflowed, and by the
-   * missing ones that are not merely unread.
-   */
+  /** The most that the missing and the overflowed events can add to a channel of any group. */
   double worstCase(int channel) {
     double missing =
-        missing().isPresent()
-            ? (coverage.gaps() - coverage.unread()) * compiled.cap(channel)
-            : Double.POSITIVE_INFINITY;
+        missing().isPresent() ? coverage.gaps() * compiled.cap(channel) : Double.POSITIVE_INFINITY;
     return missing + overflow.estimator(channel).most() / unopened().leastKeep();
   }
 

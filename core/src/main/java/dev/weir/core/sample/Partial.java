@@ -21,11 +21,6 @@ public final class Partial {
    */
   public record Header(long id, long source, long windowMs, List<OffsetSpan> spans) {
 
-    /** How many offsets it accounts for. */
-    public long offsets() {
-      return spans.stream().mapToLong(OffsetSpan::length).sum();
-    }
-
     /** How many partitions the input must have. */
     public int partitions() {
       return spans.stream().mapToInt(OffsetSpan::partition).max().orElse(-1) + 1;

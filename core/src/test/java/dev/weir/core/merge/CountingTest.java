@@ -66,14 +66,14 @@ class CountingTest {
     assertThat(result(0).eventsMissing()).hasValue(10);
     assertThat(sum(0).low()).isEqualTo(read);
     assertThat(sum(0).estimate()).isBetween(read * 1.05, read * 1.06);
-    assertThat(sum(0).high()).isBetween(2 * Toy.sum(0, 100), 1.5 * read);
+    assertThat(sum(0).high()).isEqualTo(read + 10 * Toy.CAP);
     assertThat(merger.draft(window(0)).decision().used().get(1))
         .isEqualTo(
             new MergeDecision.Used(1, false, new PartitionWindowOffsets(0, 100, true), true));
   }
 
   @Test
-  void offsetsBehindAnOpenTransactionOrAlreadyDeletedKeepTheirWorstCase() {
+  void offsetsBehindAnOpenTransactionOrAlreadyDeletedAddNothingToTheEstimate() {
     send(0, new OffsetSpan(1, 0, 90, true, false, false));
     double read = Toy.sum(0, 100) + Toy.sum(0, 90);
 

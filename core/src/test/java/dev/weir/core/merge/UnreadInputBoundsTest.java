@@ -59,38 +59,61 @@ class UnreadInputBoundsTest {
   }
 
   @ParameterizedTest
+  @EnumSource(Keys.class)
+  void holdThoughCampaignsBeginOrSurgeInAMomentThatEveryReaderMissed(Keys keys) {
+    for (Change change : List.of(Change.TENFOLD_SURGE, Change.NEW_CAMPAIGNS)) {
+      AdJob job = job(keys, change.shape, Job.Bounds.LEARNED);
+
+      assertThat(job.score(3, (reader, step) -> step >= 95 ? 0 : 1).coverage()).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Keys.class)
+  void everyRowAndTheUnlistedHaveRoomForEveryUnreadEventAtTheCap(Keys keys) {
+    Result result = job(keys, Shape.STEADY, Job.Bounds.LEARNED).next(stopping(99, 1)).result();
+    Result.Answer answer = result.answers().get(0);
+    double worstCase = (double) (result.eventsUnread() * AdTraffic.CAP);
+
+    assertThat(answer.rows())
+        .extracting(row -> row.measures().get(0))
+        .allMatch(spend -> spend.high() == spend.low() + worstCase);
+    assertThat(answer.unlisted().get(answer.query().measures().get(0).name()))
+        .isEqualTo(new Result.Unlisted(worstCase, worstCase));
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"HASHED", "SPREAD"})
-  void aQuarterOfAPercentUnreadCostsAFewPercent(Keys keys) {
+  void estimatesIncludeWhatUnreadEventsAreExpectedToBeWorth(Keys keys) {
     AdJob.Score score = job(keys, Shape.STEADY, Job.Bounds.LEARNED).score(3, stopping(99, 1));
 
-    assertThat(score.medianWidth()).isBetween(0.01, 0.03);
     assertThat(score.bias()).isCloseTo(0, within(0.0005));
   }
 
   @ParameterizedTest
   @EnumSource(Keys.class)
-  void aWholeReaderMissingLeavesEveryGroupARowAndAUsefulBound(Keys keys) {
+  void aWholeReaderMissingLeavesEveryGroupARowAndAnUnbiasedEstimate(Keys keys) {
     AdJob job = job(keys, Shape.STEADY, Job.Bounds.LEARNED);
     job.next(Reading.ALL);
     AdJob.Score score = job.score(WINDOWS, ONE_IS_DEAD);
 
     assertThat(score.coverage()).isGreaterThan(0.95);
-    assertThat(score.medianWidth()).isLessThan(0.6);
     assertThat(score.bias()).isCloseTo(0, within(0.01));
     assertThat(job.next(ONE_IS_DEAD).result().answers().get(0).rows()).hasSize(100);
   }
 
   @ParameterizedTest
   @EnumSource(Keys.class)
-  void aWholeReaderMissingWhileTheOthersSkipGivesNoGroupTheWorstCase(Keys keys) {
+  void aWholeReaderMissingWhileTheOthersSkipGivesTheWorstCaseOnlyToWhatIsUnread(Keys keys) {
     AdJob job = job(keys, Shape.STEADY, Job.Bounds.LEARNED);
     job.next(Reading.ALL);
     Result result = job.next((reader, step) -> reader == 0 ? 0 : 0.2).result();
+    double worstCase = (double) (result.eventsUnread() * AdTraffic.CAP);
 
     assertThat(result.answers().get(0).rows())
         .extracting(row -> row.measures().get(0))
         .hasSize(100)
-        .allMatch(spend -> spend.high() < 10 * spend.estimate());
+        .allMatch(spend -> spend.high() - worstCase < 10 * spend.estimate());
   }
 
   @ParameterizedTest
@@ -119,7 +142,7 @@ class UnreadInputBoundsTest {
   }
 
   @Test
-  void aJobThatAsksForTheWorstCaseGetsIt() {
+  void aJobThatAsksForTheWorstCaseImputesNothing() {
     Result result =
         job(Keys.SPREAD, Shape.STEADY, Job.Bounds.WORST_CASE).next(stopping(99, 1)).result();
     Bound spend = result.answers().get(0).rows().get(0).measures().get(0);

@@ -50,8 +50,7 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
     scanner.endRange(0, 9, 3, 8);
     OffsetSpan span = new OffsetSpan(0, 0, 20, true, true, false);
     BatchScanner.Output read = scanner.finish(new Partial.Header(1, 1, window(0), List.of(span)));
-    var rate =
-        new PastStratumRates.Rate(new Stratum(new byte[2]), 0, List.of(1f, 2f), List.of(1f, 3f));
+    var rate = new PastStratumRates.Rate(new Stratum(new byte[2]), 0, List.of(1f, 2f));
     MergeDecision decision =
         new MergeDecision(
             window(0),
@@ -62,7 +61,7 @@ record RecordKind(String name, byte[] sample, Function<byte[], Optional<?>> pars
             List.of(1L),
             10,
             PriorWindowEvidence.none(Toy.COMPILED),
-            new PastStratumRates(List.of(9L), true, List.of(rate)),
+            new PastStratumRates(List.of(rate)),
             List.of(false));
     Checkpoint at = Checkpoint.startOf(window(0));
     RescuePlan rescue = new RescuePlan(window(1), Map.of(0, new RescuePlan.Task("node", at)));

@@ -60,8 +60,8 @@ public record CoverageAudit(
     /** The rows that were not degraded, which are the ones that people act on without looking. */
     UNFLAGGED,
     /**
-     * The rows of windows with unread input. Windows with lost input are left out, since their
-     * worst-case bounds would inflate the coverage.
+     * The rows of windows with unread input. They are kept apart, since their worst-case bounds
+     * would inflate the coverage. Windows with lost input are left out altogether.
      */
     UNREAD
   }

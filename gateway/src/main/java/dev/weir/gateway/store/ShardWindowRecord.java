@@ -14,7 +14,7 @@ import java.util.OptionalDouble;
  *
  * @param eventsUnopened the events in blocks that were skipped
  * @param eventsMissing null if their number is unknown
- * @param eventsUnread those of the missing events that have a learned allowance
+ * @param eventsUnread those of the missing events that are counted and safe in the log
  * @param eventsLate in event time, those that came after a window of theirs had closed
  * @param cutBy null, or how the window was cut if no node saw its boundary
  * @param eventsWild in event time, those whose time is null or too far ahead
@@ -93,7 +93,7 @@ public record ShardWindowRecord(
         : OptionalDouble.of(ceiling.likely());
   }
 
-  /** Whether it misses input, and none of that was given its worst case. */
+  /** Whether it misses input, and all of that is safe in the log. */
   boolean missesOnlyUnread() {
     return eventsUnread > 0 && eventsMissing != null && eventsMissing == eventsUnread;
   }

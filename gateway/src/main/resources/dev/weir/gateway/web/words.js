@@ -60,6 +60,9 @@ export const hasLow = bound => bound.low !== -Number.MAX_VALUE;
 
 const arm = bound => Math.max(bound.estimate - bound.low, (bound.high ?? Infinity) - bound.estimate);
 
+/** Whether the upper end is too far off to be worth showing, as the worst case for missing input is. */
+export const dwarfs = bound => bound.low > 0 && bound.high > 10 * bound.estimate;
+
 /** A ratio whose range reaches past twice its estimate says nothing that a reader could use. */
 export const isUnknown = (measure, bound) =>
   bound.low !== bound.high && (bound.estimate === null || (measure.kind === 'ratio' && !(arm(bound) <= Math.abs(bound.estimate))));
@@ -85,6 +88,7 @@ function margin(measure, bound) {
   if (measure.kind === 'rank' || (bound.low < 0 && hasLow(bound) && !(arm(bound) <= Math.abs(bound.estimate)))) {
     return `${unitOf(measure).full(bound.low)} to ${unitOf(measure).full(bound.high)}`;
   }
+  if (dwarfs(bound)) return `at least ${unitOf(measure).full(bound.low)}`;
   if (!(arm(bound) <= Math.abs(bound.estimate))) return `up to ${unitOf(measure).full(bound.high)}`;
   return `±${number({ style: 'percent', maximumSignificantDigits: 2, roundingMode: 'ceil' })(arm(bound) / Math.abs(bound.estimate))}`;
 }

@@ -52,7 +52,8 @@ class SimulationIT {
 
   @Test
   void boundsOverUnreadInputHoldThoughTrafficChangesAtTheLastMoment() {
-    passes("unread --traffic (drift|threefold-surge|new-campaigns).* --windows 8 --rate 40000");
+    passes(
+        "unread --traffic (drift|.*surge|new-campaigns|clumped|churn).* --windows 8 --rate 40000");
   }
 
   @Test

@@ -108,9 +108,11 @@ final class FaultsAtCloseJudge {
         List.of());
   }
 
+  /** Of those without unread input, which has room for the worst case and no goal of width. */
   static double medianArm(Stream<WindowOutcome> windows) {
     double[] arms =
         windows
+            .filter(w -> !w.missesInput() || w.wasOpen())
             .mapToDouble(w -> Objects.requireNonNullElse(w.spendArm(), Double.POSITIVE_INFINITY))
             .sorted()
             .toArray();

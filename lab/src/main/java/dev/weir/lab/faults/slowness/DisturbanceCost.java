@@ -52,6 +52,11 @@ record DisturbanceCost(DisturbanceEpisode episode, List<WindowReport> windows, d
     return !windows.isEmpty() && windows.stream().noneMatch(WindowReport::open);
   }
 
+  /** Unread input has room for the worst case, so no goal of width applies to it. */
+  boolean leftInputUnread() {
+    return isFinite() && !hasAllInput();
+  }
+
   /** The widest of its windows' median bounds on spend. */
   double bound() {
     return windows.stream()

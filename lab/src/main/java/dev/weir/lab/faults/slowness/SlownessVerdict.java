@@ -108,7 +108,7 @@ final class SlownessVerdict {
     share(0.95, costs, DisturbanceCost::hasAllInput, "disturbances left no input missing");
     share(
         0.9,
-        costs,
+        costs.stream().filter(cost -> !cost.leftInputUnread()).toList(),
         DisturbanceCost::isNearUsual,
         "disturbances left the median spend bound within ±2% or 1.5 times the usual");
     share(0.99, windows, WindowReport::onTime, "windows, disturbed or not, were on time");
@@ -116,7 +116,7 @@ final class SlownessVerdict {
     share(1, windows, window -> !window.open(), "windows had no open bound");
     share(
         1,
-        windows,
+        windows.stream().filter(w -> !w.missesInput() || w.open()).toList(),
         w -> w.accuracy().spendMedian() <= WIDEST_BOUND,
         "windows had a median spend bound within ±30%");
     note(

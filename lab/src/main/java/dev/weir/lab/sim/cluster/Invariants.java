@@ -86,10 +86,8 @@ final class Invariants {
         result.eventsMissing().orElse(unreported) == unreported,
         "every offset is read, shed or counted as missing");
     require(result.eventsUnread() <= safe, "lost input does not count as unread");
-    require(allowsForLost(result), "lost input widens a sum by its worst case");
+    require(allowsForMissing(result), "missing input widens a sum by its worst case");
     require(flagsMissing(result), "missing input is flagged");
-    require(
-        leavesNoTightBound(result), "over missing input, only a worst case is within the target");
     if (cluster.blueprint().keepsLog()) {
       require(replay(decision).equals(result), "the recorded decisions reproduce the result");
       cluster.mark(ExercisedEdgeCase.RESULT_REPLAYED);
@@ -97,28 +95,15 @@ final class Invariants {
   }
 
   /** The first measure of every simulated query is a sum of costs. */
-  private boolean allowsForLost(Result result) {
+  private boolean allowsForMissing(Result result) {
     double missing =
         result.eventsMissing().stream().asDoubleStream().findAny().orElse(Double.POSITIVE_INFINITY);
-    double worstCase = (missing - (double) result.eventsUnread()) * cluster.compiled().cap(1);
+    double worstCase = missing * cluster.compiled().cap(1);
     return worstCase == 0
         || result.answers().stream()
             .flatMap(answer -> answer.rows().stream())
             .map(row -> row.measures().get(0))
             .allMatch(sum -> sum.high() >= sum.low() + worstCase);
-  }
-
-  /** Of the first measure. At the end of a run, the audit asks the same of every sum and count. */
-  private boolean leavesNoTightBound(Result result) {
-    double worstCase =
-        (double) result.eventsMissing().orElse(Long.MAX_VALUE) * cluster.compiled().cap(1);
-    return result.answers().stream()
-        .allMatch(
-            answer ->
-                answer.rows().stream()
-                    .map(row -> row.measures().get(0))
-                    .filter(sum -> sum.isWithin(answer.query().target()))
-                    .allMatch(sum -> sum.high() >= sum.low() + worstCase));
   }
 
   private static boolean flagsMissing(Result result) {

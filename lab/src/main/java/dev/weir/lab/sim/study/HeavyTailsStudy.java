@@ -137,7 +137,8 @@ public final class HeavyTailsStudy extends Study {
   }
 
   private void judge(Result result, WindowPopulation window, Cell cell) {
-    demand(result.eventsMissing().orElse(-1) == result.eventsUnread(), "input got its worst case");
+    demand(
+        result.eventsMissing().orElse(-1) == result.eventsUnread(), "unread input was not counted");
     for (Result.Answer answer : result.answers()) {
       boolean isSum = answer.query().equals(JOB.queries().get(0));
       for (Result.Row row : answer.rows()) {

@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -36,6 +37,10 @@ public final class RescueStudy extends Study {
   private record Outcome(AuditReport.Window before, AuditReport.Window struck) {
     double widening() {
       return spendArm(struck) / spendArm(before);
+    }
+
+    boolean hasGoalOfWidth() {
+      return Stream.of(before, struck).noneMatch(TimelinessAndBoundStats::hasUnreadInput);
     }
   }
 
@@ -74,7 +79,8 @@ public final class RescueStudy extends Study {
     long late = count(all, window -> window.timing() != AuditReport.Timing.ON_TIME);
     long missing = count(all, window -> window.reasons().contains("missing_input"));
     long open = count(all, window -> Double.isInfinite(spendArm(window)));
-    double widening = quantile(all, Outcome::widening, 0.5);
+    List<Outcome> judged = all.stream().filter(Outcome::hasGoalOfWidth).toList();
+    double widening = quantile(judged, Outcome::widening, 0.5);
     MarkdownTable table =
         new MarkdownTable(
             "late",
@@ -91,7 +97,7 @@ public final class RescueStudy extends Study {
         percent(quantile(all, each -> spendArm(each.before()), 0.5), 2),
         percent(quantile(all, each -> spendArm(each.struck()), 0.5), 2),
         "%.2f".formatted(widening),
-        "%.2f".formatted(quantile(all, Outcome::widening, 0.9)));
+        "%.2f".formatted(quantile(judged, Outcome::widening, 0.9)));
     print(table);
     demand(100 * late <= faults, "over 1% were late");
     demand(20 * missing <= faults, "over 5% had missing input");
@@ -148,6 +154,7 @@ public final class RescueStudy extends Study {
   }
 
   private static double quantile(List<Outcome> all, ToDoubleFunction<Outcome> value, double share) {
-    return all.stream().mapToDouble(value).sorted().toArray()[(int) (share * all.size())];
+    double[] sorted = all.stream().mapToDouble(value).sorted().toArray();
+    return sorted.length == 0 ? Double.NaN : sorted[(int) (share * sorted.length)];
   }
 }

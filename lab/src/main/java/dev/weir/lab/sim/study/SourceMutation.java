@@ -50,10 +50,10 @@ enum SourceMutation {
       "confidence.arm(raised, reach) + skew",
       "confidence.arm(raised, 4 * reach)",
       SourceMutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
-  UNREAD_INPUT_ALLOWED_ONLY_ITS_MEAN(
-      "merge/UnreadInputBounds",
-      "MULTIPLE = 3",
-      "MULTIPLE = 1",
+  UNREAD_INPUT_GIVEN_NO_WORST_CASE(
+      "merge/WindowSums",
+      "coverage.gaps() * compiled.cap(channel)",
+      "(coverage.gaps() - coverage.unread()) * compiled.cap(channel)",
       "unread --traffic drift --gap last-4s --windows 4 --rate 20000"),
   PEERS_IGNORED(
       "merge/PhantomReachEstimator",

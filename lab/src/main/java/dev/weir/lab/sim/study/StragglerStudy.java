@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -67,11 +68,17 @@ public final class StragglerStudy extends Study {
 
     boolean isMild() {
       double around =
-          (TimelinessAndBoundStats.spendArm(windows.get(0))
-                  + TimelinessAndBoundStats.spendArm(windows.get(2)))
-              / 2;
+          Stream.of(windows.get(0), windows.get(2))
+              .filter(window -> !TimelinessAndBoundStats.hasUnreadInput(window))
+              .mapToDouble(TimelinessAndBoundStats::spendArm)
+              .average()
+              .orElse(0);
       double arm = TimelinessAndBoundStats.spendArm(struck());
-      return Double.isFinite(arm) && arm <= Math.max(0.02, 1.5 * around);
+      return hasGoalOfWidth() && Double.isFinite(arm) && arm <= Math.max(0.02, 1.5 * around);
+    }
+
+    boolean hasGoalOfWidth() {
+      return !TimelinessAndBoundStats.hasUnreadInput(struck());
     }
   }
 
@@ -131,13 +138,14 @@ public final class StragglerStudy extends Study {
     addRow(table, "all", struck, mild);
     addRow(table, "the windows after", after, "-");
     print(table);
+    long judged = strikes.stream().filter(Strike::hasGoalOfWidth).count();
     String where = " after disturbances, with " + model.keys() + " keys";
     demand(100 * (struck.late() + after.late()) <= struck.count(), "over 1% were late" + where);
     demand(
         20 * (struck.missingInput() + after.missingInput()) <= struck.count(),
         "over 5% had missing input" + where);
     demand(struck.widerThan(0.3) + after.widerThan(0.3) == 0, "a bound was over 30%" + where);
-    demand(10 * mild >= 9L * struck.count(), "over a tenth of the bounds grew too much" + where);
+    demand(10 * mild >= 9 * judged, "over a tenth of the bounds grew too much" + where);
   }
 
   private static TimelinessAndBoundStats struck(List<Strike> strikes) {

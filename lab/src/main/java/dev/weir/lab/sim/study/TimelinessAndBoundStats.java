@@ -12,6 +12,11 @@ record TimelinessAndBoundStats(List<AuditReport.Window> all) {
     return Objects.requireNonNullElse(window.medianArms().get("spend"), Double.POSITIVE_INFINITY);
   }
 
+  /** Such a window has room for the worst case, so no goal of width applies to it. */
+  static boolean hasUnreadInput(AuditReport.Window window) {
+    return window.reasons().contains("missing_input") && Double.isFinite(spendArm(window));
+  }
+
   int count() {
     return all.size();
   }
@@ -28,8 +33,9 @@ record TimelinessAndBoundStats(List<AuditReport.Window> all) {
     return all.stream().filter(window -> Double.isInfinite(spendArm(window))).count();
   }
 
+  /** Of those without unread input. */
   long widerThan(double arm) {
-    return all.stream().filter(window -> spendArm(window) > arm).count();
+    return all.stream().filter(window -> !hasUnreadInput(window) && spendArm(window) > arm).count();
   }
 
   double medianArm() {

@@ -89,10 +89,7 @@ public final class UnreadInputStudy extends Study {
     final SamplingPipeline pipeline;
     final Count rows = new Count();
 
-    /**
-     * The rows of groups that did have unread events. With hashed keys most have none. These are
-     * chosen by their outcome, so the stated rate is not demanded of them.
-     */
+    /** The rows of groups that did have unread events. With hashed keys most have none. */
     final Count touched = new Count();
 
     /** What was allowed for all the groups without a row, in the windows that had any. */
@@ -136,12 +133,9 @@ public final class UnreadInputStudy extends Study {
     for (int i = 0; i < trafficKinds.size(); i++) {
       for (Trial trial : trials.get(i)) {
         String name = trafficKinds.get(i).name();
-        double worst = trial.rows.worst();
+        double worst = Math.min(trial.rows.worst(), trial.touched.worst());
         demand(
-            worst >= STATED
-                || UnreadInputStudyTraffic.KNOWN_MISSES
-                    .getOrDefault(name, Set.of())
-                    .contains(trial.gap),
+            worst >= STATED,
             "coverage is %s in %s, %s".formatted(percent(worst, 1), name, trial.gap));
       }
     }

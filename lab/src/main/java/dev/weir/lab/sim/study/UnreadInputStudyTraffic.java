@@ -6,11 +6,8 @@ import static dev.weir.lab.sim.study.SkippingStudyTraffic.times;
 
 import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import dev.weir.lab.sim.study.UnreadInputStudy.Gap;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 
 /** The traffic of the {@link UnreadInputStudy}: much of it differs just where it is not read. */
 final class UnreadInputStudyTraffic {
@@ -20,17 +17,6 @@ final class UnreadInputStudyTraffic {
 
   /** A campaign's number is raised by this, times the window's, to make a new one. */
   private static final int NEW_CAMPAIGNS_FROM = 100;
-
-  /**
-   * Where the bounds are known to hold less often than stated, since what was read gives no sign of
-   * what was not. The study prints these like the rest, and {@code docs/bounds.md} lists them.
-   */
-  static final Map<String, Set<Gap>> KNOWN_MISSES =
-      Map.of(
-          "clumped", Set.of(Gap.LAST_4S, Gap.WHOLE_READER),
-          "churn", Set.of(Gap.WHOLE_READER),
-          "tenfold-surge", Set.of(Gap.LAST_1S, Gap.LAST_1S_SKIPPING, Gap.EVERYONES_LAST_1S),
-          "tenfold-surge+spread-keys", Set.of(Gap.EVERYONES_LAST_1S));
 
   private UnreadInputStudyTraffic() {}
 

@@ -18,7 +18,7 @@ class SlownessVerdictTest {
   private static final double USUAL = 0.03;
   private static final Look SOUND = new Look(500, 0, USUAL);
   private static final Look LATE = new Look(2500, 0, USUAL);
-  private static final Look MISSING = new Look(500, 0.01, USUAL);
+  private static final Look MISSING = new Look(500, 0.01, 1000 * USUAL);
   private static final Look OPEN =
       new Look(500, Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY);
 

@@ -80,8 +80,11 @@ class LearnedBoundsTest {
     assertThat(result.eventsMissing()).hasValue(4 * BLOCK_EVENTS);
     assertThat(result.eventsUnread()).isEqualTo(4 * BLOCK_EVENTS);
     assertThat(total(result)).isCloseTo(EVENTS * PRICE, withinPercentage(1e-6));
-    assertThat(spend(result, 0).isWithin(0.1)).isTrue();
-    assertThat(spend(result, 0).isWithin(0.019)).as("the last 2%% may hold nothing").isFalse();
+    Bound spend = spend(result, 0);
+    assertThat(spend.low())
+        .as("the last 2%% may hold nothing")
+        .isLessThan(0.981 * spend.estimate());
+    assertThat(spend.high()).isEqualTo(spend.low() + 4 * BLOCK_EVENTS * 1e6);
   }
 
   @Test
