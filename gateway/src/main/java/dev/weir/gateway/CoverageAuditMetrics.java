@@ -112,9 +112,14 @@ final class CoverageAuditMetrics {
                 audit(scope)
                     .map(part)
                     .map(all -> all.get(measure.name()))
-                    .map(bySlice -> bySlice.get(slice)));
+                    .map(bySlice -> exported(bySlice, slice)));
       }
     }
+  }
+
+  /** Whoever reads metrics may read no results, and amounts are what all groups add up to. */
+  private static Score exported(Map<Slice, Score> scores, Slice slice) {
+    return slice == Slice.AMOUNT ? scores.get(slice).outOfOne() : scores.get(slice);
   }
 
   private static String tag(Enum<?> value) {

@@ -171,6 +171,29 @@ class ApiTest {
   }
 
   @Test
+  void aTotalOfSeveralPartsAllowsForTheEventsThatHaveNoName() throws Exception {
+    var phone = Map.of("campaign_id", "c1", "region", "east", "device", "phone");
+    served.add(
+        log.window(0, 0).row("c1", "east", 150).row("c2", "east", 7).commit(),
+        log.window(0, 1).commit(),
+        log.window(0, 0)
+            .with("query", "pacing_by_device")
+            .unlisted(57)
+            .row(phone, Map.of("spend", exact(100), "impressions", exact(1000)))
+            .commit(),
+        log.window(0, 1).with("query", "pacing_by_device").commit());
+    String totals = "/api/queries/pacing_by_device/totals?campaign_id=c1&by=";
+
+    for (String by : List.of("campaign_id", "region", "campaign_id,region")) {
+      assertThat(served.get(totals + by).json().at("/rows/0/measures/spend"))
+          .isEqualTo(Served.parse("{\"estimate\":100,\"low\":100,\"high\":150}"));
+    }
+    for (String by : List.of("device", "region&device=phone")) {
+      assertThat(served.get(totals + by).json().at("/rows/0/basis").asText()).isEqualTo("exact");
+    }
+  }
+
+  @Test
   void aRecountChangesTotalsAndNoAnswerAboutASingleWindow() throws Exception {
     served.add(
         log.window(0, 0).row("c1", "east", 100).commit(),

@@ -1,5 +1,6 @@
 package dev.weir.gateway;
 
+import static dev.weir.gateway.Log.bound;
 import static dev.weir.gateway.Log.exact;
 import static dev.weir.gateway.Served.PACING;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -165,6 +166,49 @@ class SecurityTest {
       assertThat(stream.next().data().toString()).doesNotContain("theirs");
       return stream.next().data().toString();
     }
+  }
+
+  @Test
+  void onlyATokenForEveryGroupLearnsFromTheAuditWhatTheyAddUpTo() throws Exception {
+    String[] everyone = bearer(new AccessRights(true, Map.of(), false, tomorrowMs));
+    String[] manager = bearer(new AccessRights(true, MINE, false, tomorrowMs));
+    String[] operator = bearer(new AccessRights(false, Map.of(), true, tomorrowMs));
+    served.add(log.window(1, 0).row("theirs", "east", bound(5000, 4000, 6000), 1, 0).commit());
+    served.recount(log.window(1, 0).row("theirs", "east", 5151).recount());
+
+    assertThat(served.get(PACING + "audit", everyone).text()).contains("5151");
+    assertThat(served.get(PACING + "audit", manager).text())
+        .contains("alarm")
+        .doesNotContain("5151");
+    try (var stream = served.follow("dashboard?pick=mine", manager)) {
+      stream.next();
+      assertThat(stream.next().data().get("audit").toString()).doesNotContain("5151");
+    }
+    assertThat(served.get("/metrics", operator).text().lines())
+        .filteredOn(line -> line.contains("slice=\"amount\""))
+        .isNotEmpty()
+        .noneMatch(line -> line.contains("5151"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"latest", "history", "totals", "cumulative", "totals?by=region&campaign_id=mine"})
+  void aBreakdownDoesNotTellALimitedTokenHowMuchOthersLeftUnlisted(String question)
+      throws Exception {
+    String path = "/api/queries/pacing_by_device/" + question;
+    served.add(
+        log.window(1, 0).row("mine", "east", 9000).row("theirs", "east", 5151).commit(),
+        log.window(1, 0)
+            .with("query", "pacing_by_device")
+            .unlisted(5151)
+            .row(phone("mine"), Map.of("spend", exact(0), "impressions", exact(1)))
+            .commit());
+
+    assertThat(served.get(path, bearer(new AccessRights(true, Map.of(), false, tomorrowMs))).text())
+        .contains("5151");
+    assertThat(served.get(path, bearer(new AccessRights(true, MINE, false, tomorrowMs))).text())
+        .contains("spend")
+        .doesNotContain("5151");
   }
 
   @Test

@@ -32,6 +32,11 @@ public record AccessRights(
     this(reader, only, operator, expiresMs, Optional.empty());
   }
 
+  /** Whether it may know what all groups add up to. */
+  public boolean readsEveryGroup() {
+    return reader && only.isEmpty();
+  }
+
   /**
    * A key that is equal for all the requests of one caller. A gateway shares its resources fairly
    * between callers. Tokens without a subject count as one caller if they grant the same.

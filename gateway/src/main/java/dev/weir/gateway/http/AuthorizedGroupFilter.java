@@ -33,7 +33,10 @@ record AuthorizedGroupFilter(
               : "Your token grants no groups. Ask for one with a weir_groups claim.");
     }
     List<Field> fields = fields(job, query);
-    GroupFilter filter = GroupFilter.ALL;
+    GroupFilter filter =
+        job.isBreakdown(query) && !access.readsEveryGroup()
+            ? GroupFilter.ALL.hidingUnlisted()
+            : GroupFilter.ALL;
     for (int position = 0; position < fields.size(); position++) {
       String name = fields.get(position).name();
       Set<String> granted = access.only().get(name);

@@ -53,12 +53,7 @@ record DashboardSelection(
 
   /** The token's limits on all but the first field. Most tokens have none, and share their sums. */
   GroupFilter otherLimits() {
-    GroupFilter limits = GroupFilter.ALL;
-    for (int position = 1; position < covered.fields().size(); position++) {
-      var allowed = covered.filter().allowedAt(position);
-      limits = allowed.isPresent() ? limits.and(position, allowed.get()) : limits;
-    }
-    return limits;
+    return covered.filter().onlyAt(position -> position > 0);
   }
 
   /**

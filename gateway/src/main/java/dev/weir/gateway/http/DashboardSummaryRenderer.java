@@ -19,6 +19,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** A period's totals at one moment, from which each tab's {@code summary} event is made. */
@@ -50,7 +52,8 @@ interface DashboardSummaryRenderer {
     private final WindowCountsByCertainty counts;
     private final List<GroupTotal> totals;
     private final Map<GroupKeyValues, Integer> ranks = new HashMap<>();
-    private final byte[] heading;
+    private final byte[] fullHeading;
+    private final byte[] limitedHeading;
     private final byte[] withoutRows;
     private final byte[][] rows;
 
@@ -68,17 +71,19 @@ interface DashboardSummaryRenderer {
       totals.forEach(total -> ranks.put(total.group(), ranks.size()));
       rows = new byte[totals.size()][];
       withoutRows = render(List.of(), running.withoutRows(new GroupKeyValues()));
-      heading =
-          bytes(
-              out ->
-                  JsonFormat.summaryHeading(
-                      out, query, range, counts, audit, store.exactByMs(counts, range.toMs())));
+      Optional<Long> exactByMs = store.exactByMs(counts, range.toMs());
+      Function<CoverageAudit, byte[]> heading =
+          shown ->
+              bytes(out -> JsonFormat.summaryHeading(out, query, range, counts, shown, exactByMs));
+      fullHeading = heading.apply(audit);
+      limitedHeading = heading.apply(audit.withoutAmounts());
     }
 
     @Override
     public ByteBuffer eventFor(DashboardSelection view) {
       int[] covered = covered(view);
       Integer picked = ranks.get(view.pick());
+      byte[] heading = view.covered().access().readsEveryGroup() ? fullHeading : limitedHeading;
       var event = new ByteArrayOutputStream(4096);
       event.writeBytes("event: summary\ndata: ".getBytes(UTF_8));
       event.write(heading, 0, heading.length - 1); // Without its closing brace.

@@ -3,6 +3,7 @@ package dev.weir.gateway.http;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.core.io.SerializedString;
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -40,7 +41,7 @@ final class JsonFormat {
     body.then(
         out -> {
           out.writeStartObject();
-          heading(out, window, late, selection.access().operator());
+          heading(out, window, late, selection);
           out.writeArrayFieldStart("rows");
         });
     for (ShardResult result : window.shards()) {
@@ -246,7 +247,9 @@ final class JsonFormat {
   }
 
   private static void heading(
-      JsonGenerator out, WindowResult window, boolean late, boolean operator) throws IOException {
+      JsonGenerator out, WindowResult window, boolean late, AuthorizedGroupFilter selection)
+      throws IOException {
+    boolean operator = selection.access().operator();
     out.writeStringField("query", window.query().name());
     out.writeNumberField("window_start", window.startMs());
     out.writeNumberField("window_end", window.endMs());
@@ -267,8 +270,9 @@ final class JsonFormat {
     for (ResultColumn measure : window.query().columns()) {
       if (measure.isAdditive()) {
         out.writeObjectFieldStart(measure.name());
-        number(out, LOW, digits(window.leastUnlisted(measure.name())));
-        number(out, HIGH, digits(window.unlisted(measure.name())));
+        double least = selection.filter().disclose(window.leastUnlisted(measure.name()));
+        number(out, LOW, digits(Math.max(Bound.NO_LOW, least)));
+        number(out, HIGH, digits(selection.filter().disclose(window.unlisted(measure.name()))));
         out.writeEndObject();
       }
     }

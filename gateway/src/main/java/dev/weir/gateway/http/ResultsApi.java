@@ -7,6 +7,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.BreakdownTotals;
+import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CumulativeSeries;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
@@ -199,13 +200,15 @@ final class ResultsApi {
         query, range, stepMs, measures, series.cumulative(selection.filter()));
   }
 
-  /** It is about all of the query's groups together, and any of its readers may see it. */
+  /** It is about all of the query's groups together, so only some readers get its amounts. */
   ChunkedBody audit(Query query) {
     RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params).orToday();
     params.rejectRest();
     AuthorizedGroupFilter.take(job, query, params, access);
     RequestedWindowRange range = resolve(asked, query);
-    return JsonFormat.audit(query, range, store.audit(query, range.fromMs(), range.toMs()));
+    CoverageAudit audit = store.audit(query, range.fromMs(), range.toMs());
+    return JsonFormat.audit(
+        query, range, access.readsEveryGroup() ? audit : audit.withoutAmounts());
   }
 
   private record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts) {}
@@ -216,6 +219,7 @@ final class ResultsApi {
       Optional<BreakdownTotals> breakdown = BreakdownTotals.of(job, whole, query);
       if (breakdown.isPresent()
           && by.length > 0
+          && AuthorizedGroupFilter.mayRead(job, whole, access)
           && isUniform(whole, range)
           && isUniform(query, range)
           && store.firstPositionMs(whole) <= range.fromMs()) {

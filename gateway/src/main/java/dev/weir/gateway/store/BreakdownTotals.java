@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +20,10 @@ import java.util.stream.IntStream;
  * would swamp any one campaign. The groups themselves are all known, though, from the other query.
  * A part that has no row is no more than its whole group. Nor is it more than the width of a
  * sibling's bound, since that width allows for what could have escaped the same sample.
+ *
+ * <p>That is enough for a total with one part in each group. One that has several may lack some
+ * although it has rows, and may have events that are in no part at all, since a value of theirs is
+ * too long to be a name. It allows for whatever each group's rows leave of the whole.
  */
 public final class BreakdownTotals {
 
@@ -93,11 +98,19 @@ public final class BreakdownTotals {
   private static final class Siblings {
     final Set<GroupKeyValues> keys = new HashSet<>();
     double[] narrowest;
+
+    /** The least that all of the group's rows add up to, whether or not they pass the filter. */
+    final double[] listed;
+
+    Siblings(double[] narrowest, double[] listed) {
+      this.narrowest = narrowest;
+      this.listed = listed;
+    }
   }
 
   /**
    * Adds up the totals. Each gets a ceiling for every whole group that could hold a part of it,
-   * except the groups in which it has a row.
+   * except those in which its only part has a row.
    */
   private final class Adding {
 
@@ -107,7 +120,9 @@ public final class BreakdownTotals {
     private final double[] owedByUnlistedWholes = ofParts.noCeilings();
     private final GroupFilter filter;
     private final GroupFilter wholeFilter;
+    private final GroupFilter familyFilter;
     private final int[] by;
+    private final boolean hasOnePartOfEachWhole;
 
     // The fields that a total's key and a whole group both have, by their positions in each.
     private final int[] commonInKey;
@@ -118,6 +133,10 @@ public final class BreakdownTotals {
       this.wholeFilter = filter.project(wholePositions);
       this.by = by;
       List<Integer> whole = IntStream.of(wholePositions).boxed().toList();
+      familyFilter = filter.onlyAt(whole::contains);
+      hasOnePartOfEachWhole =
+          IntStream.range(0, ofParts.query().groupBy().size())
+              .allMatch(position -> whole.contains(position) || filter.fixes(position, by));
       commonInKey = IntStream.range(0, by.length).filter(i -> whole.contains(by[i])).toArray();
       commonInWhole = IntStream.of(commonInKey).map(i -> whole.indexOf(by[i])).toArray();
     }
@@ -126,38 +145,58 @@ public final class BreakdownTotals {
       Map<GroupKeyValues, Siblings> families = new HashMap<>();
       double[] allUnlisted = ofParts.noCeilings();
       for (ShardResult parts : pair.parts.shards()) {
-        BoundAccumulator.addAll(allUnlisted, ofParts.unlisted(parts.summary()).amounts());
-        for (int row : parts.rows().select(filter)) {
+        BoundAccumulator.addAll(
+            allUnlisted, ofParts.unlisted(parts.summary()).disclosedTo(filter).amounts());
+        for (int row : parts.rows().select(hasOnePartOfEachWhole ? filter : familyFilter)) {
           addPart(parts, row, families);
         }
       }
+      double[] nameless =
+          DoubleStream.of(ofParts.eachUnlisted(pair.parts)).map(filter::disclose).toArray();
       for (ShardResult wholes : pair.wholes.shards()) {
         double[] unlisted = ofWholes.unlisted(wholes.summary()).amounts();
         BoundAccumulator.addAll(owedByUnlistedWholes, ofWholes.rearrange(unlisted, ofParts));
         for (int row : wholes.rows().select(wholeFilter)) {
           GroupKeyValues whole = wholes.rows().group(row);
           double[] highs = ofWholes.rearrange(ofWholes.highs(wholes.rows(), row), ofParts);
-          owe(whole, BoundAccumulator.least(highs, allUnlisted), families.get(whole));
+          Siblings siblings = families.get(whole);
+          double[] most = siblings == null ? highs : mostWithoutRow(highs, siblings, nameless);
+          owe(whole, BoundAccumulator.least(most, allUnlisted), siblings);
         }
       }
     }
 
     private void addPart(ShardResult parts, int row, Map<GroupKeyValues, Siblings> families) {
       GroupKeyValues group = parts.rows().group(row);
-      GroupKeyValues key = group.project(by);
-      ofParts.addRow(sums.computeIfAbsent(key, k -> ofParts.zero()), parts, row);
-      Siblings siblings =
-          families.computeIfAbsent(group.project(wholePositions), g -> new Siblings());
       double[] widths = ofParts.widths(parts.rows(), row);
-      siblings.narrowest =
-          siblings.keys.isEmpty() ? widths : BoundAccumulator.least(siblings.narrowest, widths);
-      siblings.keys.add(key);
+      Siblings siblings =
+          families.computeIfAbsent(
+              group.project(wholePositions), g -> new Siblings(widths, ofParts.noCeilings()));
+      siblings.narrowest = BoundAccumulator.least(siblings.narrowest, widths);
+      BoundAccumulator.addAll(siblings.listed, ofParts.lows(parts.rows(), row));
+      if (filter.test(group)) {
+        GroupKeyValues key = group.project(by);
+        ofParts.addRow(sums.computeIfAbsent(key, k -> ofParts.zero()), parts, row);
+        siblings.keys.add(key);
+      }
     }
 
-    private void owe(GroupKeyValues whole, double[] most, Siblings siblings) {
-      double[] ceiling = siblings == null ? most : BoundAccumulator.least(most, siblings.narrowest);
+    /** The most that one total can lack of a whole group that has rows. */
+    private double[] mostWithoutRow(double[] highs, Siblings siblings, double[] nameless) {
+      if (hasOnePartOfEachWhole) {
+        return BoundAccumulator.least(highs, siblings.narrowest);
+      }
+      double[] most = ofParts.noCeilings();
+      for (int slot = 0; slot < most.length; slot++) {
+        double left = Math.max(0, highs[slot] - siblings.listed[slot]);
+        most[slot] = Math.min(left, siblings.narrowest[slot] + nameless[slot]);
+      }
+      return most;
+    }
+
+    private void owe(GroupKeyValues whole, double[] ceiling, Siblings siblings) {
       BoundAccumulator.addAll(ceilingsOf(owedByWholes, whole.project(commonInWhole)), ceiling);
-      if (siblings != null) {
+      if (siblings != null && hasOnePartOfEachWhole) {
         siblings.keys.forEach(key -> BoundAccumulator.addAll(ceilingsOf(excused, key), ceiling));
       }
     }

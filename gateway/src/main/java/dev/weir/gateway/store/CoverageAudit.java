@@ -77,6 +77,11 @@ public record CoverageAudit(
     public double share() {
       return held / checked;
     }
+
+    /** The same share, out of 1. */
+    public Score outOfOne() {
+      return checked == 0 ? this : new Score(1, share(), alarm);
+    }
   }
 
   /** Takes the windows in order of time. */
@@ -131,6 +136,24 @@ public record CoverageAudit(
       }
     }
     return Arrays.stream(logWealth).map(Math::exp).average().orElseThrow();
+  }
+
+  /**
+   * The same with only the alarms of {@link Slice#AMOUNT}. Its figures are the true values of all
+   * groups added up, and even its share gives them away to someone who knows which row missed.
+   */
+  public CoverageAudit withoutAmounts() {
+    return new CoverageAudit(windows, byBasis, withoutAmounts(byMeasure), withoutAmounts(recent));
+  }
+
+  private static Map<String, Map<Slice, Score>> withoutAmounts(
+      Map<String, Map<Slice, Score>> byMeasure) {
+    Map<String, Map<Slice, Score>> kept = new LinkedHashMap<>();
+    byMeasure.forEach((measure, scores) -> kept.put(measure, new EnumMap<>(scores)));
+    for (Map<Slice, Score> scores : kept.values()) {
+      scores.put(Slice.AMOUNT, new Score(0, 0, scores.get(Slice.AMOUNT).alarm()));
+    }
+    return kept;
   }
 
   /** The bounds that were not exact, and whether any score at all has raised its alarm. */

@@ -6,17 +6,21 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Picks groups: each restricted position of a group must hold one of the allowed values. */
 public final class GroupFilter {
 
-  public static final GroupFilter ALL = new GroupFilter(new TreeMap<>());
+  public static final GroupFilter ALL = new GroupFilter(new TreeMap<>(), false);
 
   private final SortedMap<Integer, NavigableSet<String>> allowed;
+  private final boolean hidesUnlisted;
   private final int hash;
 
-  private GroupFilter(SortedMap<Integer, NavigableSet<String>> allowed) {
+  private GroupFilter(SortedMap<Integer, NavigableSet<String>> allowed, boolean hidesUnlisted) {
     this.allowed = allowed;
+    this.hidesUnlisted = hidesUnlisted;
     this.hash = allowed.hashCode();
   }
 
@@ -27,7 +31,39 @@ public final class GroupFilter {
     allowedAt(position).ifPresent(both::retainAll);
     SortedMap<Integer, NavigableSet<String>> narrowed = new TreeMap<>(allowed);
     narrowed.put(position, both);
-    return new GroupFilter(narrowed);
+    return new GroupFilter(narrowed, hidesUnlisted);
+  }
+
+  /**
+   * The same groups, for someone who may not know how much is unlisted. In a breakdown that is what
+   * the groups of others really had, so they are told only whether it is nothing.
+   */
+  public GroupFilter hidingUnlisted() {
+    return new GroupFilter(allowed, true);
+  }
+
+  public boolean hidesUnlisted() {
+    return hidesUnlisted;
+  }
+
+  /** A bound on what is unlisted, as whoever has this filter may know it. */
+  public double disclose(double unlisted) {
+    return hidesUnlisted && unlisted != 0
+        ? Math.copySign(Double.POSITIVE_INFINITY, unlisted)
+        : unlisted;
+  }
+
+  /** The restrictions on the positions that pass a test, and no others. */
+  public GroupFilter onlyAt(IntPredicate positions) {
+    SortedMap<Integer, NavigableSet<String>> kept = new TreeMap<>(allowed);
+    kept.keySet().removeIf(position -> !positions.test(position));
+    return new GroupFilter(kept, hidesUnlisted);
+  }
+
+  /** Whether totals that keep some positions apart each have a single value at a position. */
+  boolean fixes(int position, int[] by) {
+    return IntStream.of(by).anyMatch(kept -> kept == position)
+        || allowedAt(position).filter(values -> values.size() == 1).isPresent();
   }
 
   public Optional<NavigableSet<String>> allowedAt(int position) {
@@ -46,7 +82,7 @@ public final class GroupFilter {
         kept.put(i, allowed.get(positions[i]));
       }
     }
-    return new GroupFilter(kept);
+    return new GroupFilter(kept, hidesUnlisted);
   }
 
   boolean test(GroupKeyValues group) {
@@ -60,7 +96,9 @@ public final class GroupFilter {
 
   @Override
   public boolean equals(Object other) {
-    return other instanceof GroupFilter filter && allowed.equals(filter.allowed);
+    return other instanceof GroupFilter filter
+        && allowed.equals(filter.allowed)
+        && hidesUnlisted == filter.hidesUnlisted;
   }
 
   @Override

@@ -58,8 +58,7 @@ public final class TotalsAccumulator {
     unlisted = rules.noneUnlisted();
     isByGroup =
         IntStream.range(0, rules.query().stated().groupBy().size())
-            .filter(position -> IntStream.of(by).noneMatch(kept -> kept == position))
-            .allMatch(position -> filter.allowedAt(position).map(Set::size).orElse(0) == 1);
+            .allMatch(position -> filter.fixes(position, by));
   }
 
   TotalsAccumulator copy() {
@@ -172,10 +171,11 @@ public final class TotalsAccumulator {
   private GroupTotal finish(Parts parts) {
     double[] sums = parts.bounded.clone();
     BoundAccumulator.addAll(sums, parts.open);
-    parts.owed.addTo(sums);
+    UnlistedAllowance owed = parts.owed.disclosedTo(filter);
+    owed.addTo(sums);
     GroupTotal total = rules.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
     double[] bounded = parts.bounded.clone();
-    parts.owed.addAllowancesTo(bounded);
+    owed.addAllowancesTo(bounded);
     return rules.withPace(total, bounded, parts.open, parts.peaks, counts.open());
   }
 }

@@ -214,6 +214,15 @@ public final class TotalsRules {
     return bySlot(slot -> signed[slot] ? NO_LIMIT : term(rows, row, slot).orZero().high());
   }
 
+  double[] lows(ShardRows rows, int row) {
+    return bySlot(slot -> signed[slot] ? 0 : term(rows, row, slot).orZero().low());
+  }
+
+  /** The most that any one group without a row can have in a window. */
+  double[] eachUnlisted(WindowResult window) {
+    return bySlot(slot -> unscaled(window.unlisted(measure(slot).name()), slot));
+  }
+
   double[] widths(ShardRows rows, int row) {
     return bySlot(slot -> signed[slot] ? NO_LIMIT : term(rows, row, slot).orZero().width());
   }

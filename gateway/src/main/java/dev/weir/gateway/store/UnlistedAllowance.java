@@ -54,6 +54,13 @@ final class UnlistedAllowance {
         IntStream.of(sources).mapToDouble(s -> s < 0 ? 0 : cells[slots() + s]).toArray());
   }
 
+  /** The same, as whoever has a filter may know it. */
+  UnlistedAllowance disclosedTo(GroupFilter filter) {
+    return filter.hidesUnlisted()
+        ? of(Arrays.stream(amounts()).map(filter::disclose).toArray(), new double[slots()])
+        : this;
+  }
+
   private int slots() {
     return cells.length / 2;
   }

@@ -1,0 +1,18 @@
+# A breakdown's total was exact and a third too low (GATEWAY-2)
+
+**How it showed.** A third of the events had a user agent of over 256 bytes. A total by the breakdown's other
+fields gave exactly 10,600 for a true 15,900.
+
+**Cause.** `BreakdownTotals` allowed for a whole group's unlisted parts only up to the width of a sibling's
+bound, and not at all where the total had a row. Both hold for a total of one part. Neither holds for one of
+several, which also has the events that have no name.
+
+**Fix.** A total that does not fix every field of the breakdown allows, for each whole group, for what the
+group's rows leave of it. That is capped by a sibling's width plus the window's `unlisted.each`, which covers
+the events without a name.
+
+**Cost.** Such totals are wider over sampled windows, since this allowance adds linearly. Totals that keep all of
+the breakdown's own fields apart, and exact windows with no long values, are as they were.
+
+**Test.** `ApiTest.aTotalOfSeveralPartsAllowsForTheEventsThatHaveNoName`. The case is
+`gateway/breakdown-total-exact-and-short`.
