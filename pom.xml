@@ -27,6 +27,10 @@
     <kafka.version>4.4.0</kafka.version>
     <flink.version>2.2.1</flink.version>
     <flink-kafka.version>5.0.0-2.2</flink-kafka.version>
+    <!-- A hang must fail. A test is interrupted, and if that does not end it, its JVM is killed. -->
+    <test.limit>junit.jupiter.execution.timeout.default = 15 m</test.limit>
+    <surefire.timeout>1800</surefire.timeout>
+    <failsafe.timeout>9000</failsafe.timeout>
   </properties>
 
   <!-- Every version is pinned here and nowhere else. -->
@@ -347,10 +351,20 @@
         <plugin>
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <properties>
+              <configurationParameters>${test.limit}</configurationParameters>
+            </properties>
+          </configuration>
         </plugin>
         <plugin>
           <artifactId>maven-failsafe-plugin</artifactId>
           <version>3.6.1</version>
+          <configuration>
+            <properties>
+              <configurationParameters>${test.limit}</configurationParameters>
+            </properties>
+          </configuration>
           <executions>
             <execution>
               <goals>

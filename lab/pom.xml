@@ -50,6 +50,27 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
+        <!-- Tests that hold nodes to the real deadline run last, with no other test beside them. -->
+        <executions>
+          <execution>
+            <id>default</id>
+            <configuration>
+              <excludedGroups>real-deadline</excludedGroups>
+            </configuration>
+          </execution>
+          <execution>
+            <id>real-deadline</id>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+            <configuration>
+              <groups>real-deadline</groups>
+              <forkCount>1</forkCount>
+              <summaryFile>${project.build.directory}/failsafe-reports/real-deadline.xml</summaryFile>
+            </configuration>
+          </execution>
+        </executions>
       </plugin>
     </plugins>
   </build>

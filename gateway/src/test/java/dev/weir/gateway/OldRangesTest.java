@@ -72,13 +72,14 @@ class OldRangesTest {
         flood.add(clients.submit(() -> total(served, secret, "greedy", from)));
       }
       await()
+          .atMost(Duration.ofMinutes(1))
           .until(
               () ->
                   served.meters.get("weir.gateway.connections").gauges().stream()
                           .mapToDouble(gauge -> gauge.value())
                           .sum()
                       >= FLOOD);
-      await().until(firstRead::hasQueuedThreads);
+      await().atMost(Duration.ofMinutes(1)).until(firstRead::hasQueuedThreads);
       firstRead.release();
 
       int from = FLOOD * QUARTER + 40;

@@ -122,10 +122,12 @@ class SecurityTest {
 
   @Test
   void aStreamIsScopedAndEndsWhenItsTokenDoes() throws Exception {
-    String[] brief = bearer(new AccessRights(true, MINE, false, System.currentTimeMillis() + 4000));
-    assertThat(served.get(PACING + "stream?campaign_id=theirs", brief).status()).isEqualTo(403);
+    String[] lasting = bearer(new AccessRights(true, MINE, false, tomorrowMs));
+    assertThat(served.get(PACING + "stream?campaign_id=theirs", lasting).status()).isEqualTo(403);
     assertThat(served.get(PACING + "stream").status()).isEqualTo(401);
 
+    // Only one request, on code that is warm by now, has to be made before the token ends.
+    String[] brief = bearer(new AccessRights(true, MINE, false, System.currentTimeMillis() + 4000));
     try (var stream = served.subscribe("", brief)) {
       assertThat(stream.next().data().findValuesAsText("campaign_id")).containsExactly("mine");
       assertThat(stream.next().data().get("error").asText()).isEqualTo("unauthorized");

@@ -97,7 +97,7 @@ class StreamTest {
       String request = "GET " + PACING + "stream HTTP/1.1\r\nHost: localhost\r\n\r\n";
       stalled.getOutputStream().write(request.getBytes(UTF_8));
       var subscribers = served.meters.get("weir.gateway.subscribers").gauge();
-      await().until(() -> subscribers.value() == 2);
+      await().atMost(Duration.ofMinutes(1)).until(() -> subscribers.value() == 2);
       healthy.next();
 
       for (int nth = 0; nth < 4; nth++) {

@@ -143,9 +143,15 @@ public final class KafkaSettings {
             .formatted(bootstrap));
   }
 
+  /**
+   * A producer with one request in flight, unless told otherwise. A broker takes any sequence
+   * number from a producer that it does not know. So if a new topic refuses the first batch and
+   * takes the second, the first is out of order until it expires.
+   */
   public KafkaProducer<byte[], byte[]> producer(Map<String, ?> required) {
-    return new KafkaProducer<>(
-        with(required), new ByteArraySerializer(), new ByteArraySerializer());
+    Map<String, Object> settings = with(required);
+    settings.putIfAbsent("max.in.flight.requests.per.connection", 1);
+    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
   /** A consumer of committed records that commits no offsets and creates no topics. */

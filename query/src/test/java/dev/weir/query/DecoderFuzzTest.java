@@ -120,7 +120,7 @@ class DecoderFuzzTest {
 
   @Property
   void vectorsFindWhatProbesFindEvenInInvalidEvents(@ForAll("jobs") Job job, @ForAll long seed) {
-    assumeTrue(VectorApiSwitch.areAvailable());
+    assumeTrue(VectorApiSwitch.areAvailable(), "This CPU has no wide vectors");
     Random random = new Random(seed);
     Mischief mischief = new Mischief(job, random);
     String name = job.fields().get(random.nextInt(job.fields().size())).name();

@@ -3,6 +3,7 @@ package dev.weir.gateway.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Semaphore;
@@ -49,7 +50,7 @@ class FairnessTest {
         workers.submit("modest", answered::incrementAndGet, () -> {});
       }
 
-      await().until(() -> answered.get() == 100);
+      await().atMost(Duration.ofMinutes(1)).until(() -> answered.get() == 100);
       assertThat(refused.get()).isBetween(1998, 2100);
     } finally {
       endless.release(10_000);

@@ -23,14 +23,18 @@ class FirstWindowIT {
       ChildProcess node = site.startNode();
       await().atMost(Site.PATIENCE).until(() -> node.output().contains("Waiting for the input"));
       long waitingMs = System.currentTimeMillis();
-      await().until(() -> System.currentTimeMillis() > waitingMs + Site.WINDOW_MS);
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> System.currentTimeMillis() > waitingMs + Site.WINDOW_MS);
 
       node.signal("STOP"); // So that the first events are in the log before the job begins.
       site.createInput(2, "LogAppendTime");
       Impressions sent = new Impressions(site.input());
       sent.send(producer, 200, 2);
       long sentMs = System.currentTimeMillis();
-      await().until(() -> System.currentTimeMillis() > sentMs + Site.WINDOW_MS);
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> System.currentTimeMillis() > sentMs + Site.WINDOW_MS);
       node.signal("CONT");
       List<WindowSummary> windows = site.awaitWindowsPast(sentMs);
 

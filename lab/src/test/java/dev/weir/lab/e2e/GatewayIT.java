@@ -161,7 +161,10 @@ class GatewayIT {
 
       admin.deleteTopics(List.of("again.results")).all().get();
       var anew = List.of(new NewTopic("again.results", 1, (short) 1));
-      await().ignoreExceptions().untilAsserted(() -> admin.createTopics(anew).all().get());
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .untilAsserted(() -> admin.createTopics(anew).all().get());
       try (var merger = transactional(kafka, "again")) {
         merger.beginTransaction();
         send(merger, "again.results", row(4), window(WINDOW_MS, 0));

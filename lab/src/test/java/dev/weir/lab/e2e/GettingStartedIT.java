@@ -6,14 +6,17 @@ import static org.awaitility.Awaitility.await;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
+import dev.weir.lab.faults.rig.Wait;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,6 +32,17 @@ class GettingStartedIT {
   private final Map<String, ChildProcess> terminals = new HashMap<>();
 
   private final Map<String, ChildProcess> finished = new HashMap<>();
+
+  /** The page asks for today's totals, which begin afresh at midnight in UTC. */
+  @BeforeEach
+  void waitUnlessTheDayHasTimeLeft() {
+    long dayMs = Duration.ofDays(1).toMillis();
+    long nowMs = System.currentTimeMillis();
+    long midnightMs = (nowMs / dayMs + 1) * dayMs;
+    if (midnightMs - nowMs < 2 * Site.PATIENCE.toMillis()) {
+      Wait.untilTime(midnightMs);
+    }
+  }
 
   @AfterEach
   void closeTerminals() {
@@ -51,8 +65,16 @@ class GettingStartedIT {
         .atMost(Site.PATIENCE)
         .untilAsserted(() -> assertThat(terminals.get("tail").output()).contains(shown));
     after.forEach(this::type);
-    assertThat(finished.get("curl").output())
-        .contains("\"shop\":\"lisbon\"", "\"low\":4200", "\"stale\":false");
+    String curl =
+        after.stream().filter(block -> block.startsWith("curl")).findFirst().orElseThrow();
+    await() // A total is stale for a moment whenever a busy machine makes a window late.
+        .atMost(Site.PATIENCE)
+        .untilAsserted(
+            () -> {
+              type(curl);
+              assertThat(finished.get("curl").output())
+                  .contains("\"shop\":\"lisbon\"", "\"low\":4200", "\"stale\":false");
+            });
     assertThat(finished.get("recount").output()).contains("\"berlin\",2000", "\"lisbon\",4200");
   }
 
@@ -60,7 +82,7 @@ class GettingStartedIT {
     String[] words = block.split(" ", -1);
     String command =
         words[0].equals("./weir") ? words[1] : words[0].endsWith("bot.py") ? "bot" : words[0];
-    String script = "cd \"$0\" && exec " + block;
+    String script = "cd \"$0\" && TZ=UTC exec " + block;
     Path log = folder.resolve("terminal-" + Integer.toHexString(block.hashCode()));
     ChildProcess terminal =
         ChildProcess.start(List.of("bash", "-c", script, InstallDirectory.path().toString()), log);

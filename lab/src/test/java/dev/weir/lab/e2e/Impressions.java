@@ -1,7 +1,6 @@
 package dev.weir.lab.e2e;
 
 import dev.weir.cli.watch.RawResultRecord;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -21,11 +20,8 @@ final class Impressions {
     this.topic = topic;
   }
 
-  /** A producer with Kafka's defaults, apart from these settings. */
   static KafkaProducer<String, String> producer(Map<String, Object> settings) {
-    Map<String, Object> all = new HashMap<>(settings);
-    all.put("bootstrap.servers", SharedKafka.get().bootstrap());
-    return new KafkaProducer<>(all, new StringSerializer(), new StringSerializer());
+    return new CheckedProducer<>(settings, new StringSerializer());
   }
 
   /** Sends events to the first few partitions, and waits until the log has them. */

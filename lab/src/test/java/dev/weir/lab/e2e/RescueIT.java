@@ -11,10 +11,12 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Holds nodes to the real deadline of 2 s, on a load so light that a small machine keeps up. */
+@Tag("real-deadline")
 class RescueIT {
 
   private static final long DEADLINE_MS = 2000;

@@ -86,6 +86,7 @@ class SavedSumsIT {
 
   private void assertHasAllOrNoneOfARecount(Gateway gateway, JsonNode before) {
     await()
+        .atMost(Site.PATIENCE)
         .during(Duration.ofSeconds(2))
         .until(
             () -> withoutAge(GatewayIT.ask(gateway.port(), "totals?from=0")),

@@ -46,11 +46,9 @@ class SchemaRegistryIT {
 
   @Test
   void aNewSchemaDuringAnOutageIsMissingInputUntilItIsRecountedAndStopsNoReader() throws Exception {
-    Map<String, Object> settings = Map.of("bootstrap.servers", SharedKafka.get().bootstrap());
     try (LocalRegistry registry = new LocalRegistry();
         Site site = new Site(folder, "2s", JOB.formatted(registry.address()));
-        var producer =
-            new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+        var producer = new CheckedProducer<>(Map.of(), new ByteArraySerializer())) {
       registry.register(1, "AVRO", FIRST);
       registry.register(2, "AVRO", SECOND);
       site.createInput(2, "LogAppendTime");

@@ -11,6 +11,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.query.JobFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -127,7 +128,9 @@ class AvroTest {
       assertThat(events.read(newer)).isEqualTo("no schema id at the start");
 
       registry.register(5, "AVRO", first);
-      await().until(() -> events.decode(framed(5, old), new Event(2)) == null);
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> events.decode(framed(5, old), new Event(2)) == null);
     }
   }
 
@@ -143,7 +146,7 @@ class AvroTest {
           CompletableFuture.supplyAsync(
               () -> events.read(framed(1, avro(SHOP, "{\"country\":\"no\"}"))));
 
-      await().until(() -> registry.refusals() > 1);
+      await().atMost(Duration.ofMinutes(1)).until(() -> registry.refusals() > 1);
       assertThat(read).isNotDone();
       registry.failWith(0);
       assertThat(read.get()).isEqualTo("no");

@@ -2,9 +2,6 @@ package dev.weir.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.lab.Lab;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import org.junit.jupiter.api.Test;
 
 /** Each study at a size that suits CI. Time is virtual, so no result depends on the machine. */
@@ -38,16 +35,6 @@ class SimulationIT {
   @Test
   void losingANodeAtPeakMakesNoWindowLate() {
     passes("failover --faults 6");
-  }
-
-  @Test
-  void aNodeThatFailsNearACloseInABurstCostsNoAnswer() {
-    passes("rescue --faults 8");
-  }
-
-  @Test
-  void aDisturbedNodeOrASlowBrokerCostsOnlyItsShareAndMoreCpuIsNeverWorse() {
-    passes("stragglers --disturbances 12");
   }
 
   @Test
@@ -113,14 +100,8 @@ class SimulationIT {
   }
 
   private static String passes(String arguments) {
-    StringWriter output = new StringWriter();
-    PrintWriter writer = new PrintWriter(output, true);
-    int exit =
-        Lab.commandLine()
-            .setOut(writer)
-            .setErr(writer)
-            .execute(("simulate " + arguments).split(" ", -1));
-    assertThat(exit).as("./weir simulate %s%n%s", arguments, output).isZero();
-    return output.toString();
+    StudyRun run = StudyRun.of(arguments);
+    assertThat(run.exit()).as("%s", run).isZero();
+    return run.output();
   }
 }

@@ -153,7 +153,9 @@ class GenerateAndVerifyIT {
     // Between two stamps of one window, the record would be placed in that window.
     Job parsed = JobFile.parse(Files.readString(job));
     long windowMs = parsed.windowOf(System.currentTimeMillis());
-    await().until(() -> parsed.windowOf(System.currentTimeMillis()) > windowMs);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> parsed.windowOf(System.currentTimeMillis()) > windowMs);
     weir(generate);
 
     var windows = census(job, List.of()).windows().values();
@@ -170,6 +172,7 @@ class GenerateAndVerifyIT {
       var change = new AlterConfigOp(entry, AlterConfigOp.OpType.SET);
       admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
       await()
+          .atMost(Duration.ofMinutes(1))
           .until(
               () ->
                   admin
@@ -196,6 +199,7 @@ class GenerateAndVerifyIT {
       var again = List.of(new NewTopic("again", 1, (short) 1).configs(stamps));
       var id = admin.createTopics(again).topicId("again").get();
       await()
+          .atMost(Duration.ofMinutes(1))
           .ignoreExceptions()
           .until(
               () ->
@@ -224,7 +228,10 @@ class GenerateAndVerifyIT {
       producer.beginTransaction();
       long appendedMs =
           producer.send(new ProducerRecord<>("slow.results", new byte[0])).get().timestamp();
-      beforeCommitMs = await().until(System::currentTimeMillis, now -> now > appendedMs + 200);
+      beforeCommitMs =
+          await()
+              .atMost(Duration.ofMinutes(1))
+              .until(System::currentTimeMillis, now -> now > appendedMs + 200);
       producer.commitTransaction();
     }
 

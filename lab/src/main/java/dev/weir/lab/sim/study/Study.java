@@ -34,7 +34,7 @@ abstract class Study implements Callable<Integer> {
   @Override
   public final Integer call() {
     run();
-    failures.forEach(failure -> print("FAILED: " + failure));
+    failures.forEach(this::print);
     print(failures.isEmpty() ? "Passed." : "The study's seed was " + seed + ".");
     return failures.isEmpty() ? 0 : 1;
   }
@@ -45,7 +45,14 @@ abstract class Study implements Callable<Integer> {
 
   final synchronized void demand(boolean met, String failure) {
     if (!met) {
-      failures.add(failure);
+      failures.add("FAILED: " + failure);
+    }
+  }
+
+  /** A goal for the width of bounds. Missing it fails the study too, but breaks no promise. */
+  final synchronized void aimFor(boolean met, String miss) {
+    if (!met) {
+      failures.add("TOO WIDE: " + miss);
     }
   }
 

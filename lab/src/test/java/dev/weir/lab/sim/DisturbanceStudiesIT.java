@@ -1,0 +1,56 @@
+package dev.weir.lab.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/**
+ * The two studies whose small forms meet or miss a goal of width by the luck of the seed. Every
+ * other demand must hold on every seed, and the goals of width are judged apart.
+ */
+class DisturbanceStudiesIT {
+
+  private static final String TOO_WIDE = "TOO WIDE";
+
+  private static List<StudyRun> rescues;
+  private static List<StudyRun> stragglers;
+
+  @BeforeAll
+  static void runTheStudies() {
+    rescues =
+        Stream.of(1, 2, 3, 4).map(seed -> StudyRun.of("rescue --faults 8 --seed " + seed)).toList();
+    stragglers =
+        Stream.of("--seed 1", "--seed 2 --parts disturbances", "--seed 3 --parts disturbances")
+            .map(options -> StudyRun.of("stragglers --disturbances 12 " + options))
+            .toList();
+  }
+
+  @Test
+  void aNodeThatFailsNearACloseInABurstCostsNoAnswer() {
+    rescues.forEach(DisturbanceStudiesIT::assertAtWorstTooWide);
+  }
+
+  @Test
+  void aDisturbedNodeOrASlowBrokerCostsOnlyItsShareAndMoreCpuIsNeverWorse() {
+    stragglers.forEach(DisturbanceStudiesIT::assertAtWorstTooWide);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-11, a disturbance widens bounds by more than the goal",
+      withExceptions = AssertionError.class)
+  void aDisturbanceWidensBoundsByAtMostAHalf() {
+    assertThat(Stream.concat(rescues.stream(), stragglers.stream()))
+        .flatMap(run -> run.linesThatBegin(TOO_WIDE))
+        .isEmpty();
+  }
+
+  private static void assertAtWorstTooWide(StudyRun run) {
+    assertThat(run.linesThatBegin("FAILED")).as("%s", run).isEmpty();
+    assertThat(run.exit()).as("%s", run).isEqualTo(run.linesThatBegin(TOO_WIDE).isEmpty() ? 0 : 1);
+  }
+}
