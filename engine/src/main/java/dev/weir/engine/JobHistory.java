@@ -170,6 +170,11 @@ public final class JobHistory {
     return jobs.computeIfAbsent(version.jobFile(), text -> version.job());
   }
 
+  /** The start of the window that ends at a time, which may be another version's. */
+  public long windowBefore(long timeMs) {
+    return jobAt(timeMs - 1).windowOf(timeMs - 1);
+  }
+
   public Job jobAt(long timeMs) {
     return job(at(timeMs));
   }

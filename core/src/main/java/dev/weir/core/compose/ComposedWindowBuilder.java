@@ -121,18 +121,18 @@ final class ComposedWindowBuilder {
   private Result result(
       long endMs, Result.Answer answer, PaneInputCounts drawnOn, PaneInputCounts during) {
     return new Result(
-        composition.windows().startOf(endMs),
-        0,
-        during.events,
-        during.decoded,
-        during.unopened,
-        Double.isFinite(drawnOn.missing)
-            ? OptionalLong.of((long) drawnOn.missing)
-            : OptionalLong.empty(),
-        drawnOn.unread,
-        during.invalid,
-        List.of(answer),
-        drawnOn.cutByTimestamps);
+            composition.windows().startOf(endMs),
+            0,
+            during.events,
+            during.decoded,
+            during.unopened,
+            Double.isFinite(drawnOn.missing)
+                ? OptionalLong.of((long) drawnOn.missing)
+                : OptionalLong.empty(),
+            drawnOn.unread,
+            during.invalid,
+            List.of(answer))
+        .withCutByTimestamps(drawnOn.cutByTimestamps);
   }
 
   /** Bounds that hold for any one of the groups that have no row. */

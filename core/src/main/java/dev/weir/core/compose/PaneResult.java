@@ -117,16 +117,16 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
   private static PaneResult read(CompiledJob compiled, WireReader in) {
     Result result =
         new Result(
-            in.number(),
-            in.integer(),
-            in.number(),
-            in.number(),
-            in.number(),
-            knownUnlessNegative(in.number()),
-            in.number(),
-            in.number(),
-            in.list(from -> readAnswer(compiled, from)),
-            in.flag());
+                in.number(),
+                in.integer(),
+                in.number(),
+                in.number(),
+                in.number(),
+                knownUnlessNegative(in.number()),
+                in.number(),
+                in.number(),
+                in.list(from -> readAnswer(compiled, from)))
+            .withCutByTimestamps(in.flag());
     return in.last(
         new PaneResult(
             result, in.flag(), Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf)));

@@ -224,8 +224,14 @@ public final class MergerReplica {
             .or(() -> merger.due(nowMs, detector.readToMs()));
     rewrite = Optional.empty();
     log.holdPartials(due.isPresent() && merger.isFull());
+    long nextMs = due.orElse(merger.ledger().settledBeforeMs());
+    boolean knowsNeighbours = merger.meetNeighbours(nextMs, nowMs, log::decidedAt);
     if (due.isEmpty()) {
       idle(nowMs);
+      return;
+    }
+    if (!knowsNeighbours && schedule.isLate(nextMs, nowMs)) {
+      log.poll(WATCH_MS, records);
       return;
     }
     Merger.Draft draft = merger.draft(due.get());

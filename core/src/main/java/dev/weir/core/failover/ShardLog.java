@@ -7,6 +7,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.sample.Partial;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -67,6 +68,15 @@ public interface ShardLog {
    * have said so far, by partition. It does not wait, and does not count as the one request.
    */
   Map<Integer, LeaderWindowOffsets> edges(LeaderWindowOffsets.Request request);
+
+  /**
+   * Starts to look for this shard's decision about the window that holds a time, under any version
+   * of the job, or goes on doing so. It gives what that knew of each partition, or an empty list if
+   * it found none. It does not wait, and gives nothing for the few seconds that a first look takes.
+   */
+  default Optional<List<MergeDecision.Used>> decidedAt(long timeMs) {
+    return Optional.of(List.of());
+  }
 
   /** Delivers what is new, and may wait up to the timeout for something to come. */
   void poll(long timeoutMs, Listener listener);

@@ -55,8 +55,29 @@ public record MergeDecision(
    * @param lossy whether an unknown number of its events were lost
    * @param isSafe whether its leader said that the offsets which no partial covers are in the log,
    *     and behind no open transaction
+   * @param stragglers how many offsets lie between the previous result's end and its start. If any
+   *     do it is marked lossy, so that the result is flagged, though the log has lost nothing.
    */
-  public record Used(int partition, boolean lossy, PartitionWindowOffsets extent, boolean isSafe) {
+  public record Used(
+      int partition,
+      boolean lossy,
+      PartitionWindowOffsets extent,
+      boolean isSafe,
+      long stragglers) {
+
+    /** One that follows no stragglers. */
+    public Used(int partition, boolean lossy, PartitionWindowOffsets extent, boolean isSafe) {
+      this(partition, lossy, extent, isSafe, 0);
+    }
+
+    /** Whether input is gone from the log. */
+    public boolean isLost() {
+      return lossy && stragglers == 0;
+    }
+
+    Used afterStragglers(long offsets) {
+      return offsets == 0 ? this : new Used(partition, true, extent, false, offsets);
+    }
 
     Used asLossy() {
       return new Used(partition, true, extent, false);
@@ -64,7 +85,7 @@ public record MergeDecision(
 
     /** The offsets of a partition that lost input may be those of another log. */
     PartitionWindowOffsets trustedExtent() {
-      return lossy ? PartitionWindowOffsets.UNKNOWN : extent;
+      return isLost() ? PartitionWindowOffsets.UNKNOWN : extent;
     }
   }
 
@@ -130,8 +151,13 @@ public record MergeDecision(
     priorEvidence.write(out);
     past.write(out);
     late.forEach(out::flag);
-    if (cutByTimestamps) {
-      out.flag(true); // Absent otherwise, so other jobs' records are as they always were.
+    // The rest is absent unless it is needed, so that most records are as they always were.
+    boolean followsStragglers = Stragglers.before(used).before() > 0;
+    if (cutByTimestamps || followsStragglers) {
+      out.flag(cutByTimestamps);
+    }
+    if (followsStragglers) {
+      used.forEach(each -> out.number(each.stragglers()));
     }
     return out.seal();
   }
@@ -175,6 +201,9 @@ public record MergeDecision(
     List<Boolean> late = new ArrayList<>();
     priorEvidence.plannedTooSmall().forEach(query -> late.add(in.flag()));
     boolean cut = in.remaining() > Integer.BYTES && in.flag();
+    if (in.remaining() > Integer.BYTES) {
+      used.replaceAll(each -> each.afterStragglers(in.number()));
+    }
     return new MergeDecision(
         windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late, cut);
   }

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -298,7 +299,8 @@ public final class Merger {
   public Draft draft(long windowMs) {
     PendingWindow window = pending(windowMs);
     if (window.draft == null) {
-      List<MergeDecision.Used> used = new ArrayList<>(window.used(partitions, before(windowMs)));
+      boolean isBeforeFinal = ledger.has(windowMs - schedule.windowLengthMs());
+      List<MergeDecision.Used> used = window.used(partitions, before(windowMs), isBeforeFinal);
       if (windowMs <= replacedMs) {
         used.replaceAll(MergeDecision.Used::asLossy);
       }
@@ -340,7 +342,8 @@ public final class Merger {
     List<Long> ids = sums.partials().stream().map(partial -> partial.header().id()).toList();
     int shard = settings.shard();
     return new Draft(
-        ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence),
+        ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence)
+            .withStragglers(Stragglers.before(used)),
         new MergeDecision(
             windowMs,
             shard,
@@ -359,9 +362,41 @@ public final class Merger {
   /** Each partition's extent in the window before. */
   private IntFunction<PartitionWindowOffsets> before(long windowMs) {
     PendingWindow unpublished = pending.get(windowMs - schedule.windowLengthMs());
-    return unpublished == null
-        ? partition -> ledger.boundaries().before(windowMs, partition)
-        : partition -> unpublished.used(partition, PartitionWindowOffsets.UNKNOWN).trustedExtent();
+    if (unpublished != null) {
+      return p -> unpublished.used(p, PartitionWindowOffsets.UNKNOWN).trustedExtent();
+    }
+    List<PartitionWindowOffsets> extents =
+        ledger.boundaries().byTime().getOrDefault(windowMs, pending(windowMs).predecessor);
+    return partition -> PublishedEndOffsets.extentIn(extents, partition);
+  }
+
+  /**
+   * Looks up those published neighbours of a window of which it knows nothing: they are of another
+   * version of the job, or the ledger was rebuilt, or they came before this merger started.
+   *
+   * @param decided as {@code ShardLog.decidedAt}
+   * @return false if an answer is still to come
+   */
+  public boolean meetNeighbours(
+      long windowMs, long nowMs, LongFunction<Optional<List<MergeDecision.Used>>> decided) {
+    if (ledger.has(windowMs) || windowMs > nowMs) {
+      return true;
+    }
+    PendingWindow window = pending(windowMs);
+    Optional<List<MergeDecision.Used>> before = Optional.of(List.of());
+    Optional<List<MergeDecision.Used>> after = Optional.of(List.of());
+    if (window.predecessor.isEmpty()
+        && ledger.has(windowMs - schedule.windowLengthMs())
+        && !ledger.boundaries().byTime().containsKey(windowMs)) {
+      before = decided.apply(windowMs - 1);
+      before.ifPresent(window::follows);
+    }
+    long endMs = schedule.endMs(windowMs);
+    if (window.successor.isEmpty() && ledger.has(endMs) && schedule.isLate(windowMs, nowMs)) {
+      after = decided.apply(endMs);
+      after.ifPresent(window::precedes);
+    }
+    return before.isPresent() && after.isPresent();
   }
 
   /** A draft's decision, with the late marks for a commit requested now. */
@@ -419,6 +454,10 @@ public final class Merger {
         PendingWindow window = pending.remove(windowMs);
         running.forget(windowMs);
         bytesHeld -= window.bytes;
+        long previousMs = windowMs - schedule.windowLengthMs();
+        if (window.draft != null && !committed.has(previousMs)) {
+          pending(previousMs).precedes(window.draft.decision().used());
+        }
         if (window.draft != null && windowMs > learnedWindowMs && window.isWorthLearning()) {
           learnedWindowMs = windowMs;
           plan = planner.learn(window.draft.sums());

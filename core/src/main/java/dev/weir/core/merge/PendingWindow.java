@@ -48,6 +48,10 @@ final class PendingWindow {
 
   Merger.Draft draft;
 
+  // The extents of its published neighbours, where the ledger does not have them. Empty if unknown.
+  List<PartitionWindowOffsets> predecessor = List.of();
+  List<PartitionWindowOffsets> successor = List.of();
+
   /**
    * Returns whether it keeps the partial. A finished window keeps only partials that report a loss.
    */
@@ -83,6 +87,21 @@ final class PendingWindow {
             draft = null;
           }
         });
+  }
+
+  /** Takes what its predecessor's result knew of each partition, which may be nothing. */
+  void follows(List<MergeDecision.Used> published) {
+    predecessor = meet(published);
+  }
+
+  /** The same for its successor. */
+  void precedes(List<MergeDecision.Used> published) {
+    successor = meet(published);
+  }
+
+  private List<PartitionWindowOffsets> meet(List<MergeDecision.Used> published) {
+    draft = published.isEmpty() ? draft : null;
+    return published.stream().map(MergeDecision.Used::trustedExtent).toList();
   }
 
   List<Partial> partials() {
@@ -144,16 +163,17 @@ final class PendingWindow {
     return new LeaderWindowOffsets.Request(windowMs, wanted, lackingStart);
   }
 
-  /**
-   * What is known of every partition. One is marked lossy if it does not begin where the previous
-   * window ended.
-   */
-  List<MergeDecision.Used> used(int partitions, IntFunction<PartitionWindowOffsets> before) {
+  /** What is known of every partition, checked against the windows on either side. */
+  List<MergeDecision.Used> used(
+      int partitions, IntFunction<PartitionWindowOffsets> before, boolean isBeforeFinal) {
+    var neighbours =
+        new WindowNeighbours(
+            before,
+            isBeforeFinal,
+            p -> p < successor.size() ? successor.get(p) : PartitionWindowOffsets.UNKNOWN);
     List<MergeDecision.Used> all = new ArrayList<>();
     for (int partition = 0; partition < partitions; partition++) {
-      PartitionWindowOffsets last = before.apply(partition);
-      MergeDecision.Used used = used(partition, last);
-      all.add(last.adjoins(used.extent()) ? used : used.asLossy());
+      all.add(neighbours.check(used(partition, before.apply(partition))));
     }
     return all;
   }

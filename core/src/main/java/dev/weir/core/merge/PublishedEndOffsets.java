@@ -22,10 +22,9 @@ public record PublishedEndOffsets(NavigableMap<Long, List<PartitionWindowOffsets
   /** There is more than one run only while a backlog is worked off, and seldom more than two. */
   private static final int MOST_RUNS = 8;
 
-  /** The extent of the window that ends at a time. A partition that was added since was empty. */
-  PartitionWindowOffsets before(long timeMs, int partition) {
-    List<PartitionWindowOffsets> extents = byTime.get(timeMs);
-    if (extents == null) {
+  /** One of an earlier window's extents, if any are known. A partition added since was empty. */
+  static PartitionWindowOffsets extentIn(List<PartitionWindowOffsets> extents, int partition) {
+    if (extents.isEmpty()) {
       return PartitionWindowOffsets.UNKNOWN;
     }
     return partition < extents.size()

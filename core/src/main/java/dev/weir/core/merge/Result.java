@@ -26,7 +26,8 @@ public record Result(
     long eventsUnread,
     long eventsInvalid,
     List<Answer> answers,
-    boolean cutByTimestamps) {
+    boolean cutByTimestamps,
+    Stragglers stragglers) {
 
   /** One whose window was not cut by timestamps. */
   public Result(
@@ -49,24 +50,23 @@ public record Result(
         eventsUnread,
         eventsInvalid,
         answers,
-        false);
+        false,
+        Stragglers.NONE);
   }
 
   public Result withCutByTimestamps(boolean isSo) {
-    return new Result(
-        windowMs,
-        shard,
-        events,
-        eventsDecoded,
-        eventsUnopened,
-        eventsMissing,
-        eventsUnread,
-        eventsInvalid,
-        answers,
-        isSo);
+    return with(answers, isSo, stragglers);
+  }
+
+  public Result withStragglers(Stragglers found) {
+    return with(answers, cutByTimestamps, found);
   }
 
   public Result withAnswers(List<Answer> others) {
+    return with(others, cutByTimestamps, stragglers);
+  }
+
+  private Result with(List<Answer> others, boolean isCutByTimestamps, Stragglers found) {
     return new Result(
         windowMs,
         shard,
@@ -77,7 +77,8 @@ public record Result(
         eventsUnread,
         eventsInvalid,
         others,
-        cutByTimestamps);
+        isCutByTimestamps,
+        found);
   }
 
   /** Why something is degraded. */

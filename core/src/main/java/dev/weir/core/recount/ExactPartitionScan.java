@@ -1,7 +1,6 @@
 package dev.weir.core.recount;
 
 import dev.weir.core.control.LatestSamplePlans;
-import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
@@ -29,7 +28,6 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   private boolean started;
   private long spanFrom;
   private boolean spanOpens = true;
-  private boolean followsStragglers;
 
   /**
    * Begins a scan, which the host feeds through its {@link #read}.
@@ -59,12 +57,9 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     return read;
   }
 
-  /**
-   * Why the window cannot be recounted, once the read is done. Stragglers just before it are in no
-   * result and no recount, so it must stay open, or totals would be exact without them.
-   */
+  /** Why the window cannot be recounted, once the read is done. */
   public Optional<UnrecountableReason> obstacle() {
-    return followsStragglers ? Optional.of(UnrecountableReason.INPUT_LOST) : read.obstacle();
+    return read.obstacle();
   }
 
   @Override
@@ -81,8 +76,6 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
 
   @Override
   public void finish(long from, long to) {
-    long knownStart = range.known().apply(range.fromMs()).from();
-    followsStragglers = knownStart != PartitionWindowOffsets.UNKNOWN_START && from > knownStart;
     position = to;
     if (!started) {
       beginSpan();

@@ -2,6 +2,7 @@ package dev.weir.core.recount;
 
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
+import dev.weir.core.merge.Stragglers;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class PublishedOffsetRanges {
   /** The topic that has the input's name now, and whether the job began on it. */
   public record Input(String id, boolean isOriginal, int partitions) {}
 
+  private final long previousMs;
   private final long fromMs;
   private final long toMs;
   private final long windowMs;
@@ -26,6 +28,13 @@ public final class PublishedOffsetRanges {
 
   /** For the windows that start in [fromMs, toMs), each of which is {@code windowMs} long. */
   public PublishedOffsetRanges(long fromMs, long toMs, long windowMs, Input input) {
+    this(fromMs - windowMs, fromMs, toMs, windowMs, input);
+  }
+
+  /** The same after a window of another length, which starts at {@code previousMs}. */
+  public PublishedOffsetRanges(
+      long previousMs, long fromMs, long toMs, long windowMs, Input input) {
+    this.previousMs = previousMs;
     this.fromMs = fromMs;
     this.toMs = toMs;
     this.windowMs = windowMs;
@@ -35,7 +44,7 @@ public final class PublishedOffsetRanges {
   /** Takes one shard's decision, and says whether it is about a window that matters. */
   public boolean add(MergeDecision decision) {
     long startMs = decision.windowMs();
-    if (startMs < fromMs - windowMs || startMs >= toMs) {
+    if (startMs < previousMs || startMs >= toMs) {
       return false;
     }
     // Without an id, a decision's offsets may be those of a topic that has since been replaced.
@@ -69,9 +78,25 @@ public final class PublishedOffsetRanges {
         before.closed() ? before.to() : own.from(), Math.max(before.to(), own.to()), own.closed());
   }
 
+  /** Compares the offsets that a recount found for a window with those of the results. */
+  public Stragglers stragglers(long startMs, List<MergeDecision.Used> recounted) {
+    long before = 0;
+    long included = 0;
+    for (MergeDecision.Used used : recounted) {
+      before += offsetsBetween(before(startMs, used.partition()), used.extent().from());
+      included += offsetsBetween(of(startMs, used.partition()), used.extent().to());
+    }
+    return new Stragglers(before, included);
+  }
+
+  /** A result that was not closed was flagged, and so has no stragglers. */
+  private static long offsetsBetween(PartitionWindowOffsets result, long offset) {
+    return result.closed() ? Math.max(0, offset - result.to()) : 0;
+  }
+
   /** The previous window's extent, as far as it can be relied on. */
   private PartitionWindowOffsets before(long startMs, int partition) {
-    Window previous = windows.get(startMs - windowMs);
+    Window previous = windows.get(startMs == fromMs ? previousMs : startMs - windowMs);
     if (previous == null || previous.isReplaced) {
       return PartitionWindowOffsets.UNKNOWN;
     }
@@ -84,8 +109,8 @@ public final class PublishedOffsetRanges {
   }
 
   /**
-   * The windows whose results show that input is gone for good, oldest first. A result is also
-   * marked lossy if it follows stragglers. Those are safe in the log, so that is no such loss.
+   * The windows whose results show that input is gone for good, oldest first. Older decisions do
+   * not say when they are marked lossy only for following stragglers, which are safe in the log.
    */
   public List<Long> lostWindows() {
     List<Long> lost = new ArrayList<>();
@@ -131,7 +156,7 @@ public final class PublishedOffsetRanges {
       PartitionWindowOffsets both = extent(partition).with(used.extent());
       froms[partition] = both.from();
       tos[partition] = both.to();
-      flags[partition] |= (byte) ((both.closed() ? CLOSED : 0) | (used.lossy() ? LOSSY : 0));
+      flags[partition] |= (byte) ((both.closed() ? CLOSED : 0) | (used.isLost() ? LOSSY : 0));
     }
 
     int partitions() {

@@ -106,6 +106,15 @@ public final class RecountBacklog {
     }
   }
 
+  /** Takes a window whose result has turned out to lack input, and which has had no recount. */
+  public void reopen(long windowMs) {
+    if (isWanted(Need.OPEN, jobAt.apply(windowMs).recounts())) {
+      incomplete.remove(windowMs);
+      waiting.values().forEach(windows -> windows.remove(windowMs));
+      waiting.get(Need.OPEN).add(windowMs);
+    }
+  }
+
   private static boolean isWanted(Need need, Job.Recounts setting) {
     return switch (setting) {
       case ALL -> need != Need.NONE;

@@ -342,6 +342,63 @@ class MergerTest {
   }
 
   @Test
+  void aResultSaysHowManyStragglersItFollowsAndItsDecisionKeepsThat() {
+    sendWhole(0);
+    publish(window(0));
+    send(1, 0, 12, 20, true, true);
+    send(1, 1, 13, 20, true, true);
+
+    assertThat(result(1).stragglers()).isEqualTo(new Stragglers(5, 0));
+    MergeDecision decision = merger.decide(merger.draft(window(1)), window(2));
+    assertThat(MergeDecision.parse(decision.toBytes())).contains(decision);
+    assertThat(decision.used()).noneMatch(MergeDecision.Used::isLost);
+  }
+
+  @Test
+  void theFirstWindowOfAVersionIsComparedWithTheLastOfTheVersionBefore() {
+    List<MergeDecision.Used> last = decidedElsewhere(0, 10);
+    merger = merger(false, PublicationLedger.startingAt(window(1)), window(-5));
+    send(1, 0, 10, 20, true, true);
+    send(1, 1, 13, 20, true, true);
+    assertThat(merger.meetNeighbours(window(1), window(2), timeMs -> Optional.empty())).isFalse();
+    assertThat(result(1).eventsMissing()).hasValue(0);
+
+    assertThat(merger.meetNeighbours(window(1), window(2), timeMs -> Optional.of(last))).isTrue();
+    assertThat(result(1).stragglers().before()).isEqualTo(3);
+    assertThat(answer(1).reasons()).contains(Result.Reason.MISSING_INPUT);
+  }
+
+  @Test
+  void aWindowThatEndsBeforeItsPublishedSuccessorBeganIsFlaggedButNotLost() {
+    send(1, 0, 10, 20, true, true);
+    send(1, 1, 13, 20, true, true);
+    publish(window(1));
+    sendWhole(0);
+
+    assertThat(result(0).eventsMissing()).isEmpty();
+    assertThat(merger.draft(window(0)).decision().used()).noneMatch(MergeDecision.Used::lossy);
+  }
+
+  @Test
+  void aSuccessorThatAnotherMergerPublishedIsComparedToo() {
+    List<MergeDecision.Used> next = decidedElsewhere(13, 20);
+    merger = merger(false, PublicationLedger.startingAt(window(0)).sealedAt(window(1)), window(-5));
+    sendWhole(0);
+    merger.meetNeighbours(
+        window(0), window(5), timeMs -> Optional.of(timeMs == window(1) ? next : List.of()));
+
+    assertThat(result(0).eventsMissing()).isEmpty();
+  }
+
+  private static List<MergeDecision.Used> decidedElsewhere(long from, long to) {
+    return IntStream.range(0, 2)
+        .mapToObj(
+            p ->
+                new MergeDecision.Used(p, false, new PartitionWindowOffsets(from, to, true), false))
+        .toList();
+  }
+
+  @Test
   void aWindowThatStartsBeforeOffsetsOfTheLastIsInALogThatWasCutBack() {
     send(0, 0, 0, 10, true, true);
     send(0, 1, 0, 15, true, false);

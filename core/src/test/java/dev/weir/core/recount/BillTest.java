@@ -9,6 +9,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.sample.EventBatch;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -60,6 +61,25 @@ class BillTest {
     assertThat(known.lostWindows()).isEmpty();
     assertThat(read.obstacle()).isEmpty();
     assertThat(totals.rows().get(List.of()).get(0).doubleValue()).isEqualTo(Toy.sum(0, 23));
+  }
+
+  @Test
+  void aRecountTellsTheStragglersBeforeItFromItsOwn() {
+    published(1, closed(0, 10), new PartitionWindowOffsets(0, 5, false));
+    published(2, closed(14, 20), closed(9, 9));
+    List<MergeDecision.Used> found = decision(2, TOPIC, false, closed(14, 23), closed(9, 9)).used();
+
+    assertThat(known.stragglers(window(2), found)).isEqualTo(new Stragglers(4, 3));
+  }
+
+  @Test
+  void aVersionsFirstWindowBeginsWhereALongerOneEnded() {
+    known =
+        new PublishedOffsetRanges(window(-2), window(1), window(4), Toy.WINDOW_MS, known.input());
+    published(-2, closed(0, 10));
+    published(1, closed(14, 20));
+
+    assertThat(known.of(window(1), 0)).isEqualTo(closed(10, 20));
   }
 
   @Test

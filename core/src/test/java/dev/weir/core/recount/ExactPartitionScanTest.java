@@ -95,11 +95,13 @@ class ExactPartitionScanTest {
   }
 
   @Test
-  void theWindowAfterStragglersStaysOpen() {
+  void theWindowAfterStragglersIsRecountedWithoutThem() {
     ExactPartitionScan scan = scan(new PartitionWindowOffsets(10, 10, false));
     scan.read().located(15, 0, true);
 
-    assertLost(scan, block(10, 15, BEFORE), block(15, 20, INSIDE), block(20, 21, AFTER));
+    take(scan, block(10, 15, BEFORE), block(15, 20, INSIDE), block(20, 21, AFTER));
+
+    assertExact(scan, Toy.sum(15, 20));
   }
 
   @Test

@@ -39,6 +39,18 @@ class RecountBacklogTest {
   }
 
   @Test
+  void anExactWindowThatIsReopenedGoesFirstEvenAfterARestart() {
+    saw(0, Need.SAMPLED, Need.SAMPLED);
+    saw(1, Need.NONE, Need.NONE);
+    backlog.reopen(window(1));
+    restart();
+    assertThat(backlog.next(9)).containsExactly(window(1), window(0));
+
+    backlog.settle(window(1), 40);
+    assertThat(backlog.next(9)).containsExactly(window(0));
+  }
+
+  @Test
   void aRecountedWindowNeverComesBackHoweverOftenItsResultIsRead() {
     saw(0, Need.SAMPLED, Need.SAMPLED);
     saw(1, Need.OPEN, Need.OPEN);

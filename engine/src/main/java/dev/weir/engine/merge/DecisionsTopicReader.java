@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -67,6 +68,18 @@ public final class DecisionsTopicReader implements AutoCloseable {
                 .ifPresent(
                     d -> byWindow.computeIfAbsent(d.windowMs(), w -> new ArrayList<>()).add(d)));
     return byWindow;
+  }
+
+  /** The first decision that it finds about one window. */
+  Optional<MergeDecision> result(long windowMs) {
+    List<MergeDecision> found = new ArrayList<>();
+    read(
+        windowMs,
+        TopicNames.resultKey(),
+        () -> !found.isEmpty(),
+        bytes ->
+            MergeDecision.parse(bytes).filter(d -> d.windowMs() == windowMs).ifPresent(found::add));
+    return found.stream().findFirst();
   }
 
   /** A composer's ledgers from about a time on, by the close that each was written for. */

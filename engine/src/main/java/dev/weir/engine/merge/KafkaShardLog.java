@@ -42,6 +42,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final ShardConsumer consumer;
   private final PartitionCountWatcher partitionCount;
   private final WindowOffsetLookups offsetLookups;
+  private final DecisionLookups decisionLookups;
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
   private Node broker;
   private TransactionalPublisher publisher;
@@ -60,6 +61,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     consumer =
         ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest().format());
     partitionCount = new PartitionCountWatcher(context);
+    decisionLookups = new DecisionLookups(context, shard);
   }
 
   /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
@@ -101,6 +103,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public Map<Integer, LeaderWindowOffsets> edges(LeaderWindowOffsets.Request request) {
     return offsetLookups.find(request);
+  }
+
+  @Override
+  public Optional<List<MergeDecision.Used>> decidedAt(long timeMs) {
+    return decisionLookups.at(timeMs, partitionCount.topicId());
   }
 
   @Override

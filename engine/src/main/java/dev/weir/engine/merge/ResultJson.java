@@ -234,6 +234,12 @@ public final class ResultJson {
     if (result.eventsUnread() > 0) {
       field("events_unread").number(result.eventsUnread());
     }
+    if (result.stragglers().before() > 0) {
+      field("stragglers_before").number(result.stragglers().before());
+    }
+    if (result.stragglers().included() > 0) {
+      field("stragglers_included").number(result.stragglers().included());
+    }
     field("events_invalid").number(result.eventsInvalid());
     field("unlisted").raw("{");
     String comma = "";

@@ -17,6 +17,8 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -80,16 +82,21 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   /** What the mergers' decisions say about the windows that start in [fromMs, toMs). */
-  PublishedOffsetRanges extents(Job job, JobManifest manifest, long fromMs, long toMs) {
+  PublishedOffsetRanges extents(JobHistory history, long fromMs, long toMs) {
+    JobManifest manifest = history.at(fromMs);
+    Job job = history.job(manifest);
+    long previousMs = history.windowBefore(fromMs);
     PublishedOffsetRanges known =
-        new PublishedOffsetRanges(fromMs, toMs, job.windowLengthMs(), input(job, manifest));
-    long firstMs = Math.max(fromMs - job.windowLengthMs(), manifest.firstWindowMs());
-    long windows = (toMs - firstMs) / job.windowLengthMs();
+        new PublishedOffsetRanges(
+            previousMs, fromMs, toMs, job.windowLengthMs(), input(job, manifest));
+    long firstMs = Math.max(previousMs, history.first().firstWindowMs());
+    long windows =
+        (firstMs < fromMs ? 1 : 0) + (toMs - Math.max(fromMs, firstMs)) / job.windowLengthMs();
     for (int shard = 0; shard < manifest.shards() && windows > 0; shard++) {
       Set<Long> found = new HashSet<>();
       readSince(
           new TopicPartition(new TopicNames(job.namespace()).decisions(), shard),
-          firstMs + job.windowLengthMs(),
+          Math.max(firstMs, fromMs),
           record -> {
             if (Arrays.equals(record.key(), TopicNames.resultKey())) {
               MergeDecision.parse(record.value())
@@ -105,11 +112,21 @@ final class JobTopicRangeReader implements AutoCloseable {
   /** Shard 0's results, for those of some windows that have one. */
   NavigableMap<Long, PublishedWindowSummary> results(
       JobHistory history, NavigableSet<Long> windowsMs) {
+    return summaries(TopicNames::results, history, windowsMs);
+  }
+
+  /** Whether the recounts topic has a record of a window. */
+  boolean isRecounted(JobHistory history, long windowMs) {
+    return !summaries(TopicNames::recounts, history, new TreeSet<>(Set.of(windowMs))).isEmpty();
+  }
+
+  private NavigableMap<Long, PublishedWindowSummary> summaries(
+      Function<TopicNames, String> topic, JobHistory history, NavigableSet<Long> windowsMs) {
     NavigableMap<Long, PublishedWindowSummary> found = new TreeMap<>();
     if (!windowsMs.isEmpty()) {
       Job job = history.jobAt(windowsMs.first());
       readSince(
-          new TopicPartition(new TopicNames(job.namespace()).results(), 0),
+          new TopicPartition(topic.apply(new TopicNames(job.namespace())), 0),
           windowsMs.first() + job.windowLengthMs(),
           record -> {
             PublishedWindowSummary.of(record, history)

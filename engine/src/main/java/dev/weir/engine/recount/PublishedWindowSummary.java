@@ -24,7 +24,8 @@ record PublishedWindowSummary(
     boolean isLast,
     boolean missingInput,
     boolean degraded,
-    boolean allListed) {
+    boolean allListed,
+    boolean followsStragglers) {
 
   /** A result is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 60_000;
@@ -64,7 +65,8 @@ record PublishedWindowSummary(
         json.path("query").asText().equals(job.queries().get(job.queries().size() - 1).name()),
         json.path("events_missing").asLong(1) > 0,
         json.path("degraded").asBoolean(),
-        json.path("unlisted").valueStream().allMatch(most -> most.path("high").asDouble(1) == 0));
+        json.path("unlisted").valueStream().allMatch(most -> most.path("high").asDouble(1) == 0),
+        json.path("stragglers_before").asLong() > 0);
   }
 
   /** Rows are many, so they are searched and not parsed. Quotes inside names are escaped. */

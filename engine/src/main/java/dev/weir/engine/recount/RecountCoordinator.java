@@ -178,7 +178,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   }
 
   private void publish(long windowMs, WindowRecountState window) {
-    if (!log.publish(windowMs, window::records)) {
+    if (!log.publish(windowMs, window::records, reader)) {
       LOG.info("What a recount was made from has gone, so it begins again");
     } else if (window.obstacle().isPresent()) {
       unrecountable.increment();
@@ -188,6 +188,10 @@ final class RecountCoordinator implements WorkerThread.Task {
           window.obstacle().get().explanation());
     } else {
       exact.increment();
+      if (window.followsStragglers()) {
+        // What has been read of the window before may be without them.
+        inHand.remove(context.history().get().windowBefore(windowMs));
+      }
       LOG.debug("Recounted the window at {}", Instant.ofEpochMilli(windowMs));
     }
   }

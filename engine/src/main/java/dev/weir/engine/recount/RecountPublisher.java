@@ -44,7 +44,7 @@ import org.apache.kafka.common.TopicPartition;
 final class RecountPublisher implements AutoCloseable {
 
   /** One shard's records for the recounts topic, and those for the composer of recounts. */
-  record ShardRecount(List<byte[]> recounts, List<byte[]> pane) {}
+  record ShardRecount(List<byte[]> recounts, List<byte[]> pane, boolean followsStragglers) {}
 
   // The keys of the recount ledger.
   static final String REQUESTS = "requests";
@@ -188,15 +188,37 @@ final class RecountPublisher implements AutoCloseable {
   private void settleWhatIsPublished(JobTopicRangeReader reader) {
     TopicPartition recounts = new TopicPartition(topics.recounts(), 0);
     recountsEndAtClaim = reader.end(recounts);
+    List<Long> afterStragglers = new ArrayList<>();
     reader.read(
         recounts,
         backlog.recountsOffset(),
         recountsEndAtClaim,
         record -> {
           PublishedWindowSummary.of(record, context.history().covering(record))
-              .ifPresent(window -> backlog.settle(window.windowMs(), record.offset()));
+              .ifPresent(
+                  window -> {
+                    backlog.settle(window.windowMs(), record.offset());
+                    if (window.followsStragglers()) {
+                      afterStragglers.add(window.windowMs());
+                    }
+                  });
           return true;
         });
+    afterStragglers.forEach(windowMs -> reopenWindowBefore(windowMs, reader));
+  }
+
+  /**
+   * Asks for a recount of the window that stragglers left short, unless it has had its one recount.
+   * If they reach further back, that recount will find them before its own start in turn.
+   */
+  private void reopenWindowBefore(long windowMs, JobTopicRangeReader reader) {
+    JobHistory history = context.history().get();
+    long shortMs = history.windowBefore(windowMs);
+    boolean hasPlainQuery =
+        history.jobAt(shortMs).queries().stream().anyMatch(q -> q.composition().isEmpty());
+    if (hasPlainQuery && !reader.isRecounted(history, shortMs)) {
+      backlog.reopen(shortMs);
+    }
   }
 
   /** Waits a moment for news. It gives results to the backlog, and returns readers' reports. */
@@ -269,7 +291,10 @@ final class RecountPublisher implements AutoCloseable {
    * @param recordsOfShard empty if they cannot be had now
    * @return false if so, and nothing was published
    */
-  boolean publish(long windowMs, IntFunction<Optional<ShardRecount>> recordsOfShard) {
+  boolean publish(
+      long windowMs,
+      IntFunction<Optional<ShardRecount>> recordsOfShard,
+      JobTopicRangeReader reader) {
     producer.beginTransaction();
     Future<RecordMetadata> first = null;
     int version = context.history().get().at(windowMs).jobVersion();
@@ -278,6 +303,10 @@ final class RecountPublisher implements AutoCloseable {
       if (records.isEmpty()) {
         Transactions.abort(producer);
         return false;
+      }
+      // Before anything is sent, since an open transaction would hold up the reader.
+      if (shard == 0 && records.get().followsStragglers()) {
+        reopenWindowBefore(windowMs, reader);
       }
       for (byte[] record : records.get().pane()) {
         producer.send(new ProducerRecord<>(topics.paneRecounts(), shard, null, record));

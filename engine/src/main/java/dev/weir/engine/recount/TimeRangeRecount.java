@@ -154,7 +154,7 @@ public final class TimeRangeRecount {
   }
 
   private ExactTotals addUp(JobTopicRangeReader reader, InputSource source) {
-    PublishedOffsetRanges known = reader.extents(job, manifest, fromMs, toMs);
+    PublishedOffsetRanges known = reader.extents(history, fromMs, toMs);
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
     noteResultsWithoutDecisions(reader, known);
     ExactTotals totals =

@@ -9,6 +9,7 @@ import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.PublishedOffsetRanges;
@@ -46,7 +47,7 @@ final class WindowRecountState {
   private final CompiledJob compiled;
   private final JobTopicRangeReader reader;
   private final long windowMs;
-  private final String inputId;
+  private final PublishedOffsetRanges known;
   private final long requestId = ThreadLocalRandom.current().nextLong();
   private final Map<Integer, PartitionWindowOffsets> wanted = new TreeMap<>();
 
@@ -60,6 +61,7 @@ final class WindowRecountState {
   private Optional<UnrecountableReason> obstacle = Optional.empty();
 
   private boolean anyTooLarge;
+  private boolean followsStragglers;
 
   WindowRecountState(
       NodeContext context,
@@ -78,9 +80,7 @@ final class WindowRecountState {
             .mapToLong(shard -> reader.end(partials(shard)))
             .toArray();
 
-    PublishedOffsetRanges known =
-        reader.extents(job, version, windowMs, windowMs + job.windowLengthMs());
-    inputId = known.input().id();
+    known = reader.extents(context.history().get(), windowMs, windowMs + job.windowLengthMs());
     if (!known.has(windowMs)) {
       obstacle = Optional.of(UnrecountableReason.NO_DECISION);
     } else if (!known.lostWindows().isEmpty()) {
@@ -114,6 +114,11 @@ final class WindowRecountState {
     return wanted.isEmpty();
   }
 
+  /** Whether the records that it has given show the window before to be short. */
+  boolean followsStragglers() {
+    return followsStragglers;
+  }
+
   /** Why some of the records that it has given are not a recount. */
   Optional<UnrecountableReason> obstacle() {
     return anyTooLarge ? Optional.of(UnrecountableReason.TOO_LARGE) : obstacle;
@@ -126,7 +131,8 @@ final class WindowRecountState {
     if (obstacle.isPresent()) {
       return Optional.of(unrecountable(shard, obstacle.get()));
     }
-    if (shard == 0 && !reader.input(compiled.job(), context.manifest()).id().equals(inputId)) {
+    if (shard == 0
+        && !reader.input(compiled.job(), context.manifest()).id().equals(known.input().id())) {
       return Optional.empty();
     }
     Map<Long, Partial> byId = new LinkedHashMap<>();
@@ -141,9 +147,11 @@ final class WindowRecountState {
     int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
     WindowSums sums = RecountResultBuilder.sums(compiled, selection.partials(), room);
     long endMs = windowMs + compiled.job().windowLengthMs();
+    Stragglers stragglers = known.stragglers(windowMs, selection.used(spanIds.size()));
     Result result =
         RecountResultBuilder.result(compiled, windowMs, shard, sums)
-            .withCutByTimestamps(context.source().isCutByTimestamps(windowMs, endMs));
+            .withCutByTimestamps(context.source().isCutByTimestamps(windowMs, endMs))
+            .withStragglers(stragglers);
     tellMergers(shard, LargestEventsReport.of(compiled, sums));
     int shards = context.manifest().shards();
     List<byte[]> records = new ArrayList<>();
@@ -155,7 +163,13 @@ final class WindowRecountState {
         records.addAll(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
       }
     }
-    return Optional.of(shardRecount(records, PaneResult.ofRecount(result)));
+    followsStragglers = stragglers.before() > 0;
+    // The composer has taken the short pane before this one, so what holds both must stay open.
+    PaneResult pane =
+        followsStragglers
+            ? PaneResult.unrecountable(windowMs, shard, UnrecountableReason.INPUT_LOST)
+            : PaneResult.ofRecount(result);
+    return Optional.of(shardRecount(records, pane));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
@@ -206,7 +220,8 @@ final class WindowRecountState {
         version.isLeadIn(compiled.job(), windowMs) ? List.of() : ofPlainQueries,
         compiled.job().composes()
             ? PaneMessage.ofRecount(version.firstWindowMs(), pane).toRecords()
-            : List.of());
+            : List.of(),
+        followsStragglers);
   }
 
   /** Nothing for a composed query, whose windows the composer speaks for. */

@@ -5,6 +5,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
@@ -160,7 +161,8 @@ public final class Replay implements AutoCloseable {
       var sums = new WindowSums(compiled, added, decision.used(), decision.past(), decision.room());
       Result result =
           ResultBuilder.result(compiled, windowMs, decision.shard(), sums, decision.priorEvidence())
-              .withCutByTimestamps(decision.cutByTimestamps());
+              .withCutByTimestamps(decision.cutByTimestamps())
+              .withStragglers(Stragglers.before(decision.used()));
       results.add(result);
       List<byte[]> records =
           ResultJson.records(compiled.job(), manifest.shards(), result, decision.late());

@@ -19,12 +19,14 @@ final class DaySums {
 
   private final TotalsRules rules;
   private final int shards;
+  private final ShortWindows shortWindows;
   private final long windowMs;
   private final long horizonMs;
   private final NavigableMap<Long, QuarterHourSums> byStart = new TreeMap<>();
   private long bytes;
 
-  DaySums(Job job, TotalsRules rules, int shards) {
+  DaySums(Job job, TotalsRules rules, int shards, ShortWindows shortWindows) {
+    this.shortWindows = shortWindows;
     this.rules = rules;
     this.shards = shards;
     this.windowMs = rules.schedule().slideMs();
@@ -108,7 +110,23 @@ final class DaySums {
 
   WindowCountsByCertainty counts(long fromMs, long toMs) {
     return QuarterHourSums.counts(windows(fromMs, toMs), shards)
+        .plus(reopened(shortIn(fromMs, toMs)))
         .outOf((int) ((toMs - fromMs) / windowMs));
+  }
+
+  /** The entries of each window in a range that lacks stragglers. */
+  private List<List<WindowIndexEntry>> shortIn(long fromMs, long toMs) {
+    return shortWindows.in(rules.schedule(), fromMs, toMs, this::entries).stream()
+        .map(this::entries)
+        .toList();
+  }
+
+  private List<WindowIndexEntry> entries(long positionMs) {
+    return windows(positionMs, positionMs + 1).stream().flatMap(List::stream).toList();
+  }
+
+  private WindowCountsByCertainty reopened(List<List<WindowIndexEntry>> windows) {
+    return QuarterHourSums.counts(windows, shards).toReopen();
   }
 
   /**
@@ -135,6 +153,11 @@ final class DaySums {
         }
       }
       span.count(QuarterHourSums.counts(edge, shards));
+      List<List<WindowIndexEntry>> lacking = shortIn(fromMs, toMs);
+      if (!lacking.isEmpty()) {
+        span.add(List.of(new UnboundedContribution(rules)));
+        span.count(reopened(lacking));
+      }
       span.countRestAsMissing((int) ((toMs - fromMs) / windowMs));
       spans.add(span);
       edges.add(edge);

@@ -35,6 +35,8 @@ final class QueryHistoryCatalog {
   private final IdentityHashMap<Query, String> keys = new IdentityHashMap<>();
   private final Map<String, QueryAcrossVersions> lineages = new HashMap<>();
 
+  private final ShortWindows shortWindows = new ShortWindows();
+
   /** The number of the version that holds now. */
   private int current = 1;
 
@@ -60,6 +62,7 @@ final class QueryHistoryCatalog {
 
   /** Forgets every result. */
   void clear() {
+    shortWindows.forgetBefore(Long.MAX_VALUE);
     IntStream.rangeClosed(1, versions.size()).forEach(this::open);
   }
 
@@ -76,7 +79,8 @@ final class QueryHistoryCatalog {
               ? ResultSchedule.of(version.job, query).firstEndMs(version.firstWindowMs)
               : ResultSchedule.firstEndAfterChangeMs(
                   job(number - 1), version.job, query, version.firstWindowMs);
-      var history = new QueryResultHistory(version.job, query, shards, number, firstEndMs);
+      var history =
+          new QueryResultHistory(version.job, query, shards, number, firstEndMs, shortWindows);
       String key = key(query.name(), number);
       int before = lastVersionWith(query.name(), number - 1);
       QueryAcrossVersions earlier = before == 0 ? null : lineages.get(key(query.name(), before));
@@ -105,6 +109,11 @@ final class QueryHistoryCatalog {
       current++;
     }
     byKey.values().forEach(history -> history.forgetIfLongOver(timeMs));
+    shortWindows.forgetBefore(timeMs - 2 * RetentionHorizons.ofTotalsMs(job(current)));
+  }
+
+  ShortWindows shortWindows() {
+    return shortWindows;
   }
 
   int versions() {

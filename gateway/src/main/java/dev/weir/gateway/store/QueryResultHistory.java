@@ -45,13 +45,19 @@ final class QueryResultHistory {
   private ResultsCursor forgotten;
   private long resultsFromMs;
 
-  QueryResultHistory(Job job, Query query, int jobShards, int jobVersion, long firstEndMs) {
+  QueryResultHistory(
+      Job job,
+      Query query,
+      int jobShards,
+      int jobVersion,
+      long firstEndMs,
+      ShortWindows shortWindows) {
     this.job = job;
     this.jobVersion = jobVersion;
     this.rules = new TotalsRules(job, query, jobVersion);
     this.query = query;
     this.shards = query.resultShards(jobShards);
-    this.periods = new DaySums(job, rules, shards);
+    this.periods = new DaySums(job, rules, shards, shortWindows);
     this.schedule = ResultSchedule.of(job, query);
     this.horizonMs = RetentionHorizons.ofRowsMs(job, query);
     this.forgotten = ResultsCursor.start(jobShards);

@@ -45,7 +45,10 @@ final class RepeatedTotalsCache {
       String query, long fromMs, long toMs, RangeContributions span, GroupFilter filter, int[] by) {
     Key key = new Key(query, filter, Arrays.stream(by).boxed().toList(), fromMs);
     Early early = get(key);
-    if (early == null || early.toMs != toMs || early.edition != span.edition()) {
+    if (early == null
+        || early.toMs != toMs
+        || early.edition != span.edition()
+        || !early.sums.counts().equals(span.counts())) {
       early = new Early(toMs, span.edition(), span.running(filter, by));
       if (early.sums.groups() > MOST_GROUPS) {
         return early.sums;

@@ -169,6 +169,9 @@ public final class ResultStore {
   public synchronized boolean add(ShardResult result) {
     boolean completed = catalog.history(result).add(result);
     catalog.advanceTo(result.committedMs());
+    if (catalog.shortWindows().note(result.positionMs(), result.summary().stragglers())) {
+      recounts++;
+    }
     progress.addedResult(result);
     version++;
     catalog.shrinkTo(budgetBytes);
@@ -220,7 +223,7 @@ public final class ResultStore {
     if (!changes.keySet().stream().allMatch(each -> changes.get(each).follows(sumsOf(each)))) {
       return false;
     }
-    changes.values().forEach(sums -> periods(sums.key().query()).put(sums));
+    changes.values().forEach(this::put);
     changes.keySet().forEach(cache::put);
     if (all[0].summary().query().equals(job().mostFrequentQuery().name())) {
       recountRate.add(all[0].committedMs());
@@ -251,7 +254,8 @@ public final class ResultStore {
   }
 
   /**
-   * Grows with each recount, after which any total that was worked out before may be out of date.
+   * Grows with each recount or news of stragglers, after which any total that was worked out before
+   * may be out of date.
    */
   public synchronized long recounts() {
     return recounts;
@@ -269,7 +273,7 @@ public final class ResultStore {
 
   /** Begins from a snapshot, before anything else is added. */
   public synchronized void restore(DaySumsSnapshot snapshot) {
-    snapshot.sums().forEach(sums -> periods(sums.key().query()).put(sums));
+    snapshot.sums().forEach(this::put);
     progress.restored(snapshot);
     version += snapshot.sums().stream().mapToLong(sums -> sums.entries().size()).sum();
     catalog.shrinkTo(budgetBytes);
@@ -462,7 +466,8 @@ public final class ResultStore {
         : catalog.lineage(query).next(cursor, shards, progress.loadedFromMs());
   }
 
-  private DaySums periods(String key) {
-    return catalog.history(key).orElseThrow().periods();
+  private void put(ShardQuarterHourSums sums) {
+    catalog.history(sums.key().query()).orElseThrow().periods().put(sums);
+    sums.entries().forEach(e -> catalog.shortWindows().note(e.positionMs(), e.stragglers()));
   }
 }

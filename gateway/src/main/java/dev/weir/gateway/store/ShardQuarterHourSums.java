@@ -84,7 +84,7 @@ public final class ShardQuarterHourSums {
   }
 
   private int indexOf(long positionMs) {
-    WindowIndexEntry probe = new WindowIndexEntry(positionMs, false, null, null);
+    WindowIndexEntry probe = new WindowIndexEntry(positionMs, false, null, null, null);
     return Collections.binarySearch(
         entries, probe, Comparator.comparingLong(WindowIndexEntry::positionMs));
   }
@@ -108,7 +108,12 @@ public final class ShardQuarterHourSums {
     List<WindowIndexEntry> more = new ArrayList<>(entries);
     more.add(
         -1 - indexOf(result.positionMs()),
-        new WindowIndexEntry(result.positionMs(), late, result.location(), certainty));
+        new WindowIndexEntry(
+            result.positionMs(),
+            late,
+            result.location(),
+            certainty,
+            result.summary().stragglers()));
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
     sums.computeIfPresent(certainty, (same, rollup) -> rollup.plus(List.of(result)));
     return new ShardQuarterHourSums(totalling, key, more, sums);
@@ -154,7 +159,13 @@ public final class ShardQuarterHourSums {
     changed.set(
         index,
         new WindowIndexEntry(
-            old.positionMs(), old.late(), old.result(), certainty, recount.location(), checks));
+            old.positionMs(),
+            old.late(),
+            old.result(),
+            certainty,
+            recount.location(),
+            checks,
+            old.stragglers().max(recount.summary().stragglers())));
     return new ShardQuarterHourSums(totalling, key, changed, sums);
   }
 

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.merge.Stragglers;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +35,9 @@ public record ShardWindowRecord(
     Map<String, Ceiling> unlisted,
     List<String> reasons,
     boolean late,
-    String cutBy) {
+    String cutBy,
+    long stragglersBefore,
+    long stragglersIncluded) {
 
   /** The year 10000, which RFC 3339 cannot write. */
   private static final long LATEST_MS = 253_402_300_800_000L;
@@ -91,6 +94,10 @@ public record ShardWindowRecord(
     return ceiling == null || ceiling.likely() == null
         ? OptionalDouble.empty()
         : OptionalDouble.of(ceiling.likely());
+  }
+
+  Stragglers stragglers() {
+    return new Stragglers(stragglersBefore, stragglersIncluded);
   }
 
   /** Whether it misses input, and all of that is safe in the log. */

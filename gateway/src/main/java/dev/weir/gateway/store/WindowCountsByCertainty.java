@@ -40,6 +40,11 @@ public record WindowCountsByCertainty(
         late + more.late);
   }
 
+  /** What to add to counts that include these windows, so that they all count as open. */
+  WindowCountsByCertainty toReopen() {
+    return new WindowCountsByCertainty(-exact, -recounted, -estimated, all() - open, 0, 0);
+  }
+
   /** Counts the rest of a range of so many windows as missing. */
   WindowCountsByCertainty outOf(int windows) {
     return plus(new WindowCountsByCertainty(0, 0, 0, windows - all(), windows - all(), 0));

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.List;
@@ -17,14 +18,23 @@ record WindowIndexEntry(
     ResultLocation result,
     Certainty certainty,
     ResultLocation best,
-    BoundMissCounts checks) {
+    BoundMissCounts checks,
+    Stragglers stragglers) {
 
   static final int BYTES = 96;
 
   private static final List<Certainty> CERTAINTIES = List.of(Certainty.values());
 
-  WindowIndexEntry(long positionMs, boolean late, ResultLocation result, Certainty certainty) {
-    this(positionMs, late, result, certainty, result, BoundMissCounts.NONE);
+  /** Written where a certainty is expected, so that older gateways reject only these few sums. */
+  private static final int STRAGGLERS_FOLLOW = 100;
+
+  WindowIndexEntry(
+      long positionMs,
+      boolean late,
+      ResultLocation result,
+      Certainty certainty,
+      Stragglers stragglers) {
+    this(positionMs, late, result, certainty, result, BoundMissCounts.NONE, stragglers);
   }
 
   boolean isRecounted() {
@@ -32,7 +42,11 @@ record WindowIndexEntry(
   }
 
   void write(WireWriter out) {
-    out.number(positionMs).flag(late).number(CERTAINTIES.indexOf(certainty)).flag(isRecounted());
+    out.number(positionMs).flag(late);
+    if (!stragglers.equals(Stragglers.NONE)) {
+      out.number(STRAGGLERS_FOLLOW).number(stragglers.before()).number(stragglers.included());
+    }
+    out.number(CERTAINTIES.indexOf(certainty)).flag(isRecounted());
     write(out, result);
     if (isRecounted()) {
       write(out, best);
@@ -47,7 +61,11 @@ record WindowIndexEntry(
   static WindowIndexEntry read(WireReader in, int shard) {
     long positionMs = in.number();
     boolean late = in.flag();
-    Certainty certainty = CERTAINTIES.get(in.integer());
+    int code = in.integer();
+    boolean hasStragglers = code == STRAGGLERS_FOLLOW;
+    Stragglers stragglers =
+        hasStragglers ? new Stragglers(in.number(), in.number()) : Stragglers.NONE;
+    Certainty certainty = CERTAINTIES.get(hasStragglers ? in.integer() : code);
     boolean recounted = in.flag();
     ResultLocation result = read(in, false, shard, positionMs);
     return recounted
@@ -57,8 +75,9 @@ record WindowIndexEntry(
             result,
             certainty,
             read(in, true, shard, positionMs),
-            BoundMissCounts.read(in))
-        : new WindowIndexEntry(positionMs, late, result, certainty);
+            BoundMissCounts.read(in),
+            stragglers)
+        : new WindowIndexEntry(positionMs, late, result, certainty, stragglers);
   }
 
   private static ResultLocation read(WireReader in, boolean recount, int shard, long positionMs) {

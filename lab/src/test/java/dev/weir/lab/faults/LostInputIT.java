@@ -158,15 +158,21 @@ class LostInputIT {
     assertStragglersShow(stoppedMs - WINDOW_MS);
   }
 
-  /**
-   * Some window since a time is flagged for good, which leaves totals open, and the bill is whole.
-   */
+  /** Some window since a time is flagged, and then recounts and the bill have every event. */
   private void assertStragglersShow(long sinceMs) {
     long lastMs = awaitExactWindowAfter(System.currentTimeMillis());
     await().atMost(PATIENCE).until(() -> isSettled(sinceMs, lastMs));
 
-    assertThat(recounts.tailMap(sinceMs).values()).anyMatch(each -> each.has("unrecountable"));
+    assertThat(recounts.tailMap(sinceMs).values()).anyMatch(each -> each.has("stragglers_before"));
+    await().atMost(PATIENCE).until(() -> eventsInBestRecords() == acknowledged);
     assertThat(billed()).isEqualTo(acknowledged);
+  }
+
+  private long eventsInBestRecords() {
+    return results.entrySet().stream()
+        .map(result -> recounts.getOrDefault(result.getKey(), result.getValue()))
+        .mapToLong(window -> window.path("events").asLong())
+        .sum();
   }
 
   /** Whether every window between two times has an exact result or a recount. */

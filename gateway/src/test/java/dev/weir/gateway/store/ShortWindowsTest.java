@@ -1,0 +1,110 @@
+package dev.weir.gateway.store;
+
+import static dev.weir.gateway.Log.PACING;
+import static dev.weir.gateway.Log.START;
+import static dev.weir.gateway.Log.WINDOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.gateway.Log;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Windows 0 and 1 had exact results of 100 each, and then stragglers came. */
+class ShortWindowsTest {
+
+  private static final String BEFORE = "stragglers_before";
+  private static final String INCLUDED = "stragglers_included";
+
+  private final Log log = new Log(1);
+  private ResultStore store = log.store(Long.MAX_VALUE);
+
+  @BeforeEach
+  void publish() {
+    store.add(window(0, 100).commit());
+    store.add(window(1, 100).commit());
+  }
+
+  @Test
+  void aTotalThatEndsWithAShortWindowIsOpenUntilItsRecountHasTheStragglers() {
+    store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());
+    assertOpen(2, 200);
+    assertExact(1, 100);
+
+    store.addRecount(window(2, 100).with(BEFORE, 5).recount());
+    assertOpen(3, 300);
+
+    store.addRecount(window(1, 105).with(INCLUDED, 5).recount());
+    assertExact(2, 205);
+    assertExact(3, 305);
+  }
+
+  @Test
+  void stragglersThatOnlyRecountsFindAreFollowedBackToTheirWindow() {
+    store.add(window(2, 0).missingInput().commit());
+    store.addRecount(window(2, 100).with(BEFORE, 5).recount());
+    store.addRecount(window(1, 100).with(BEFORE, 5).with(INCLUDED, 5).recount());
+    assertOpen(1, 100);
+
+    store.addRecount(window(0, 105).with(INCLUDED, 5).recount());
+    assertExact(3, 305);
+  }
+
+  @Test
+  void aRecountThatCameBeforeTheLastStragglersDoesNotMakeATotalExact() {
+    store.addRecount(window(1, 102).with(INCLUDED, 2).recount());
+    store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());
+
+    assertOpen(2, 202);
+  }
+
+  @Test
+  void theNextVersionOfTheJobCanSayThatAWindowIsShort() {
+    log.change(store, 2, UnaryOperator.identity());
+    store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());
+
+    assertOpen(2, 200);
+  }
+
+  @Test
+  void savedSumsRememberIt() {
+    store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());
+    store.addRecount(window(2, 100).with(BEFORE, 5).recount());
+    DaySumsSnapshot taken = store.snapshot();
+    List<ShardQuarterHourSums> reread =
+        taken.sums().stream()
+            .map(ShardQuarterHourSums::toBytes)
+            .map(
+                b ->
+                    ShardQuarterHourSums.parse(b, store::rulesOfSaved, group -> group)
+                        .orElseThrow())
+            .toList();
+    store = log.store(Long.MAX_VALUE);
+    store.restore(new DaySumsSnapshot(taken.results(), taken.recounts(), reread));
+
+    assertOpen(3, 300);
+  }
+
+  private Log.Draft window(int nth, long spend) {
+    return log.window(nth, 0).row("c", "east", spend);
+  }
+
+  private ServedBound spendOfFirst(int windows) {
+    RangeContributions span = store.span(PACING, START, START + windows * WINDOW);
+    return span.totals(GroupFilter.ALL, 0, 1).get(0).bounds().get(0);
+  }
+
+  private void assertExact(int windows, double spend) {
+    assertThat(spendOfFirst(windows)).isEqualTo(new ServedBound(spend, spend, spend));
+    assertThat(store.counts(PACING, START, START + windows * WINDOW).open()).isZero();
+  }
+
+  private void assertOpen(int windows, double low) {
+    assertThat(spendOfFirst(windows).low()).isEqualTo(low);
+    assertThat(spendOfFirst(windows).high()).isInfinite();
+    WindowCountsByCertainty counts = store.counts(PACING, START, START + windows * WINDOW);
+    assertThat(counts.open()).isEqualTo(1);
+    assertThat(counts.all()).isEqualTo(windows);
+  }
+}

@@ -1,0 +1,35 @@
+# Events stamped inside a final window
+
+INPUT-10, COMPOSE-4, COMPOSE-14, GATEWAY-15, KNOWN-4, KNOWN-5, AUDIT-3.
+
+**How it showed.** A broker's clock stepped back over a close at which a partition was quiet. The total up to that
+close stayed exactly 200 where the log and the bill had 400. The next window was given up as `input_lost`, so longer
+totals stayed open for good. Where the job changed, nothing was flagged at all.
+
+**Cause.** Only the next window was marked, and nothing said why. The merger compared a window only with a predecessor
+in its own ledger, which has no offsets after a change of job or a rebuild, and never with a successor.
+
+**Fix.**
+
+- `WindowNeighbours` is the one check, in both directions. A merger that lacks a published neighbour's offsets reads
+  its decision in the background (`DecisionLookups`). Recounts and bills look across a change of job too.
+- The next result or recount gives `stragglers_before`. The coordinator then recounts the short window, which gives
+  `stragglers_included`. If the stragglers are older still, that recount points back in turn.
+- Gateways keep a window open while the second number is below the first (`ShortWindows`). With counts, and not a
+  flag, the order of records does not matter, and a recount made while stragglers were still coming is not trusted.
+
+Counting stragglers in the next window would have been less code, but a window would then depend on when Weir read it.
+
+**What no design can remove.** The one final result is short, and so is every answer given before the stragglers were
+seen. A result is due 2 s after its close, and a clock can step back at any later time.
+
+**Still open.** Totals stay open, and are not wrong, if the window had been recounted before its stragglers came, or if
+the query is composed. In a job with only composed queries, a total that ends with the short window is still exact and short.
+
+**Cost.** Two optional fields in a `window` record, and optional tails in a decision and in saved sums. A late window
+may wait up to 5 s for a neighbour's decision; one that can be on time never waits. An older coordinator or gateway
+ignores the fields, so the fix holds once every node is upgraded.
+
+**Tests.** `MergerTest` (four tests, from `aResultSaysHowManyStragglersItFollows…`), `ShortWindowsTest`,
+`ExactPartitionScanTest.theWindowAfterStragglersIsRecountedWithoutThem`, and
+`LostInputIT.stragglersInANewPartitionOrDuringARestartAreFlaggedAndBilled`.
