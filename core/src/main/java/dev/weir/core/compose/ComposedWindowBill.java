@@ -3,13 +3,13 @@ package dev.weir.core.compose;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.ExactTotals;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -121,7 +121,7 @@ public final class ComposedWindowBill {
           var row = new PostAggregateEvaluator(job, composition.stated().groupBy(), group, exact);
           candidates.add(new HavingAndTopNSelector.Candidate(row, true));
         });
-    Map<List<String>, List<BigDecimal>> rows = new HashMap<>();
+    Map<List<String>, List<BigDecimal>> rows = new GroupMap<>();
     for (var selected :
         new HavingAndTopNSelector(composition).select(candidates, Optional.empty())) {
       rows.put(

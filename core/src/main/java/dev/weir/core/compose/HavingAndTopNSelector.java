@@ -2,6 +2,7 @@ package dev.weir.core.compose;
 
 import dev.weir.core.compose.TopNSortPosition.End;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.TopN;
@@ -9,7 +10,6 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -137,7 +137,7 @@ final class HavingAndTopNSelector {
   private Iterable<List<Ranked>> partitions(List<Selected> rows) {
     List<Integer> fields = composition.top().orElseThrow().partitionBy();
     List<TopN.SortKey> keys = sortKeys();
-    Map<List<String>, List<Ranked>> partitions = new LinkedHashMap<>();
+    Map<List<String>, List<Ranked>> partitions = new GroupMap<>();
     for (Selected each : rows) {
       PostAggregateEvaluator row = each.row();
       partitions

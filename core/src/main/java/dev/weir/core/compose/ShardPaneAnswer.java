@@ -2,11 +2,10 @@ package dev.weir.core.compose;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator.Kind;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -25,13 +24,13 @@ final class ShardPaneAnswer {
   private final AbsentGroupAllowance ofAnyGroup;
 
   /** By {@linkplain PaneColumns#wholeOf whole}, what a part without a row may have. */
-  private final Map<List<String>, List<AbsentGroupAllowance>> ofParts = new LinkedHashMap<>();
+  private final Map<List<String>, List<AbsentGroupAllowance>> ofParts = new GroupMap<>();
 
   /**
    * By group and measure, the sum of the {@linkplain #spread spreads} of the group's rows. It is
    * filled only if offsets were skipped and one window can hold several event-time slots.
    */
-  private final Map<List<String>, double[]> spreads = new HashMap<>();
+  private final Map<List<String>, double[]> spreads = new GroupMap<>();
 
   ShardPaneAnswer(PaneColumns columns, Result result, Result.Answer answer) {
     this.columns = columns;

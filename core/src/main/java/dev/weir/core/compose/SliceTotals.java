@@ -1,13 +1,13 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -40,8 +40,8 @@ final class SliceTotals {
   private final PaneColumns columns;
   private final long mostBytes;
   private final int bytesPerTotal;
-  private final Map<List<String>, GroupTotalOverPanes> groups = new LinkedHashMap<>();
-  private final Map<List<String>, GroupTotalOverPanes> otherParts = new LinkedHashMap<>();
+  private final Map<List<String>, GroupTotalOverPanes> groups = new GroupMap<>();
+  private final Map<List<String>, GroupTotalOverPanes> otherParts = new GroupMap<>();
   private final GroupTotalOverPanes[] otherGroups;
   private final int anyShard;
 
@@ -136,7 +136,7 @@ final class SliceTotals {
         answer.allowForAbsent(whole, otherGroups[anyShard]);
       }
     }
-    Set<List<String>> present = new HashSet<>();
+    Set<List<String>> present = Collections.newSetFromMap(new GroupMap<>());
     settled.forEach(row -> present.add(columns.groupOf(row.group())));
     groups.forEach(
         (group, total) -> {

@@ -239,12 +239,12 @@ public final class RatioEstimator {
             | (ag > 0 ? DRAWN : 0)
             | (rough ? ROUGH : 0)
             | (wide ? WIDE : 0);
-    out.number(parts).number((long) value).number((long) largest);
+    out.number(parts).whole(value).whole(largest);
     if ((parts & SHORTFALL) != 0) {
-      out.number((long) (decodedSize - value));
+      out.whole(decodedSize - value);
     }
     if ((parts & SHED) != 0) {
-      out.number((long) shedSize).shortReal((float) reach);
+      out.whole(shedSize).shortReal((float) reach);
     }
     if ((parts & DRAWN) != 0) {
       write(out, wide, ag, agg, aagg);
@@ -270,12 +270,12 @@ public final class RatioEstimator {
   /** Adds an estimator that {@link #write} wrote. */
   public void add(WireReader in) {
     long parts = in.number();
-    double decoded = (double) in.number();
+    double decoded = in.whole();
     value += decoded;
-    noteEvent((double) in.number());
-    decodedSize += (parts & SHORTFALL) != 0 ? decoded + (double) in.number() : decoded;
+    noteEvent(in.whole());
+    decodedSize += (parts & SHORTFALL) != 0 ? decoded + in.whole() : decoded;
     if ((parts & SHED) != 0) {
-      shedSize += (double) in.number();
+      shedSize += in.whole();
       reach = Math.max(reach, in.shortReal());
     }
     if ((parts & (DRAWN | ROUGH)) != 0) {

@@ -7,7 +7,7 @@ import java.util.Arrays;
  * The name of a stratum: the values of the job's stratum fields as UTF-8, each followed by a byte
  * that UTF-8 never uses.
  */
-public final class Stratum {
+public final class Stratum implements Comparable<Stratum> {
 
   /** Longer names go to {@link #OVERFLOW}, so that hostile input cannot fill memory with names. */
   public static final int MAX_BYTES = 1024;
@@ -118,6 +118,12 @@ public final class Stratum {
   /** The same on every node and in every version. */
   public long hash() {
     return hash;
+  }
+
+  /** Lets a map keep names whose hash codes collide in a tree. */
+  @Override
+  public int compareTo(Stratum other) {
+    return Arrays.compare(name, other.name);
   }
 
   @Override

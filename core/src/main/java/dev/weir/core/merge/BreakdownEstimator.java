@@ -7,10 +7,10 @@ import dev.weir.core.estimate.HorvitzThompsonEstimator;
 import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.sample.BreakdownRowReservoir;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -138,7 +138,7 @@ final class BreakdownEstimator {
   }
 
   private void divide(GroupSums group) {
-    Map<List<String>, Part> byLabels = new LinkedHashMap<>();
+    Map<List<String>, Part> byLabels = new GroupMap<>();
     Shed[] shed = new Shed[output.sources().size()];
     for (int s = 0; s < shed.length; s++) {
       shed[s] =

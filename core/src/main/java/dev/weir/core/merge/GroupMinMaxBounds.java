@@ -3,10 +3,10 @@ package dev.weir.core.merge;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.MinMaxBounds;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Measure;
 import dev.weir.core.sample.MinMaxTable;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -57,7 +57,7 @@ final class GroupMinMaxBounds {
 
   private void gather(GroupSums next) {
     group = next;
-    seen = new HashMap<>();
+    seen = new GroupMap<>();
     perhaps =
         allScanned && group.estimator(source).isWhole()
             ? OptionalLong.empty()

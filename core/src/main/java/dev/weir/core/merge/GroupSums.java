@@ -3,6 +3,7 @@ package dev.weir.core.merge;
 import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.GroupKey;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,8 +3,8 @@ package dev.weir.core.merge;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.GroupMap;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -54,7 +54,7 @@ final class SmallBreakdownPartDetector {
   }
 
   void learn(BreakdownEstimator breakdown) {
-    Map<List<String>, double[]> learned = new HashMap<>();
+    Map<List<String>, double[]> learned = new GroupMap<>();
     for (BreakdownEstimator.Part part : breakdown.parts()) {
       double[] past = shares.get(part.key());
       double[] blend = new double[output.sources().size()];

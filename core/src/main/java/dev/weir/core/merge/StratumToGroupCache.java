@@ -2,6 +2,7 @@ package dev.weir.core.merge;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.Stratum;
 import java.util.Arrays;
 import java.util.HashMap;

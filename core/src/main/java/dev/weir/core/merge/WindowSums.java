@@ -3,6 +3,7 @@ package dev.weir.core.merge;
 import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BreakdownRowReservoir.Capacity;

@@ -4,6 +4,7 @@ import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.sample.EventBatch;
@@ -38,6 +39,16 @@ public final class ExactTotals {
   private static final int NULL = -1;
   private static final int NUMBER = -2;
 
+  /**
+   * A map keeps these in a tree when their hash codes collide, which it does not do for buffers.
+   */
+  private record Key(ByteBuffer bytes) implements Comparable<Key> {
+    @Override
+    public int compareTo(Key other) {
+      return bytes.compareTo(other.bytes);
+    }
+  }
+
   private final CompiledJob compiled;
   private final Query query;
   private final Decoder decoder;
@@ -45,7 +56,7 @@ public final class ExactTotals {
   private final int[] stratumFields;
   private final int[] groupFields;
   private final List<Aggregate> aggregates;
-  private final Map<ByteBuffer, Group> groups = new HashMap<>();
+  private final Map<Key, Group> groups = new HashMap<>();
 
   // The event in hand. They are reused, so that a known group allocates nothing.
   private final Event event;
@@ -122,12 +133,13 @@ public final class ExactTotals {
 
   private Group groupOfEvent(long eventClass) {
     spellGroupKey(eventClass);
-    Group group = groups.get(groupKey);
+    Group group = groups.get(new Key(groupKey));
     if (group == null) {
       group =
           new Group(
               eventClass, query.groupBy().stream().map(event::text).toList(), aggregates.size());
-      groups.put(ByteBuffer.wrap(Arrays.copyOf(groupKey.array(), groupKey.limit())), group);
+      groups.put(
+          new Key(ByteBuffer.wrap(Arrays.copyOf(groupKey.array(), groupKey.limit()))), group);
     }
     return group;
   }
@@ -167,13 +179,13 @@ public final class ExactTotals {
 
   /** The same over only some classes of events. */
   public Map<List<String>, List<BigDecimal>> rows(LongPredicate classes) {
-    Map<List<String>, Group> added = new HashMap<>();
+    Map<List<String>, Group> added = new GroupMap<>();
     for (Group group : groups.values()) {
       if (classes.test(group.eventClass)) {
         added.computeIfAbsent(group.values, v -> new Group(0, v, aggregates.size())).absorb(group);
       }
     }
-    Map<List<String>, List<BigDecimal>> rows = new HashMap<>();
+    Map<List<String>, List<BigDecimal>> rows = new GroupMap<>();
     for (Group group : added.values()) {
       rows.put(group.values, query.measures().stream().map(each -> value(each, group)).toList());
     }

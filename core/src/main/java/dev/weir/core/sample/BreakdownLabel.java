@@ -15,7 +15,7 @@ import java.util.List;
  * never uses. One instance is overwritten for every event, so that a known label allocates nothing;
  * whoever keeps a label keeps a {@link #copy}.
  */
-final class BreakdownLabel {
+final class BreakdownLabel implements Comparable<BreakdownLabel> {
 
   /** Longer values lose their name, so that a row is small whatever the event. */
   private static final int LONGEST_VALUE = 256;
@@ -99,6 +99,12 @@ final class BreakdownLabel {
 
   void write(WireWriter out) {
     out.bytes(bytes, 0, length);
+  }
+
+  /** Lets a map keep labels whose hash codes collide in a tree. */
+  @Override
+  public int compareTo(BreakdownLabel other) {
+    return Arrays.compare(bytes, 0, length, other.bytes, 0, other.length);
   }
 
   @Override

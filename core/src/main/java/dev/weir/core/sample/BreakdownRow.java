@@ -58,7 +58,7 @@ final class BreakdownRow {
 
   void write(WireWriter out) {
     label.write(out);
-    out.real(rank).number((long) value).flag(variance > 0).flag(blockKeep < 1);
+    out.real(rank).whole(value).flag(variance > 0).flag(blockKeep < 1);
     if (variance > 0 || blockKeep < 1) {
       out.real(weight).real(variance);
     }
@@ -70,7 +70,7 @@ final class BreakdownRow {
   void read(WireReader in) {
     label = BreakdownLabel.read(in);
     rank = in.real();
-    value = (double) in.number();
+    value = in.whole();
     boolean sampled = in.flag();
     boolean thinned = in.flag();
     weight = sampled || thinned ? in.real() : value;

@@ -26,6 +26,7 @@ final class CellHashTable {
   private static final int HEAD_BYTES = HEAD_WORDS * Long.BYTES;
   private static final int STRIDE = HEAD_WORDS + 1;
   private static final int FIRST_SLOTS = 64;
+  private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
   /** For each length up to 32, the masks that keep so many bytes of four words. */
   private static final long[] MASKS = new long[(HEAD_BYTES + 1) * HEAD_WORDS];
@@ -37,9 +38,15 @@ final class CellHashTable {
     }
   }
 
+  private final long seed;
   private long[] heads = new long[FIRST_SLOTS * STRIDE];
   private byte[][] names = new byte[FIRST_SLOTS][];
   private int size;
+
+  /** The seed keeps whoever writes events from choosing names that share a slot. */
+  CellHashTable(long seed) {
+    this.seed = seed;
+  }
 
   /** The number of the cell with this name, or {@link #ABSENT}. */
   int find(byte[] buffer, int start, int length) {
@@ -129,9 +136,10 @@ final class CellHashTable {
     return Arrays.equals(names[slot], 0, length, buffer, start, start + length);
   }
 
-  private static long mix(long word) {
-    long product = word * 0x9E3779B97F4A7C15L;
-    return product ^ (product >>> 32);
+  /** Folds the whole product, since in its low half alone a change can be undone under any seed. */
+  private long mix(long word) {
+    long seeded = word ^ seed;
+    return (seeded * GOLDEN) ^ Math.multiplyHigh(seeded, GOLDEN);
   }
 
   private void place(byte[] name, int length, int number) {

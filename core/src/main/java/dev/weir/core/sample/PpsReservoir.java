@@ -126,12 +126,12 @@ public final class PpsReservoir {
   }
 
   void write(WireWriter out) {
-    out.shortReal(capacity).shortReal(meanSize).number((long) sizeSoFar).number((long) eventsSoFar);
+    out.shortReal(capacity).shortReal(meanSize).whole(sizeSoFar).whole(eventsSoFar);
   }
 
   void read(WireReader in) {
     resize(in.shortReal(), in.shortReal());
-    sizeSoFar = (double) in.number();
-    eventsSoFar = (double) in.number();
+    sizeSoFar = in.whole();
+    eventsSoFar = in.whole();
   }
 }

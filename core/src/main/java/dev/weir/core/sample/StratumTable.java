@@ -52,8 +52,8 @@ final class StratumTable {
   private final Decoder decoder;
   private final int shards;
   private final int[] stratumFields;
-  private final CellHashTable keyed = new CellHashTable();
-  private final CellHashTable unkeyed = new CellHashTable();
+  private final CellHashTable keyed;
+  private final CellHashTable unkeyed;
   private final ThresholdCache gates;
   private final StratumCell overflow;
   private final Event keyFields;
@@ -84,7 +84,9 @@ final class StratumTable {
   private WireReader recorded;
   private WireWriter record = new WireWriter();
 
-  StratumTable(CompiledJob compiled, Decoder decoder, int shards, ThresholdCache gates) {
+  StratumTable(CompiledJob compiled, Decoder decoder, int shards, long seed, ThresholdCache gates) {
+    keyed = new CellHashTable(seed);
+    unkeyed = new CellHashTable(seed);
     this.compiled = compiled;
     this.decoder = decoder;
     this.shards = shards;

@@ -72,6 +72,12 @@ public final class WireReader {
     }
   }
 
+  /** Reads what {@link WireWriter#whole} wrote. */
+  public double whole() {
+    long number = number();
+    return number == WireWriter.REAL_FOLLOWS ? real() : (double) number;
+  }
+
   public int integer() {
     return Math.toIntExact(number());
   }

@@ -12,6 +12,9 @@ import net.jpountz.lz4.LZ4Factory;
 /** Writes the compact form in which nodes talk to each other. {@link WireReader} reads it. */
 public final class WireWriter {
 
+  /** No double has this value, so it can say that a double follows. */
+  static final long REAL_FOLLOWS = Long.MAX_VALUE - 1;
+
   private byte[] bytes;
   private int size;
 
@@ -33,6 +36,11 @@ public final class WireWriter {
     }
     bytes[size++] = (byte) rest;
     return this;
+  }
+
+  /** A whole number that is held in a double, as a sum is. It may be too large for a long. */
+  public WireWriter whole(double value) {
+    return Math.abs(value) >= 0x1p63 ? number(REAL_FOLLOWS).real(value) : number((long) value);
   }
 
   public WireWriter flag(boolean value) {

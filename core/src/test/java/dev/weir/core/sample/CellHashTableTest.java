@@ -16,12 +16,12 @@ import org.junit.jupiter.api.Test;
 
 class CellHashTableTest {
 
-  private final CellHashTable table = new CellHashTable();
+  private final CellHashTable table = new CellHashTable(1);
 
   @Property(tries = 100)
   void behavesAsAMapWhateverSurroundsTheName(@ForAll long seed) {
     Random random = new Random(seed);
-    CellHashTable subject = new CellHashTable();
+    CellHashTable subject = new CellHashTable(seed);
     Map<ByteBuffer, Integer> model = new HashMap<>();
     for (int step = 0; step < 2000; step++) {
       byte[] name = nearlyAllZeros(random);
@@ -53,6 +53,19 @@ class CellHashTableTest {
     IntStream.range(1, 5000).forEach(n -> table.put(name.apply(n), 0, 50, n));
 
     assertThat(IntStream.range(1, 5000)).allMatch(n -> table.find(name.apply(n), 0, 50) == n);
+  }
+
+  @Test
+  void namesThatWereChosenToShareASlotDoNotShareOneUnderAnotherSeed() {
+    CellHashTable other = new CellHashTable(0x1234_5678_9ABC_DEF0L);
+
+    IntStream slots =
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> "%032d".formatted(n).getBytes(UTF_8))
+            .filter(name -> table.home(name, 0, 32) == 0)
+            .mapToInt(name -> other.home(name, 0, 32));
+
+    assertThat(slots.distinct().count()).isGreaterThan(50);
   }
 
   /** Zeros are what masks and empty slots hold, so these names are the easiest to confuse. */

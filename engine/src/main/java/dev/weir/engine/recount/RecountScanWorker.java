@@ -112,7 +112,11 @@ final class RecountScanWorker implements WorkerThread.Task {
       CompiledJob compiled = RecountResultBuilder.compiled(job, job.queries());
       scanning =
           new BatchScanner.Setup(
-              compiled, Decoders.of(compiled.job()), 0, version.shards(), (p, offset, why) -> {});
+              compiled,
+              Decoders.of(compiled.job()),
+              version.seed(),
+              version.shards(),
+              (p, offset, why) -> {});
     }
     if (input == null) {
       producer = context.kafka().producer(RecountPublisher.PRODUCER);

@@ -1,34 +1,67 @@
 package dev.weir.gateway.log;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.gateway.store.GroupKeyValues;
+import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.WeakHashMap;
 
 /**
  * Lets all results share one object for each group, for as long as any of them is held. Without it
  * a group's names would take several times the memory of its numbers. Thread safe.
+ *
+ * <p>Groups are found by a hash with a secret seed. A {@code WeakHashMap} would search one by one
+ * through names that were chosen to have the same hash code.
  */
 public final class GroupInterner {
 
-  private final Map<GroupKeyValues, WeakReference<GroupKeyValues>> known = new WeakHashMap<>();
+  private static final class Entry extends WeakReference<GroupKeyValues> {
+    final Long hash;
+
+    Entry(GroupKeyValues group, Long hash, ReferenceQueue<GroupKeyValues> collected) {
+      super(group, collected);
+      this.hash = hash;
+    }
+  }
+
+  private final Hasher64 hasher = Hashing.komihash5_0(new SecureRandom().nextLong());
+  private final Map<Long, Entry> known = new HashMap<>();
+  private final ReferenceQueue<GroupKeyValues> collected = new ReferenceQueue<>();
 
   /**
    * Returns the equal group that is already in use. If there is none it returns null, and shares
    * this one from now on.
    */
   synchronized GroupKeyValues share(GroupKeyValues group) {
-    WeakReference<GroupKeyValues> reference = known.get(group);
-    GroupKeyValues shared = reference == null ? null : reference.get();
-    if (shared == null) {
-      known.put(group, new WeakReference<>(group));
+    for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
+      known.remove(((Entry) gone).hash, gone);
     }
-    return shared;
+    Long hash = hashOf(group);
+    Entry entry = known.get(hash);
+    GroupKeyValues shared = entry == null ? null : entry.get();
+    if (group.equals(shared)) {
+      return shared;
+    }
+    known.put(hash, new Entry(group, hash, collected));
+    return null;
   }
 
   /** The object to use for a group. */
   GroupKeyValues intern(GroupKeyValues group) {
     return Objects.requireNonNullElse(share(group), group);
+  }
+
+  private long hashOf(GroupKeyValues group) {
+    HashStream64 stream = hasher.hashStream();
+    for (int position = 0; position < group.size(); position++) {
+      stream.putNullable(group.value(position), (value, sink) -> sink.putString(value));
+    }
+    return stream.getAsLong();
   }
 }

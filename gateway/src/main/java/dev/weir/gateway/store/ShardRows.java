@@ -41,7 +41,8 @@ public final class ShardRows {
             List.copyOf(builder.rows.keySet()),
             builder.rows.values().stream().map(cells -> Arrays.copyOf(cells, width)).toList());
     reasons = List.copyOf(builder.reasons);
-    uncertain = Set.copyOf(builder.uncertain);
+    // Not Set.copyOf, which searches one by one through names that have the same hash code.
+    uncertain = builder.uncertain.isEmpty() ? Set.of() : new HashSet<>(builder.uncertain);
     anyExtrapolated = builder.anyExtrapolated;
     places =
         builder.places == null

@@ -1,0 +1,12 @@
+# A sum stopped at 2⁶³ units (PUBLISH-1)
+
+**How it showed.** Amounts of 1 to 5 at scale 18 had a bound of [18.446742, 18.446746] for a true 1,534, with no flag.
+
+**Cause.** Sums are doubles, and partials and sampling records wrote them as `(long) value`, which stops at the largest long.
+
+**Fix.** `WireWriter.whole` writes such a sum as a mark and a full double. The mark is 2⁶³ − 2, which no double equals,
+so no stored record holds it. Every smaller sum has the same bytes as before.
+
+**Cost.** An older node cannot read a partial that holds such a sum. Upgrade mergers first in a job that has them; its answers were wrong before.
+
+**Test.** `ExtremeInputTest.aSumGoesOnPastTheLargestLong`.
