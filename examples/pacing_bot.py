@@ -4,7 +4,7 @@
 It prints a line after each window, which a bidder obeys until the next:
 
   BID 40% ...  take this share of the opportunities
-  HOLD ...     take none for now, because the total is stale or in doubt
+  HOLD ...     take none for now, because the total is stale, incomplete or in doubt
   STOP ...     take none, because the budget is spent
 
 If the gateway needs a token, put it in WEIR_TOKEN.
@@ -41,13 +41,19 @@ def arguments():
                         help="allow for demand to jump this many times at any moment; default: 5")
     parser.add_argument("--risk", type=float, default=0,
                         help="0 paces on the upper bound (the default) and 1 on the estimate")
-    parser.add_argument("--patience", type=float, default=120, metavar="SECONDS",
-                        help="go by the estimate once no recount has come for this long; default: 120")
+    parser.add_argument("--patience", type=float, default=float("inf"), metavar="SECONDS",
+                        help="go by the estimate once no recount has come for this long, which may overspend; default: never")
     return parser.parse_args()
 
 
 class Unavailable(Exception):
     """The gateway cannot answer now, but may later."""
+
+
+def stop(why):
+    """Tells the bidder, which reads only standard output, before it gives up."""
+    print(f"STOP {why}", flush=True)
+    sys.exit(1)
 
 
 def request(url, timeout=TIMEOUT_S):
@@ -67,7 +73,7 @@ def get(url):
             problem = json.load(refusal)
             if problem["error"] == "no_results_yet":
                 raise Unavailable("no window has closed yet")
-            sys.exit(f"STOP {problem['message']}")
+            stop(problem["message"])
     except (OSError, ValueError, http.client.HTTPException):
         raise Unavailable("the gateway cannot be reached")
 
@@ -127,11 +133,16 @@ class Pacer:
         options, budget, row = self.options, self.options.budget, totals["rows"][0]
         if totals["stale"]:
             return 0, f"HOLD the next result is {totals['stale_ms'] / 1000:.0f} s overdue"
+        if options.measure not in row.get("pace", {}):
+            return 0, f"HOLD the query has no {options.measure} to pace on"
         bound = row["measures"][options.measure]
         low, estimate = bound["low"] or 0, bound["estimate"] or 0
         # The estimate is too low half of the time. "pace" is the upper bound or, while missing input
         # makes that useless, assumes that an open window was no busier than today's busiest.
         most = row["pace"][options.measure]
+        if most is None or totals.get("clipped_by_change"):
+            verdict = "STOP" if low >= CLOSE_ENOUGH * budget else "HOLD"
+            return 0, f"{verdict} {low:.0f} of {budget:.0f} spent, and an unknown amount before the job changed today"
         state = f"{low:.0f} of {budget:.0f} spent" if low == most else f"{low:.0f} to {most:.0f} of {budget:.0f} spent"
         if totals["open_windows"]:
             state += f", assuming that {totals['open_windows']} open window(s) were no busier than the busiest"
@@ -157,7 +168,7 @@ class Pacer:
 
 def choose(what, wanted, names):
     if not names or wanted not in (None, *names):
-        sys.exit(f"STOP Choose --{what} from: {', '.join(names) or 'nothing that this job offers'}.")
+        stop(f"Choose --{what} from: {', '.join(names) or 'nothing that this job offers'}.")
     return wanted or names[0]
 
 
@@ -165,7 +176,7 @@ def main():
     options = arguments()
     api = options.gateway.rstrip("/") + "/api"
     if not api.startswith(("http://", "https://")):
-        sys.exit("STOP Begin the gateway's address with http:// or https://.")
+        stop("Begin the gateway's address with http:// or https://.")
     while True:
         try:
             job = get(f"{api}/job")
@@ -206,3 +217,5 @@ if __name__ == "__main__":
         main()
     except KeyboardInterrupt:
         pass
+    except Exception as failure:
+        stop(f"the bot failed: {failure!r}")

@@ -47,4 +47,5 @@ only `PacingBotTest` does.
 The estimates' errors were at most 0.6% of the budget, far inside their bounds. In run 2 the upper
 bounds doubled when the outage's second window was published, in which the campaigns had almost no
 events, and the estimates were still right. In a much harsher burst the estimate is worse, and a bot
-that gives up waiting may overspend by its error. `--patience inf` is for those who must not.
+that gives up waiting may overspend by its error. `--patience inf` is for those who must not, and has
+since [become the default](bug-pace-after-change.md).

@@ -229,6 +229,19 @@ class ApiTest {
   }
 
   @Test
+  void everyFormOfATotalSaysWhetherItIsStale() throws Exception {
+    publish(0);
+    for (boolean stale : List.of(false, true)) {
+      served.clock = () -> START + (stale ? 3 : 1) * WINDOW;
+
+      assertThat(ask("cumulative").path("stale").asText()).isEqualTo("" + stale);
+      assertThat(served.get(PACING + "totals?format=csv").text())
+          .contains(",stale\r\n")
+          .endsWith("," + stale + "\r\n");
+    }
+  }
+
+  @Test
   void passesOnTheBasisThatARowStates() throws Exception {
     served.add(
         log.window(0, 0).basis("extrapolated").row("c1", "east", bound(5, 4, 6), 1, 0).commit(),

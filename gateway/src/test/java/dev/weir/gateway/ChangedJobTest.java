@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChangedJobTest {
 
   private static final String TOTALS = PACING + "totals?from=" + START;
@@ -88,6 +90,26 @@ class ChangedJobTest {
     assertThat(total(TOTALS, "spend").get("high").isNull()).isTrue();
     served.recount(recount);
     assertThat(total(TOTALS, "spend")).isEqualTo(json(exact(13)));
+  }
+
+  @Test
+  void aHigherConfidenceKeepsTheEstimatesAndThePaceOfEarlierWindows() throws Exception {
+    served.add(log.window(0, 0).row("c1", "east", bound(500, 490, 510), 1, 0).commit());
+    log.change(store, 1, file -> file.replace("95%", "99%"));
+    served.add(window(1, 7).commit());
+
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(bound(507, 7, null)));
+    assertThat(served.get(TOTALS).json().at("/rows/0/pace/spend").asInt()).isEqualTo(517);
+  }
+
+  @Test
+  void aMeasureThatWasChangedHasNoPaceOverTheTimeBeforeIt() throws Exception {
+    served.add(window(0, 5).commit());
+    log.change(store, 1, file -> file.replace("max: 1000000", "max: 1000000, optional: true"));
+    served.add(window(1, 7).commit());
+
+    assertThat(served.get(TOTALS).json().at("/rows/0/pace/spend").isNull()).isTrue();
+    assertThat(served.get(PACING + "totals").json().at("/rows/0/pace/spend").asInt()).isEqualTo(7);
   }
 
   @Test

@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.abort;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.weir.gateway.store.ResultStore;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,16 +21,21 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PacingBotTest {
+  private static final String BOT = "../examples/pacing_bot.py";
 
   /** The windows lie in the bot's future, so that it counts no bids as made since they ended. */
   private final long firstMs =
       START + Math.max(0, days(System.currentTimeMillis() - START) + 2) * 86_400_000;
 
   private final Log log = new Log(1, firstMs);
-  private final Served served = Served.open(log);
+  private final ResultStore store = log.store(Long.MAX_VALUE);
+  private final Served served =
+      new Served(Gateway.Options.local(0)).serve(store, Duration.ofMinutes(1));
   private Process bot;
   private BufferedReader says;
 
@@ -90,6 +97,45 @@ class PacingBotTest {
   }
 
   @Test
+  void byDefaultItWaitsForARecountHoweverLongThatTakes() throws Exception {
+    served.add(log.window(1, 0).row("c1", "west", bound(300, 50, 650), 1, 0, "accuracy").commit());
+    start(served.gateway.url(), "c1", "1000");
+    for (int nth = 2; nth < 20; nth++) {
+      assertThat(says.readLine()).startsWith("HOLD until a recount");
+      served.add(log.window(nth, 0).commit());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          FROM impressions | FROM impressions WHERE cost_micros >= 0
+          max: 1000000     | max: 1000000, optional: true
+          AS spend         | AS cost
+          """)
+  void itHoldsIfAChangeOfTheJobHidesWhatWasSpentToday(String before, String after)
+      throws Exception {
+    start(served.gateway.url(), "c1", "400");
+    assertThat(says.readLine()).isEqualTo("STOP 400 of 400 spent");
+
+    log.change(store, 1, file -> file.replace(before, after));
+    served.add(log.window(1, 0).commitAfter(0));
+
+    assertThat(says.readLine()).startsWith("HOLD");
+  }
+
+  @Test
+  void itTellsItsBidderBeforeItGivesUp() throws Exception {
+    bot =
+        new ProcessBuilder("python3", BOT, served.gateway.url(), "c1", "400", "--tz", "Nowhere")
+            .start();
+
+    assertThat(bot.inputReader(UTF_8).readLine()).startsWith("STOP");
+  }
+
+  @Test
   void itHoldsWhenResultsStopThoughTheStreamStaysOpenAndBidsWhenTheyResume() throws Exception {
     start(served.gateway.url(), "c1", "1000000");
     assertThat(says.readLine()).isEqualTo("BID 100% 400 of 1000000 spent");
@@ -142,7 +188,7 @@ class PacingBotTest {
   }
 
   private void start(String... arguments) {
-    List<String> command = new ArrayList<>(List.of("python3", "../examples/pacing_bot.py"));
+    List<String> command = new ArrayList<>(List.of("python3", BOT));
     command.addAll(List.of(arguments));
     command.addAll(List.of("--tz", "UTC"));
     try {

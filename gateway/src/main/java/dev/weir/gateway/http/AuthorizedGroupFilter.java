@@ -62,13 +62,15 @@ record AuthorizedGroupFilter(
    * does in CSV.
    */
   private static Stream<String> meanings(Field field, String value) {
-    if (value.isEmpty()) {
-      return Stream.of(null, "");
-    }
+    return value.isEmpty() ? Stream.of(null, "") : Stream.of(canonical(field, value));
+  }
+
+  /** A value as results write it. */
+  static String canonical(Field field, String value) {
     try {
-      return Stream.of(field.canonical(value));
+      return field.canonical(value);
     } catch (NumberFormatException e) {
-      return Stream.of(value); // It matches no group.
+      return value; // It matches no group.
     }
   }
 

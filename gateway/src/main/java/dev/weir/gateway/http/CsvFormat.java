@@ -28,7 +28,7 @@ public final class CsvFormat {
   private final List<String> measures;
   private final ChunkedBody body = new ChunkedBody("text/csv;charset=utf-8");
 
-  private CsvFormat(List<Field> fields, List<String> measures, boolean selective) {
+  private CsvFormat(List<Field> fields, List<String> measures, List<String> lastColumns) {
     this.fields = fields;
     this.measures = measures;
     StringJoiner header = newLine().add("from").add("to");
@@ -37,16 +37,15 @@ public final class CsvFormat {
       header.add(name).add(name + "_low").add(name + "_high");
     }
     header.add("reasons").add("late").add("basis");
-    if (selective) {
-      header.add("uncertain");
-    }
+    lastColumns.forEach(header::add);
     body.then(out -> out.writeRaw(header.toString()));
   }
 
   static ChunkedBody windows(List<WindowResult> windows, AuthorizedGroupFilter selection) {
     boolean selective = selection.query().isSelective();
     List<String> names = selection.query().columns().stream().map(ResultColumn::name).toList();
-    CsvFormat csv = new CsvFormat(selection.fields(), names, selective);
+    CsvFormat csv =
+        new CsvFormat(selection.fields(), names, selective ? List.of("uncertain") : List.of());
     for (WindowResult window : windows) {
       boolean late = window.late();
       for (ShardResult result : window.shards()) {
@@ -70,7 +69,7 @@ public final class CsvFormat {
 
   static ChunkedBody totals(TotalsResponse totals) {
     List<String> names = totals.measures().stream().map(Measure::name).toList();
-    CsvFormat csv = new CsvFormat(totals.by(), names, false);
+    CsvFormat csv = new CsvFormat(totals.by(), names, List.of("stale"));
     RequestedWindowRange range = totals.range();
     return csv.body.then(
         totals.rows().size(),
@@ -83,6 +82,7 @@ public final class CsvFormat {
               total.degradedBy(),
               totals.counts().late() > 0,
               total.basis());
+          line.add(Boolean.toString(totals.staleMs() > 0));
           out.writeRaw(line.toString());
         });
   }

@@ -35,11 +35,12 @@ record DashboardSelection(
     if (pick.isEmpty()) {
       return new DashboardSelection(covered, new GroupKeyValues(), period);
     }
-    if (covered.filter().allowedAt(0).filter(own -> !own.contains(pick.get())).isPresent()) {
+    String value = AuthorizedGroupFilter.canonical(covered.fields().get(0), pick.get());
+    if (covered.filter().allowedAt(0).filter(own -> !own.contains(value)).isPresent()) {
       throw ApiError.forbidden("Your token does not cover that. Pick one that it does.");
     }
     return new DashboardSelection(
-        covered, new GroupKeyValues(pick.get().isEmpty() ? null : pick.get()), period);
+        covered, new GroupKeyValues(value.isEmpty() ? null : value), period);
   }
 
   /** The rows that its stream carries. */

@@ -87,8 +87,8 @@ final class JsonFormat {
             out -> {
               out.writeStartObject();
               range(out, totals.query(), totals.range());
-              out.writeBooleanField("stale", totals.staleMs() > 0);
-              out.writeNumberField("stale_ms", totals.staleMs());
+              out.writeBooleanField("clipped_by_change", totals.clippedByChange());
+              staleness(out, totals.staleMs());
               counts(out, totals.counts());
               out.writeNumberField("confidence", totals.query().stated().confidence());
               out.writeNumberField("groups", totals.groups());
@@ -138,6 +138,7 @@ final class JsonFormat {
   static ChunkedBody cumulative(
       Query query,
       RequestedWindowRange range,
+      long staleMs,
       long stepMs,
       List<Measure> measures,
       List<CumulativeSeries.Point> points) {
@@ -145,6 +146,7 @@ final class JsonFormat {
             out -> {
               out.writeStartObject();
               range(out, query, range);
+              staleness(out, staleMs);
               counts(out, points.get(points.size() - 1).counts());
               out.writeNumberField("confidence", query.stated().confidence());
               out.writeNumberField("step_ms", stepMs);
@@ -212,6 +214,11 @@ final class JsonFormat {
     out.writeFieldName("share");
     out.writeNumber(digits(score.share()));
     out.writeBooleanField("alarm", score.alarm());
+  }
+
+  private static void staleness(JsonGenerator out, long staleMs) throws IOException {
+    out.writeBooleanField("stale", staleMs > 0);
+    out.writeNumberField("stale_ms", staleMs);
   }
 
   private static void counts(JsonGenerator out, WindowCountsByCertainty counts) throws IOException {

@@ -154,6 +154,7 @@ final class ResultsApi {
         new TotalsResponse(
             query,
             range,
+            range.clipped() && store.beganWithAChange(query),
             staleMs(asked, range, query),
             sum.counts,
             byFields,
@@ -197,7 +198,12 @@ final class ResultsApi {
     }
     CumulativeSeries series = store.series(query, range.fromMs(), range.toMs(), stepMs);
     return JsonFormat.cumulative(
-        query, range, stepMs, measures, series.cumulative(selection.filter()));
+        query,
+        range,
+        staleMs(asked, range, query),
+        stepMs,
+        measures,
+        series.cumulative(selection.filter()));
   }
 
   /** It is about all of the query's groups together, so only some readers get its amounts. */

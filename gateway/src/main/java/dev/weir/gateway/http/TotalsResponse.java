@@ -10,12 +10,14 @@ import java.util.List;
 /**
  * An answer about totals, before it is given a format.
  *
+ * @param clippedByChange whether the job ran in the part of the range that was cut off
  * @param staleMs how long the window after the range has been overdue, if it was asked for
  * @param groups how many totals matched, of which {@code rows} are the largest
  */
 record TotalsResponse(
     Query query,
     RequestedWindowRange range,
+    boolean clippedByChange,
     long staleMs,
     WindowCountsByCertainty counts,
     List<Field> by,

@@ -56,6 +56,11 @@ final class QueryAcrossVersions {
     return versions.get(0).firstPositionMs();
   }
 
+  /** Whether the job had been running without this query. */
+  boolean beganWithAChange() {
+    return versions.get(0).jobVersion() > 1;
+  }
+
   /** The schedule of the version whose windows cover a time, or else of the nearest. */
   ResultSchedule scheduleAt(long timeMs) {
     return versions.stream()

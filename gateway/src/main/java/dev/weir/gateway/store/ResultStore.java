@@ -136,6 +136,11 @@ public final class ResultStore {
     return catalog.lineage(query).firstPositionMs();
   }
 
+  /** Whether a query's ranges begin at a change of the job, and not at its start. */
+  public synchronized boolean beganWithAChange(Query query) {
+    return catalog.lineage(query).beganWithAChange();
+  }
+
   public synchronized long windowsIn(Query query, long fromMs, long toMs) {
     return catalog.lineage(query).windowsIn(fromMs, toMs);
   }

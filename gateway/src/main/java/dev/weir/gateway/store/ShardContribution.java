@@ -15,6 +15,11 @@ interface ShardContribution {
    */
   void addRow(double[] sums, double[] peaks, int row);
 
+  /** Whether its windows had the measure of a slot. */
+  default boolean measures(int slot) {
+    return true;
+  }
+
   /** What a total must allow for the groups without a row. */
   UnlistedAllowance unlisted();
 

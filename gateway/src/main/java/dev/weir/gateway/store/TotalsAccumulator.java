@@ -1,6 +1,7 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.BoundAccumulator;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class TotalsAccumulator {
   private UnlistedAllowance unlisted;
 
   private final Set<String> reasons = new HashSet<>();
+  private final BitSet unmeasuredSlots = new BitSet();
   private boolean hasUnseen;
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
 
@@ -73,6 +75,7 @@ public final class TotalsAccumulator {
         });
     copy.unlisted = unlisted;
     copy.reasons.addAll(reasons);
+    copy.unmeasuredSlots.or(unmeasuredSlots);
     copy.hasUnseen = hasUnseen;
     copy.counts = counts;
     return copy;
@@ -92,6 +95,11 @@ public final class TotalsAccumulator {
   private void addRows(ShardContribution piece) {
     reasons.addAll(piece.reasons());
     hasUnseen |= piece.hasUnseen();
+    for (int slot = 0; slot < rules.slots(); slot++) {
+      if (!piece.measures(slot)) {
+        unmeasuredSlots.set(slot);
+      }
+    }
     boolean open = piece.certainty() == Certainty.OPEN;
     for (int row : piece.select(filter)) {
       Parts parts = partsOf(piece.group(row));
@@ -176,6 +184,7 @@ public final class TotalsAccumulator {
     GroupTotal total = rules.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
     double[] bounded = parts.bounded.clone();
     owed.addAllowancesTo(bounded);
-    return rules.withPace(total, bounded, parts.open, parts.peaks, counts.open());
+    GroupTotal paced = rules.withPace(total, bounded, parts.open, parts.peaks, counts.open());
+    return unmeasuredSlots.isEmpty() ? paced : rules.withNoPaceIn(unmeasuredSlots, paced);
   }
 }

@@ -12,6 +12,7 @@ import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -108,6 +109,10 @@ public final class TotalsRules {
   boolean isSigned(String name) {
     int slot = slotNames().indexOf(name);
     return slot >= 0 && signed[slot];
+  }
+
+  boolean isSigned(int slot) {
+    return signed[slot];
   }
 
   ResultSchedule schedule() {
@@ -289,6 +294,13 @@ public final class TotalsRules {
     return new GroupTotal(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
   }
 
+  /** Nothing can be assumed of a time in which some slots were not measured at all. */
+  GroupTotal withNoPaceIn(BitSet slots, GroupTotal total) {
+    Map<String, Double> pace = new LinkedHashMap<>(total.pace());
+    slots.stream().forEach(slot -> pace.replace(measure(slot).name(), NO_LIMIT));
+    return new GroupTotal(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
+  }
+
   private boolean offTarget(ServedBound bound) {
     if (Double.isNaN(bound.estimate())) {
       return !bound.isNull();
@@ -334,7 +346,7 @@ public final class TotalsRules {
   }
 
   /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */
-  private ServedBound sum(double[] sums, int slot) {
+  ServedBound sum(double[] sums, int slot) {
     double exactBelow = measure(slot).scale() == 1 ? 0x1p53 : 0x1p50;
     return ServedBound.of(
         signed[slot]

@@ -54,6 +54,11 @@ final class UnlistedAllowance {
         IntStream.of(sources).mapToDouble(s -> s < 0 ? 0 : cells[slots() + s]).toArray());
   }
 
+  /** The same allowances, with no limit on the worst case. */
+  UnlistedAllowance withoutCeilings() {
+    return ofCells(slots(), cell -> cell < slots() ? Double.POSITIVE_INFINITY : cells[cell]);
+  }
+
   /** The same, as whoever has a filter may know it. */
   UnlistedAllowance disclosedTo(GroupFilter filter) {
     return filter.hidesUnlisted()

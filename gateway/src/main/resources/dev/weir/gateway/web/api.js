@@ -14,6 +14,13 @@ export class Problem extends Error {
 const unreachable = () =>
   new Problem(0, 'unreachable', 'Cannot reach the gateway. What you see may be out of date. Trying again…');
 
+const GROUP = /\{"group":\{(?:"(?:[^"\\]|\\.)*"|[^"}])*\}(?=,"measures")/g;
+const TEXT_OR_NUMBER = /"(?:[^"\\]|\\.)*"|(-?\d[\d.]*)/g;
+
+/** Keeps a group's numbers as text, since a double would turn a 64-bit id into another group's. */
+const parse = json => JSON.parse(json.replace(GROUP, group =>
+  group.replace(TEXT_OR_NUMBER, (token, number) => (number ? `"${number}"` : token))));
+
 export const pause = ms => new Promise(resolve => setTimeout(resolve, ms));
 
 export async function request(path, params = {}, options = {}, renewed = false) {
@@ -35,7 +42,7 @@ export async function request(path, params = {}, options = {}, renewed = false) 
 
 export async function get(path, params, signal) {
   const response = await request(path, params, { signal });
-  return response.json().catch(() => Promise.reject(unreachable()));
+  return response.text().then(parse).catch(() => Promise.reject(unreachable()));
 }
 
 /** Follows a stream until the signal is aborted, resuming after the last window when it breaks. */
@@ -50,7 +57,7 @@ export async function follow(path, params, signal, { onOpen, onEvent, onTrouble 
       onOpen();
       for await (const { event, data, id } of events(response, stop)) {
         if (event === 'end') throw new Problem(503, JSON.parse(data).error, JSON.parse(data).message);
-        if (event) onEvent(event, JSON.parse(data));
+        if (event) onEvent(event, parse(data));
         lastId = id ?? lastId;
       }
       throw unreachable();

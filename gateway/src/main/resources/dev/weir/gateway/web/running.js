@@ -75,7 +75,7 @@ export class RunningTotal {
     const { full } = this.unit;
     if (bound.low === bound.high) return 'Every event was counted.';
     const proviso = total.basis === 'extrapolated' ? ', if the events that were skipped were like the rest' : '';
-    const pace = total.pace[this.measure.name];
+    const pace = total.pace?.[this.measure.name];
     const advice = pace && this.unit.money ? ` Plan on ${full(pace)}.` : '';
     if (bound.high !== null && !(open && words.dwarfs(bound))) return `Between ${full(bound.low)} and ${full(bound.high)} with ${words.percent(confidence)} confidence${proviso}.${advice}`;
     return `At least ${full(bound.low ?? 0)}. Some input is unread, so there is no ${bound.high === null ? '' : 'useful '}upper limit until it is recounted.`
