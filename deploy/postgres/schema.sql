@@ -33,11 +33,12 @@ SELECT to_timestamp(r.window_start / 1000.0) AS time, r.*
 FROM pacing_rows r
 WHERE r.source = (
     SELECT w.source FROM pacing_rows w
-    WHERE w.kind = 'window' AND w.window_start = r.window_start AND w.shard = r.shard
+    WHERE w.kind = 'window' AND w.window_start = r.window_start AND w.window_end = r.window_end
+      AND w.shard = r.shard
     ORDER BY w.source = 'recount' DESC LIMIT 1)
   AND (
     SELECT count(DISTINCT w.shard) = max(w.shards) FROM pacing_rows w
-    WHERE w.kind = 'window' AND w.window_start = r.window_start);
+    WHERE w.kind = 'window' AND w.window_start = r.window_start AND w.window_end = r.window_end);
 
 -- One campaign's spend in each window that starts in [from_ms, to_ms). The 'window' rows add what
 -- groups without a row may have had. SUM passes over a null, but a null high means no upper bound.

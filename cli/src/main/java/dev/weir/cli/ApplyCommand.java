@@ -28,6 +28,11 @@ final class ApplyCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   private Change change;
 
+  @Option(
+      names = "--cut-windows",
+      description = "Do not wait for the open windows of changed or removed queries to end.")
+  private boolean cutsWindows;
+
   private static final class Change {
     @Option(
         names = "--job",
@@ -62,7 +67,7 @@ final class ApplyCommand implements Callable<Integer> {
       return 0;
     }
     String jobFile = given != null ? given : earlierFile(history);
-    JobManifest latest = JobChanger.apply(settings, history, jobFile, change.raisesFormat);
+    JobManifest latest = JobChanger.apply(settings, history, jobFile, change.raisesFormat, cutsWindows);
     System.out.println(
         (latest.equals(history.latest()) ? "Nothing has changed. " : "") + describe(latest));
     return 0;

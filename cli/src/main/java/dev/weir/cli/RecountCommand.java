@@ -1,5 +1,7 @@
 package dev.weir.cli;
 
+import dev.weir.engine.compose.CompiledJobVersions;
+import dev.weir.core.compose.ComposedWindowBill;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindowBill.Period;
@@ -58,41 +60,50 @@ final class RecountCommand implements Callable<Integer> {
     long askedToMs = TimeArguments.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();
     JobHistory history = RunningJobOptions.history(settings, jobOptions.topics());
-    Job job = history.jobAt(askedToMs - 1);
-    Optional<Query> composed =
-        job.queries().stream()
-            .filter(query -> queryName == null || query.name().equals(queryName))
-            .findFirst()
-            .filter(query -> query.composition().isPresent());
-    if (composed.isPresent()) {
-      ComposedQuery composition = composed.get().composition().orElseThrow();
-      var bill = new ComposedRangeRecount(history, job, composed.get(), askedFromMs, askedToMs);
-      ExactTotals totals = bill.recount(settings);
-      List<String> columns =
-          composition.columns().stream().map(ComposedQuery.Column::name).toList();
-      return print(job.groupFields(composition.stated()), columns, bill.periods(totals), totals);
+    String name =
+        queryName != null ? queryName : history.jobAt(askedToMs - 1).queries().get(0).name();
+    if (history.versions().stream().noneMatch(version -> history.job(version).composes(name))) {
+      return print(settings, new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs));
     }
-    RecountRangeByJobVersion bill =
-        new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs);
+    var bill =
+        new ComposedWindowBill(
+            new CompiledJobVersions(() -> history), name, askedFromMs, askedToMs);
+    if (bill.isPlain()) {
+      return print(settings, new RecountRangeByJobVersion(history, name, bill.fromMs(), bill.toMs()));
+    }
+    List<ExactTotals> totals = ComposedRangeRecount.recount(settings, history, bill);
+    if (bill.spansAnEdit()) {
+      System.err.println(
+          "weir: The query was edited in this time. Its columns are computed as in the last window.");
+    }
+    noteLeftOut(bill.leftOut());
+    return print(bill.groupFields(), bill.columns(), bill.periods(totals), totals);
+  }
+
+  private static int print(KafkaSettings settings, RecountRangeByJobVersion bill) {
     ExactTotals totals = bill.recount(settings);
-    if (!bill.leftOut().isEmpty()) {
-      System.err.printf(
-          "weir: %s are left out, since the job did not have them as they are now throughout this time.%n",
-          bill.leftOut());
-    }
+    noteLeftOut(bill.leftOut());
     return print(
         bill.job().groupFields(bill.query()),
         bill.query().measures().stream().map(Measure::name).toList(),
         List.of(new Period(bill.fromMs(), bill.toMs(), totals.rows())),
-        totals);
+        List.of(totals));
+  }
+
+  private static void noteLeftOut(List<String> columns) {
+    if (!columns.isEmpty()) {
+      System.err.printf(
+          "weir: %s are left out, since the job did not have them as they are now throughout this time.%n",
+          columns);
+    }
   }
 
   /** Gives the exit code, which is 1 unless all of it could be written. */
   private static int print(
-      List<Field> fields, List<String> columns, List<Period> periods, ExactTotals totals) {
+      List<Field> fields, List<String> columns, List<Period> periods, List<ExactTotals> totals) {
     StringJoiner header = new StringJoiner(",", "", "\n").add("from,to");
-    fields.forEach(field -> header.add(field.name()));
-    columns.forEach(header::add);
+    fields.forEach(field -> header.add(CsvFormat.heading(field.name())));
+    columns.forEach(column -> header.add(CsvFormat.heading(column)));
     PrintWriter out =
         new PrintWriter(new BufferedWriter(new OutputStreamWriter(System.out, UTF_8)));
     out.print(header);
@@ -105,10 +116,11 @@ final class RecountCommand implements Callable<Integer> {
           .forEach(out::print);
     }
     boolean failed = out.checkError() || System.out.checkError();
-    if (totals.invalid() > 0) {
+    long invalid = totals.stream().mapToLong(ExactTotals::invalid).sum();
+    if (invalid > 0) {
       System.err.printf(
           "weir: %d of the %d events are invalid, and add nothing to sums.%n",
-          totals.invalid(), totals.events());
+          invalid, totals.stream().mapToLong(ExactTotals::events).sum());
     }
     return failed ? 1 : 0;
   }

@@ -1,5 +1,7 @@
 package dev.weir.cli.export;
 
+import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.Job;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
@@ -38,9 +40,20 @@ public final class FlattenersByJobVersion {
 
   private Optional<ResultFlattener> of(JobHistory known, JobManifest version) {
     Job job = known.job(version);
-    return job.queries().stream()
-        .filter(each -> each.name().equals(query))
-        .findAny()
-        .map(found -> new ResultFlattener(job, found, version.byArrival(), withSchema));
+    // The first windows after a change may start where other windows of the query did.
+    boolean hadOtherWindows =
+        known.versions().subList(0, version.jobVersion()).stream()
+                .map(known::job)
+                .flatMap(then -> queryIn(then).map(q -> ResultSchedule.of(then, q).windows()).stream())
+                .distinct()
+                .count()
+            > 1;
+    long untilMs = hadOtherWindows ? version.firstWindowMs() : 0;
+    return queryIn(job)
+        .map(found -> new ResultFlattener(job, found, version.byArrival(), withSchema, untilMs));
+  }
+
+  private Optional<Query> queryIn(Job job) {
+    return job.queries().stream().filter(each -> each.name().equals(query)).findAny();
   }
 }

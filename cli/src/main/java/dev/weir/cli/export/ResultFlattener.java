@@ -61,7 +61,7 @@ public final class ResultFlattener {
   private static final String SOURCE = "source";
 
   private final String query;
-  private final boolean sharesStarts;
+  private final long sharesStartsBeforeMs;
   private final List<Column> columns = new ArrayList<>();
   private final Set<String> names = new HashSet<>(Set.of(ID, SOURCE));
   private final Optional<ObjectNode> schema;
@@ -69,8 +69,10 @@ public final class ResultFlattener {
   /**
    * With a schema, each value is wrapped as Kafka Connect's JSON converter expects. Columns that
    * only some queries or topics need come last.
+   *
+   * @param otherWindowsUntilMs until when the query may have had other windows, or 0
    */
-  public ResultFlattener(Job job, Query query, boolean byArrival, boolean withSchema) {
+  public ResultFlattener(Job job, Query query, boolean byArrival, boolean withSchema, long otherWindowsUntilMs) {
     this.query = query.name();
     copy(Type.STRING, "kind", "basis");
     copy(Type.INT64, "window_start", "window_end", "shard", "shards", "rows");
@@ -104,7 +106,8 @@ public final class ResultFlattener {
     if (byArrival) {
       copy(Type.STRING, "cut_by");
     }
-    sharesStarts = ResultSchedule.of(job, query).windows().kind() == WindowSpec.Kind.CUMULATE;
+    boolean cumulates = ResultSchedule.of(job, query).windows().kind() == WindowSpec.Kind.CUMULATE;
+    sharesStartsBeforeMs = cumulates ? Long.MAX_VALUE : otherWindowsUntilMs;
     schema = withSchema ? Optional.of(schema()) : Optional.empty();
   }
 
@@ -168,7 +171,8 @@ public final class ResultFlattener {
     // A group's values can be long and hold any character, and a database's keys cannot.
     Object group =
         result.isRow() ? UUID.nameUUIDFromBytes(JsonRecords.write(record.path("group"))) : "window";
-    String window = result.windowStart() + (sharesStarts ? "-" + result.windowEnd() : "");
+    boolean sharesStart = result.windowStart() < sharesStartsBeforeMs;
+    String window = result.windowStart() + (sharesStart ? "-" + result.windowEnd() : "");
     String key = window + "-" + source + "-" + record.path("shard").asInt() + "-" + group;
     ObjectNode row = NODES.objectNode().put(ID, key).put(SOURCE, source);
     for (Column column : columns) {

@@ -128,9 +128,20 @@ class ResultFlattenerTest {
     assertThat(first.has("events_late")).isTrue();
   }
 
+  @Test
+  void aWindowThatStartsBeforeItsQueryGotOtherWindowsHasAKeyOfItsOwn() {
+    Job job = JobFile.parse(JobFile.defaultText());
+    var changed = new ResultFlattener(job, job.queries().get(0), false, false, 20_000);
+    String longer = ROW.replace("20000", "40000");
+    String later = longer.replace("10000", "20000");
+
+    assertThat(value(changed, longer).get("id")).isNotEqualTo(value(rows, ROW).get("id"));
+    assertThat(value(changed, later).get("id")).isEqualTo(value(rows, later).get("id"));
+  }
+
   private static ResultFlattener rowsOf(String jobFile, boolean withSchema) {
     Job job = JobFile.parse(jobFile);
-    return new ResultFlattener(job, job.queries().get(0), /* byArrival= */ false, withSchema);
+    return new ResultFlattener(job, job.queries().get(0), /* byArrival= */ false, withSchema, 0);
   }
 
   private String key(String record, Source source) {

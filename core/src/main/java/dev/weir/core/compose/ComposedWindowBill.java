@@ -1,136 +1,240 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.ComposedQuery;
-import dev.weir.core.job.Event;
-import dev.weir.core.job.EventTime;
-import dev.weir.core.job.GroupMap;
+import dev.weir.core.job.WindowArithmetic;
+import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.PostAggregateCondition;
-import dev.weir.core.job.WindowSpec;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.ExactTotals;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
+import dev.weir.core.job.GroupMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * A composed query's windows that start in a range of time, computed from {@link ExactTotals} and
  * so with no limit on groups or digits. Windows that neither overlap nor choose among their rows
  * are added up into one total. Any others are given one by one.
+ *
+ * <p>The job may have changed within the range. The bill then has the columns of the version that
+ * publishes its last window. Each pane is read under the version that held in it, with that
+ * version's fields and lookup tables. Where that has no such query, as before the query was added,
+ * it is read under the nearest version that publishes a window of the bill.
  */
 public final class ComposedWindowBill {
 
   /** The rows for the time from one window's start to its end, or to the end of the last. */
   public record Period(long fromMs, long toMs, Map<List<String>, List<BigDecimal>> rows) {}
 
-  private final ComposedQuery composition;
-  private final WindowSpec windows;
-  private final long firstEndMs;
-  private final long lastEndMs;
+  /**
+   * Some whole panes of one version of the job, and how to add them up.
+   *
+   * @param job the version under which they are read, which may be another
+   * @param paneMs the classifier must be given the start of each event's pane of this length
+   * @param splitsPanes whether a window begins or ends inside one of the version's own panes
+   */
+  public record Part(
+      long fromMs,
+      long toMs,
+      Job job,
+      Query query,
+      long paneMs,
+      boolean splitsPanes,
+      ExactTotals.Classifier classifier) {}
 
-  /** For the windows that start in [fromMs, toMs). */
-  public ComposedWindowBill(ComposedQuery composition, long fromMs, long toMs) {
-    this.composition = composition;
-    windows = composition.windows();
-    firstEndMs = windows.firstEndStartingFrom(fromMs);
-    lastEndMs = windows.firstEndStartingFrom(toMs) - windows.slideMs();
+  private final JobVersions versions;
+  private final String name;
+  private final List<BilledWindows> billed;
+  private final List<QueryVersion> publishers;
+  private final QueryVersion newest;
+  private final BilledColumns columns;
+
+  /**
+   * For the windows that start in [fromMs, toMs).
+   *
+   * @throws SetupException if there are none, or the bill would not hold all of that time
+   */
+  public ComposedWindowBill(JobVersions versions, String name, long fromMs, long toMs) {
+    this.versions = versions;
+    this.name = name;
+    billed = windowsIn(fromMs, toMs);
+    publishers = billed.stream().flatMap(each -> each.publishers().stream()).toList();
+    newest = publishers.get(publishers.size() - 1);
+    BilledColumns shared = new BilledColumns(newest, publishers);
+    if (!shared.isUsable() || (billed.size() > 1 && !addsUp())) {
+      throw cannotBeAdded();
+    }
+    // An added column may read an added field, without which the earlier events would be invalid.
+    BilledColumns safer =
+        new BilledColumns(newest, Stream.concat(publishers.stream(), readOtherwise()).toList());
+    columns = safer.isUsable() ? safer : shared;
   }
 
-  public boolean isEmpty() {
-    return lastEndMs < firstEndMs;
+  private List<BilledWindows> windowsIn(long fromMs, long toMs) {
+    List<BilledWindows> found = new ArrayList<>();
+    long atMs = fromMs;
+    for (WindowSeries series : WindowSeries.of(versions, name)) {
+      if (atMs < toMs && atMs < series.toMs()) {
+        BilledWindows windows = windowsIn(series, fromMs, toMs);
+        // In event time, the rest of a window that a change has cut cannot be told from its start.
+        boolean mayLeaveAGap = windows.addsUp() && series.any().query().isInEventTime();
+        long firstMs = mayLeaveAGap ? nextStartMs(series, series.fromMs()) : series.fromMs();
+        if (atMs < firstMs) {
+          throw hasNoWindows(atMs, Math.min(firstMs, toMs));
+        }
+        if (!windows.isEmpty()) {
+          found.add(windows);
+        }
+        atMs = series.toMs();
+      }
+    }
+    if (atMs < toMs) {
+      throw hasNoWindows(atMs, toMs);
+    }
+    if (found.isEmpty()) {
+      throw new SetupException("No window starts between --from and --to. Give a longer range.");
+    }
+    return found;
   }
 
-  /** The earliest time, by the log's clock, at which one of their events can have arrived. */
-  public long openMs() {
-    return composition.openMs(firstEndMs);
+  private static BilledWindows windowsIn(WindowSeries series, long fromMs, long toMs) {
+    QueryVersion any = series.any();
+    BilledWindows each = new BilledWindows(series, fromMs, toMs, false);
+    List<QueryVersion> publishing = each.isEmpty() ? List.of(any) : each.publishers();
+    boolean addsUp =
+        !ResultSchedule.of(any.job(), any.query()).overlaps()
+            && !publishing.get(publishing.size() - 1).query().isSelective();
+    return addsUp ? new BilledWindows(series, fromMs, toMs, true) : each;
   }
 
-  public long closeMs() {
-    return composition.closeMs(lastEndMs);
+  private static long nextStartMs(WindowSeries series, long timeMs) {
+    return series.any().windows().startOf(series.any().windows().firstEndStartingFrom(timeMs));
+  }
+
+  private SetupException hasNoWindows(long fromMs, long toMs) {
+    return new SetupException(
+        "The query '%s' has no windows from %s to %s. Leave that time out with --from and --to."
+            .formatted(name, Instant.ofEpochMilli(fromMs), Instant.ofEpochMilli(toMs)));
+  }
+
+  private SetupException cannotBeAdded() {
+    return new SetupException(
+        ("The query '%s' was changed among these windows, so its totals before and after cannot be"
+                + " added. Recount each side by itself; 'weir apply --list' gives the times.")
+            .formatted(name));
   }
 
   private boolean addsUp() {
-    return windows.slideMs() == windows.sizeMs()
-        && composition.top().isEmpty()
-        && composition.having().equals(PostAggregateCondition.ALWAYS);
+    return billed.stream().allMatch(BilledWindows::addsUp);
   }
 
-  /**
-   * Classifies each event by the first and last of these windows in which it counts. Their indexes
-   * are the high and the low half of the class's number.
-   */
-  public ExactTotals.Classifier classifier(ComposedQuery ofVersion) {
-    boolean addsUp = addsUp();
-    return (paneMs, event) -> {
-      Optional<Long> sliceMs = sliceOf(ofVersion, paneMs, event);
-      if (sliceMs.isEmpty()) {
-        return ExactTotals.Classifier.LEFT_OUT;
-      }
-      long openFromMs = Math.max(sliceMs.get(), paneMs - composition.closeMs(0));
-      long first = indexOf(Math.max(firstEndMs, windows.endAfter(openFromMs)));
-      long last = indexOf(Math.min(lastEndMs, windows.lastEndHolding(sliceMs.get())));
-      if (first > last) {
-        return ExactTotals.Classifier.LEFT_OUT;
-      }
-      return addsUp ? 0 : first << Integer.SIZE | last;
-    };
+  /** The versions of the query that hold in the bill's panes, and take other events to be valid. */
+  private Stream<QueryVersion> readOtherwise() {
+    return billed.stream()
+        .flatMap(windows -> versionsIn(windows).stream())
+        .flatMap(version -> QueryVersion.in(version.compiled().job(), name).stream())
+        .filter(query -> query.hasSameGroups(newest) && !query.readsTheSameAs(newest));
   }
 
-  private Optional<Long> sliceOf(ComposedQuery ofVersion, long paneMs, Event event) {
-    if (ofVersion.eventTime().isEmpty()) {
-      return Optional.of(paneMs);
+  private List<JobVersions.Version> versionsIn(BilledWindows windows) {
+    List<JobVersions.Version> found = new ArrayList<>();
+    long atMs = windows.openMs();
+    while (atMs < windows.closeMs()) {
+      found.add(versions.at(atMs));
+      atMs = versions.at(atMs).endMs();
     }
-    int field = ofVersion.eventTime().get().slotField();
-    long slot = event.has(field) ? event.number(field) : EventTime.WILD;
-    return slot == EventTime.WILD || slot == EventTime.LATE
-        ? Optional.empty()
-        : Optional.of(EventTime.sliceOf(windows, slot, paneMs));
+    return found;
   }
 
-  private long indexOf(long endMs) {
-    return Math.floorDiv(endMs - firstEndMs, windows.slideMs());
+  /** Whether every version that publishes one of its windows has the query as a plain one. */
+  public boolean isPlain() {
+    return publishers.stream().allMatch(each -> each.query().composition().isEmpty());
   }
 
-  /**
-   * Builds the rows from the stated query's totals, which were kept by {@link #classifier} class.
-   */
-  public List<Period> periods(Job job, ExactTotals totals) {
+  /** Whether the query was edited between its first window and its last. */
+  public boolean spansAnEdit() {
+    return !publishers.stream().allMatch(each -> each.composition().equals(newest.composition()));
+  }
+
+  public long fromMs() {
+    return billed.get(0).fromMs();
+  }
+
+  public long toMs() {
+    return billed.get(billed.size() - 1).toMs();
+  }
+
+  public List<Field> groupFields() {
+    return newest.job().groupFields(newest.query().stated());
+  }
+
+  public List<String> columns() {
+    return columns.names();
+  }
+
+  /** The query's other columns, whose aggregates were added or changed within the range. */
+  public List<String> leftOut() {
+    return columns.leftOut();
+  }
+
+  /** What must be read, oldest first. */
+  public List<Part> parts() {
+    return billed.stream()
+        .flatMap(windows -> versionsIn(windows).stream().map(version -> part(windows, version)))
+        .toList();
+  }
+
+  private Part part(BilledWindows windows, JobVersions.Version version) {
+    Job own = version.compiled().job();
+    List<QueryVersion> publishing = windows.publishers();
+    boolean isFirst = version.firstMs() < windows.fromMs() || version.endMs() <= windows.toMs();
+    QueryVersion nearest = publishing.get(isFirst ? 0 : publishing.size() - 1);
+    boolean inEventTime = nearest.query().isInEventTime();
+    QueryVersion reading =
+        QueryVersion.in(own, name)
+            .filter(query -> columns.sumsIn(query).isPresent())
+            .filter(query -> !inEventTime || query.hasSameTiming(nearest))
+            .orElse(nearest);
+    boolean holdsTheOpening = versions.at(windows.openMs()).firstMs() == version.firstMs();
+    long ownPaneMs = own.windowLengthMs();
+    long fromMs = holdsTheOpening ? own.windowOf(windows.openMs()) : version.firstMs();
+    long toMs = Math.min(version.endMs(), WindowArithmetic.ceiling(windows.closeMs(), ownPaneMs));
+    boolean splitsPanes =
+        !inEventTime
+            && (nearest.windows().sliceMs() % ownPaneMs != 0
+                || nearest.windows().offsetMs() % ownPaneMs != 0);
+    long paneMs = splitsPanes ? nearest.job().windowLengthMs() : ownPaneMs;
+    return new Part(
+        fromMs,
+        toMs,
+        reading.job(),
+        columns.sumsIn(reading).orElseThrow(),
+        inEventTime ? reading.job().windowLengthMs() : paneMs,
+        splitsPanes,
+        windows.classifier(reading.composition()));
+  }
+
+  /** Builds the rows from the totals of all the {@link #parts}. */
+  public List<Period> periods(List<ExactTotals> totals) {
     if (addsUp()) {
-      return List.of(
-          new Period(windows.startOf(firstEndMs), lastEndMs, columns(job, totals.rows())));
+      return List.of(new Period(fromMs(), toMs(), rows(totals, any -> true)));
     }
-    List<Period> periods = new ArrayList<>();
-    for (long endMs = firstEndMs; endMs <= lastEndMs; endMs += windows.slideMs()) {
-      long index = indexOf(endMs);
-      var measures = totals.rows(run -> run >>> Integer.SIZE <= index && index <= (int) run);
-      periods.add(new Period(windows.startOf(endMs), endMs, columns(job, measures)));
-    }
-    return periods;
+    return billed.get(0).each().stream()
+        .map(window -> new Period(window.fromMs(), window.toMs(), rows(totals, window.classes())))
+        .toList();
   }
 
-  private Map<List<String>, List<BigDecimal>> columns(
-      Job job, Map<List<String>, List<BigDecimal>> measures) {
-    List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
-    measures.forEach(
-        (group, values) -> {
-          List<ExactOrIntervalNumber> exact =
-              values.stream()
-                  .map(v -> v == null ? ExactOrIntervalNumber.NULL : ExactOrIntervalNumber.of(v))
-                  .toList();
-          var row = new PostAggregateEvaluator(job, composition.stated().groupBy(), group, exact);
-          candidates.add(new HavingAndTopNSelector.Candidate(row, true));
-        });
-    Map<List<String>, List<BigDecimal>> rows = new GroupMap<>();
-    for (var selected :
-        new HavingAndTopNSelector(composition).select(candidates, Optional.empty())) {
-      rows.put(
-          selected.row().group(),
-          composition.columns().stream()
-              .map(selected::value)
-              .map(value -> value.isNull() ? null : ExactOrIntervalNumber.decimal(value.exact()))
-              .toList());
+  private Map<List<String>, List<BigDecimal>> rows(
+      List<ExactTotals> totals, LongPredicate classes) {
+    Map<List<String>, List<BigDecimal>> sums = new GroupMap<>();
+    for (ExactTotals part : totals) {
+      part.rows(classes).forEach((group, values) -> sums.merge(group, values, columns::plus));
     }
-    return rows;
+    return columns.rows(sums);
   }
 }

@@ -112,7 +112,7 @@ public record ComposedQuery(
   }
 
   private List<Measure> paneMeasures() {
-    Stream<Aggregate> parts = stated.measures().stream().flatMap(ComposedQuery::partsOf);
+    Stream<Aggregate> parts = stated.measures().stream().flatMap(Measure::aggregates);
     Stream<Measure> aggregates =
         Stream.concat(Stream.of(Aggregate.count(Condition.ALWAYS)), parts)
             .map(aggregate -> Measure.of("", aggregate));
@@ -129,12 +129,8 @@ public record ComposedQuery(
   private long mostBoundsInAColumn() {
     return columns.stream()
         .map(column -> column.value().measures().mapToObj(stated.measures()::get))
-        .mapToLong(measures -> measures.flatMap(ComposedQuery::partsOf).distinct().count())
+        .mapToLong(measures -> measures.flatMap(Measure::aggregates).distinct().count())
         .reduce(1, Math::max);
-  }
-
-  private static Stream<Aggregate> partsOf(Measure measure) {
-    return Stream.concat(Stream.of(measure.numerator()), measure.denominator().stream());
   }
 
   /** When a window stops taking events, by the log's clock. It is due a deadline later. */

@@ -1,5 +1,6 @@
 package dev.weir.core.job;
 
+import java.util.stream.Stream;
 import java.util.Optional;
 
 /**
@@ -32,6 +33,11 @@ public record Measure(
 
   public Measure withAbsoluteTarget(double arm) {
     return new Measure(name, numerator, denominator, factor, arm);
+  }
+
+  /** Its numerator, and its denominator if it has one. */
+  public Stream<Aggregate> aggregates() {
+    return Stream.concat(Stream.of(numerator), denominator.stream());
   }
 
   /** Whether it is a MIN or a MAX. */

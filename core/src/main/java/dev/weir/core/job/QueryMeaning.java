@@ -29,22 +29,25 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
 
   /** For a composed query: what its panes hold, and in which windows it counts an event. */
   public static QueryMeaning ofPanes(Job job, Query paneQuery) {
-    ComposedQuery composition = paneQuery.composition().orElseThrow();
-    String time =
-        composition
-            .eventTime()
-            .map(each -> EventTimeSlotFormula.of(job.fields().get(each.slotField())).orElseThrow())
-            .map(
-                slot ->
-                    slot.inputs().stream().map(i -> describe(job, i)).toList()
-                        + " "
-                        + slot.latenessMs()
-                        + " "
-                        + slot.earlinessMs())
-            .orElse("the log's clock");
     QueryMeaning meaning = of(job, paneQuery);
-    return new QueryMeaning(
-        meaning.groups + " in " + composition.windows() + " by " + time, meaning.measures);
+    String timing = timingOf(job, paneQuery.composition().orElseThrow());
+    return new QueryMeaning(meaning.groups + " in " + timing, meaning.measures);
+  }
+
+  /** Describes in which windows a query counts an event. */
+  public static String timingOf(Job job, ComposedQuery composition) {
+    String limits =
+        composition.eventTime().map(t -> " " + t.latenessMs() + " " + t.earlinessMs()).orElse("");
+    return composition.windows() + " by " + clockOf(job, composition) + limits;
+  }
+
+  /** Describes the time by which a query places an event. */
+  public static String clockOf(Job job, ComposedQuery composition) {
+    return composition
+        .eventTime()
+        .map(each -> EventTimeSlotFormula.of(job.fields().get(each.slotField())).orElseThrow())
+        .map(slot -> slot.inputs().stream().map(i -> describe(job, i)).toList().toString())
+        .orElse("the log's clock");
   }
 
   /** The names of the measures that mean the same in both. There are none if the groups differ. */
@@ -61,7 +64,8 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
         + measure.denominator().map(bottom -> " / " + describe(job, bottom)).orElse("");
   }
 
-  private static String describe(Job job, Aggregate aggregate) {
+  /** Equal for aggregates of two versions of a job if they mean the same. */
+  public static String describe(Job job, Aggregate aggregate) {
     int field = aggregate.field();
     String of =
         field == Aggregate.COUNT

@@ -67,6 +67,10 @@ public record WindowSpec(Kind kind, long sizeMs, long slideMs, long offsetMs) {
     return floor(timeMs - sizeMs, slideMs) + sizeMs + slideMs;
   }
 
+  public long endAtOrBefore(long timeMs) {
+    return endAfter(timeMs) - slideMs;
+  }
+
   /** The end of the last window that holds a time. */
   public long lastEndHolding(long timeMs) {
     return floor(timeMs, kind == Kind.CUMULATE ? sizeMs : slideMs) + sizeMs;

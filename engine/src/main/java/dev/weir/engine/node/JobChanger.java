@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import dev.weir.core.compose.ChangeBoundary;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.Job;
@@ -59,6 +60,7 @@ public final class JobChanger {
   private final Admin admin;
   private final LongSupplier clock;
   private final TopicNames topics;
+  private boolean cutsWindows;
 
   JobChanger(KafkaSettings kafka, Admin admin, TopicNames topics, LongSupplier clock) {
     this.kafka = kafka;
@@ -72,10 +74,11 @@ public final class JobChanger {
    * apply}.
    *
    * @param raisesFormat whether to add a version even if only the format would change
+   * @param cutsWindows whether to change at once, even if that cuts windows short
    * @return that version, which is not a new one if there was nothing to change
    */
   public static JobManifest apply(
-      KafkaSettings kafka, JobHistory known, String jobFile, boolean raisesFormat) {
+      KafkaSettings kafka, JobHistory known, String jobFile, boolean raisesFormat, boolean cutsWindows) {
     Job job = known.job(known.latest());
     requireChangeable(known, JobFile.parse(jobFile));
     TopicNames topics = new TopicNames(job.namespace());
@@ -84,7 +87,9 @@ public final class JobChanger {
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try {
         clock.awaitFirstReading();
-        return new JobChanger(kafka, admin, topics, clock::nowMs).insist(jobFile, raisesFormat);
+        JobChanger changer = new JobChanger(kafka, admin, topics, clock::nowMs);
+        changer.cutsWindows = cutsWindows;
+        return changer.insist(jobFile, raisesFormat);
       } finally {
         ticking.abandon();
       }
@@ -131,7 +136,7 @@ public final class JobChanger {
    *
    * @param isDone whether a history needs no change, as when another node was quicker
    * @throws KafkaException if it should be tried again; the version may or may not have been added
-   * @throws SetupException if a running node could not follow, or Kafka refuses the topics
+   * @throws SetupException if a running node could not follow, a window would be cut, or Kafka refuses the topics
    */
   JobManifest attempt(String jobFile, boolean pinned, Predicate<JobHistory> isDone) {
     JobHistory history = history();
@@ -142,7 +147,9 @@ public final class JobChanger {
     Job job = history.job(last);
     requireUpgradedNodes();
     Job nextJob = JobFile.parse(jobFile);
-    createTopics(last.next(jobFile, 0, JobManifest.FORMAT, pinned), nextJob);
+    // A change must be refused before it creates a topic or fences a publisher.
+    long likelyMs = boundaryMs(job, nextJob, last.firstWindowMs() + 1);
+    createTopics(last.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), nextJob);
     awaitQuietMoment(job);
     // Looking first spares a rival that is just committing from being fenced.
     if (!history().latest().equals(last)) {
@@ -156,8 +163,7 @@ public final class JobChanger {
       }
 
       JobVersionSealer seal = new JobVersionSealer(kafka, admin, last, job, clock.getAsLong());
-      long earliestMs = Math.max(clock.getAsLong() + NOTICE_MS, seal.publishedUntilMs() + 1);
-      long fromMs = boundaryMs(earliestMs, job.windowLengthMs(), nextJob.windowLengthMs());
+      long fromMs = boundaryMs(job, nextJob, seal.publishedUntilMs() + 1);
       JobManifest next = last.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
       commit(producer, seal, history, next, nextJob);
       deleteScratch(history);
@@ -167,11 +173,10 @@ public final class JobChanger {
     }
   }
 
-  /** The first time at or after {@code earliestMs} at which windows of both lengths begin. */
-  static long boundaryMs(long earliestMs, long lengthMs, long nextLengthMs) {
-    long common = BigInteger.valueOf(lengthMs).gcd(BigInteger.valueOf(nextLengthMs)).longValue();
-    long stepMs = lengthMs / common * nextLengthMs;
-    return (earliestMs + stepMs - 1) / stepMs * stepMs;
+  private long boundaryMs(Job job, Job nextJob, long notBeforeMs) {
+    ChangeBoundary boundary = new ChangeBoundary(job, nextJob);
+    long earliestMs = Math.max(clock.getAsLong() + NOTICE_MS, notBeforeMs);
+    return cutsWindows ? boundary.firstOfPanesMs(earliestMs) : boundary.firstMs(earliestMs);
   }
 
   private Map<String, Object> producerSettings() {

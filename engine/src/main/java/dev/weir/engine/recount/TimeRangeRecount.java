@@ -1,5 +1,8 @@
 package dev.weir.engine.recount;
 
+import java.util.concurrent.atomic.AtomicLong;
+import dev.weir.core.job.WindowArithmetic;
+import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -82,6 +85,11 @@ public final class TimeRangeRecount {
   private ExactTotals.Classifier classifier = ExactTotals.Classifier.ALL_ALIKE;
   private long patienceMs;
 
+  // The version under which events are decoded, and the panes in which they are classified. They
+  // differ from the job's own where a window takes events from before its query began.
+  private Job readingJob;
+  private long paneMs;
+
   /** For each window that has a result and no decision, the events that are yet to be found. */
   private final Map<Long, Long> unfound = new ConcurrentHashMap<>();
 
@@ -99,13 +107,18 @@ public final class TimeRangeRecount {
     this.fromMs = fromMs;
     this.toMs = toMs;
     patienceMs = job.windowLengthMs();
+    readingJob = job;
+    paneMs = job.windowLengthMs();
   }
 
-  /** Makes it recount panes for a composed query, whose windows may stay open for longer. */
-  TimeRangeRecount ofWindows(ExactTotals.Classifier byWindows, long longestWaitMs) {
-    classifier = byWindows;
+  /** For the panes of a composed query, whose windows may stay open for longer. */
+  TimeRangeRecount(
+      KafkaSettings kafka, JobHistory history, ComposedWindowBill.Part part, long longestWaitMs) {
+    this(kafka, history, part.query(), part.fromMs(), part.toMs());
+    readingJob = part.job();
+    paneMs = part.paneMs();
+    classifier = part.classifier();
     patienceMs = longestWaitMs;
-    return this;
   }
 
   /**
@@ -192,7 +205,7 @@ public final class TimeRangeRecount {
 
   /** Reads partitions until none is left. */
   private ExactTotals readPartitions(PublishedOffsetRanges known, InputSource source) {
-    ExactTotals totals = new ExactTotals(new CompiledJob(job), query, Decoders.of(job), classifier);
+    ExactTotals totals = new ExactTotals(new CompiledJob(readingJob), query, Decoders.of(readingJob), classifier);
     int partitions = known.input().partitions();
     try (var input = new RecountInputReader(source, job.topic(), PATIENCE_MS)) {
       for (int p = nextPartition.getAndIncrement();
@@ -203,7 +216,7 @@ public final class TimeRangeRecount {
             new CompletenessCheckedRead.Range(
                 p, fromMs, toMs, job.windowLengthMs(), w -> known.of(w, partition));
         CompletenessCheckedRead read =
-            new CompletenessCheckedRead(range, (windowMs, batch) -> add(totals, windowMs, batch));
+            new CompletenessCheckedRead(range, addingTo(totals));
         input.begin(read);
         while (!read.isDone()) {
           input.step();
@@ -219,9 +232,16 @@ public final class TimeRangeRecount {
     return totals;
   }
 
-  private void add(ExactTotals totals, long windowMs, EventBatch batch) {
-    totals.add(windowMs, batch);
-    unfound.computeIfPresent(windowMs, (w, left) -> left - batch.nextOffset() + batch.baseOffset());
+  /** For one partition, in which a pane begins with the first stamp that reaches it. */
+  private CompletenessCheckedRead.Receiver addingTo(ExactTotals totals) {
+    AtomicLong reachedMs = new AtomicLong();
+    return (windowMs, batch) -> {
+      long atMs = reachedMs.accumulateAndGet(Math.max(windowMs, batch.timestampMs()), Math::max);
+      totals.add(
+          paneMs == job.windowLengthMs() ? windowMs : WindowArithmetic.floor(atMs, paneMs), batch);
+      unfound.computeIfPresent(
+          windowMs, (w, left) -> left - batch.nextOffset() + batch.baseOffset());
+    };
   }
 
   private boolean isBeforeCuts(long windowMs) {

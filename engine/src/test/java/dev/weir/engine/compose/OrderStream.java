@@ -1,5 +1,6 @@
 package dev.weir.engine.compose;
 
+import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.compose.Composer;
@@ -182,12 +183,11 @@ final class OrderStream {
 
   /** What {@code weir recount} makes of the orders so far. */
   List<ComposedWindowBill.Period> recount(long fromMs, long toMs) {
-    ComposedWindowBill windows = new ComposedWindowBill(composition(), fromMs, toMs);
-    var totals =
-        new ExactTotals(
-            compiled, composition().stated(), Decoders.of(job), windows.classifier(composition()));
+    var bill = new ComposedWindowBill(JobVersions.of(compiled, FIRST_PANE_MS), "q", fromMs, toMs);
+    ComposedWindowBill.Part part = bill.parts().get(0);
+    var totals = new ExactTotals(compiled, part.query(), Decoders.of(job), part.classifier());
     log.forEach(batch -> totals.add(orders.get((int) batch.baseOffset()).paneMs, batch));
-    return windows.periods(job, totals);
+    return bill.periods(List.of(totals));
   }
 
   boolean isWild(Order order) {

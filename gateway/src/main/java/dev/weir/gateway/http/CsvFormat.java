@@ -21,8 +21,8 @@ import java.util.regex.Pattern;
 /** Results as CSV (RFC 4180) for a spreadsheet. What JSON gives as null is an empty cell. */
 public final class CsvFormat {
 
-  /** Group names come from outside, and a spreadsheet runs a cell that starts like this. */
-  private static final Pattern FORMULA = Pattern.compile("[\\t\\r\\n]|\\s*[=+\\-@]");
+  /** Group names come from outside, and a spreadsheet runs a cell that starts like this. A name that already has the leading apostrophe gets another, so that no two are printed alike. */
+  private static final Pattern FORMULA = Pattern.compile("'*+(?:[\\t\\r\\n]|\\s*[=+\\-@])");
 
   private final List<Field> fields;
   private final List<String> measures;
@@ -32,9 +32,9 @@ public final class CsvFormat {
     this.fields = fields;
     this.measures = measures;
     StringJoiner header = newLine().add("from").add("to");
-    fields.forEach(field -> header.add(field.name()));
+    fields.forEach(field -> header.add(heading(field.name())));
     for (String name : measures) {
-      header.add(name).add(name + "_low").add(name + "_high");
+      header.add(heading(name)).add(heading(name + "_low")).add(heading(name + "_high"));
     }
     header.add("reasons").add("late").add("basis");
     lastColumns.forEach(header::add);
@@ -99,6 +99,11 @@ public final class CsvFormat {
   /** A group's value of a field, which may be null. */
   public static String cell(Field field, String value) {
     return value == null ? "" : field.type() == Field.Type.TEXT ? text(value) : value;
+  }
+
+  /** A column's name, in quotes if it needs them. */
+  public static String heading(String name) {
+    return name.chars().anyMatch(c -> ",\"\r\n".indexOf(c) >= 0) ? text(name) : name;
   }
 
   private void finish(

@@ -1,0 +1,137 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import dev.weir.core.job.GroupMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Those of a query's columns that some other versions of it can give too. Totals are kept for each
+ * aggregate, which is matched between versions by its meaning. So they add up whatever its place or
+ * its factor, and the columns are computed from them once.
+ */
+final class BilledColumns {
+
+  private final QueryVersion newest;
+  private final ComposedQuery composition;
+  private final List<QueryVersion> others;
+  private final List<ComposedQuery.Column> columns;
+  private final List<Aggregate> aggregates;
+
+  BilledColumns(QueryVersion newest, List<QueryVersion> others) {
+    this.newest = newest;
+    this.others = others;
+    composition = newest.composition();
+    columns = composition.columns().stream().filter(c -> allHave(c.value().measures())).toList();
+    IntStream ofColumns = columns.stream().flatMapToInt(column -> column.value().measures());
+    aggregates = aggregatesOf(IntStream.concat(ofColumns, selectingMeasures())).distinct().toList();
+  }
+
+  private IntStream selectingMeasures() {
+    return IntStream.concat(
+        composition.having().measures(),
+        composition.top().stream()
+            .flatMap(top -> top.orderBy().stream())
+            .flatMapToInt(key -> key.value().measures()));
+  }
+
+  private Stream<Aggregate> aggregatesOf(IntStream measures) {
+    return measures.mapToObj(composition.stated().measures()::get).flatMap(Measure::aggregates);
+  }
+
+  private boolean allHave(IntStream measures) {
+    return aggregatesOf(measures)
+        .allMatch(each -> others.stream().allMatch(other -> other.find(newest, each).isPresent()));
+  }
+
+  /** False if the versions share too little to make a bill. */
+  boolean isUsable() {
+    return others.stream().allMatch(newest::hasSameGroups)
+        && (!columns.isEmpty() || composition.columns().isEmpty())
+        && allHave(selectingMeasures());
+  }
+
+  List<String> names() {
+    return columns.stream().map(ComposedQuery.Column::name).toList();
+  }
+
+  List<String> leftOut() {
+    return composition.columns().stream()
+        .filter(column -> !columns.contains(column))
+        .map(ComposedQuery.Column::name)
+        .toList();
+  }
+
+  /** A query over a version's fields with one measure for each aggregate, if it has them all. */
+  Optional<Query> sumsIn(QueryVersion version) {
+    List<Measure> measures =
+        aggregates.stream()
+            .flatMap(each -> version.find(newest, each).stream())
+            .map(own -> Measure.of("", own))
+            .toList();
+    return Optional.of(version.query().stated().withMeasures(measures))
+        .filter(query -> measures.size() == aggregates.size() && version.hasSameGroups(newest));
+  }
+
+  /** Adds up two rows of such a query. */
+  List<BigDecimal> plus(List<BigDecimal> some, List<BigDecimal> more) {
+    return IntStream.range(0, aggregates.size())
+        .mapToObj(i -> plus(aggregates.get(i).kind(), some.get(i), more.get(i)))
+        .toList();
+  }
+
+  private static BigDecimal plus(Aggregate.Kind kind, BigDecimal one, BigDecimal other) {
+    if (one == null || other == null) {
+      return one == null ? other : one;
+    }
+    return switch (kind) {
+      case SUM -> one.add(other);
+      case MIN -> one.min(other);
+      case MAX -> one.max(other);
+    };
+  }
+
+  /** Applies {@code HAVING}, top-N and the columns to the rows of such a query. */
+  Map<List<String>, List<BigDecimal>> rows(Map<List<String>, List<BigDecimal>> sums) {
+    Query stated = composition.stated();
+    List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
+    sums.forEach(
+        (group, values) -> {
+          var measures = stated.measures().stream().map(each -> value(each, values)).toList();
+          var row = new PostAggregateEvaluator(newest.job(), stated.groupBy(), group, measures);
+          candidates.add(new HavingAndTopNSelector.Candidate(row, true));
+        });
+    Map<List<String>, List<BigDecimal>> rows = new GroupMap<>();
+    for (var selected :
+        new HavingAndTopNSelector(composition).select(candidates, Optional.empty())) {
+      rows.put(
+          selected.row().group(),
+          columns.stream()
+              .map(selected::value)
+              .map(value -> value.isNull() ? null : ExactOrIntervalNumber.decimal(value.exact()))
+              .toList());
+    }
+    return rows;
+  }
+
+  /** A ratio stays a fraction, so that a column is rounded only once, as it is in a result. */
+  private ExactOrIntervalNumber value(Measure measure, List<BigDecimal> sums) {
+    ExactOrIntervalNumber top = value(measure.numerator(), sums).times(measure.factor());
+    return measure.denominator().map(d -> top.times(value(d, sums).reciprocal())).orElse(top);
+  }
+
+  private ExactOrIntervalNumber value(Aggregate aggregate, List<BigDecimal> sums) {
+    int index = aggregates.indexOf(aggregate);
+    return index < 0 || sums.get(index) == null
+        ? ExactOrIntervalNumber.NULL
+        : ExactOrIntervalNumber.of(sums.get(index));
+  }
+}

@@ -1,0 +1,73 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.WindowSpec;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** A query as one version of its job has it. A plain query counts as composed of single panes. */
+record QueryVersion(Job job, Query query) {
+
+  static Optional<QueryVersion> in(Job job, String name) {
+    return job.queries().stream()
+        .filter(query -> query.name().equals(name))
+        .findAny()
+        .map(query -> new QueryVersion(job, query));
+  }
+
+  ComposedQuery composition() {
+    return query
+        .composition()
+        .orElseGet(() -> ComposedQuery.of(query, WindowSpec.tumble(job.windowLengthMs())));
+  }
+
+  WindowSpec windows() {
+    return composition().windows();
+  }
+
+  /** Whether both put every event in the same windows. */
+  boolean hasSameTiming(QueryVersion other) {
+    return QueryMeaning.timingOf(job, composition())
+        .equals(QueryMeaning.timingOf(other.job, other.composition()));
+  }
+
+  /** Whether both take the same events into the same groups, and by the same clock. */
+  boolean hasSameGroups(QueryVersion other) {
+    return groups().equals(other.groups());
+  }
+
+  private List<String> groups() {
+    return List.of(
+        QueryMeaning.of(job, query.stated()).groups(), QueryMeaning.clockOf(job, composition()));
+  }
+
+  /** Whether both jobs take the same events to be valid. */
+  boolean readsTheSameAs(QueryVersion other) {
+    return job.members().equals(other.job.members()) && job.encoding().equals(other.job.encoding());
+  }
+
+  /** Its own aggregate that means the same as one of another version's. */
+  Optional<Aggregate> find(QueryVersion other, Aggregate theirs) {
+    String meaning = QueryMeaning.describe(other.job, theirs);
+    return Stream.concat(
+            Stream.of(Aggregate.count(Condition.ALWAYS)),
+            query.stated().measures().stream().flatMap(Measure::aggregates))
+        .filter(own -> QueryMeaning.describe(job, own).equals(meaning))
+        .findFirst();
+  }
+
+  /**
+   * The time after which the windows end that the next version publishes. A composed successor
+   * takes over those that have ended and not yet closed.
+   */
+  long handoverMs(long boundaryMs, Job next) {
+    return next.composes(query.name()) ? boundaryMs - composition().closeMs(0) : boundaryMs;
+  }
+}

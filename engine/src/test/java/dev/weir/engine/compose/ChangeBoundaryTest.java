@@ -1,0 +1,64 @@
+package dev.weir.engine.compose;
+
+import static dev.weir.engine.compose.ChangedJob.START_MS;
+import static dev.weir.engine.compose.ChangedJob.job;
+import static dev.weir.engine.compose.ChangedJob.tumble;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.compose.ChangeBoundary;
+import dev.weir.core.job.SetupException;
+import org.junit.jupiter.api.Test;
+
+class ChangeBoundaryTest {
+
+  private static final String SPEND = "SUM(cost) AS spend";
+  private static final String MINUTE = tumble(SPEND, "log_time", 60);
+  private static final String DAY = tumble(SPEND, "log_time", 86_400);
+
+  /** In seconds, for a change that could take effect 12 s into the day. */
+  private static long boundary(String sql, String nextSql) {
+    return (new ChangeBoundary(job(sql), job(nextSql)).firstMs(START_MS + 12_000) - START_MS)
+        / 1000;
+  }
+
+  @Test
+  void aChangeOfLengthWaitsUntilWindowsOfBothLengthsBegin() {
+    assertThat(boundary(MINUTE, tumble(SPEND, "log_time", 5))).isEqualTo(60);
+    assertThat(boundary(tumble(SPEND, "log_time", 5), MINUTE)).isEqualTo(60);
+    assertThat(boundary(MINUTE, tumble(SPEND, "log_time", 45))).isEqualTo(180);
+  }
+
+  @Test
+  void aQueryThatIsRemovedOrGetsAnotherSumFinishesItsWindow() {
+    assertThat(boundary(MINUTE, "")).isEqualTo(60);
+    assertThat(boundary(MINUTE, tumble(SPEND + ", MAX(cost) AS m", "log_time", 60))).isEqualTo(60);
+  }
+
+  @Test
+  void aChangeThatKeepsEveryOpenWindowDoesNotWait() {
+    assertThat(boundary(DAY, tumble("SUM(cost) / 100.0 AS x", "log_time", 86_400))).isEqualTo(15);
+    assertThat(boundary("", DAY)).isEqualTo(15);
+  }
+
+  @Test
+  void inEventTimeTheLastOldWindowClosesFirst() {
+    assertThat(boundary(tumble(SPEND, "made", 60), tumble(SPEND, "made", 5))).isEqualTo(65);
+  }
+
+  @Test
+  void windowsThatNeverMeetChangeWhereTheOldOneEnds() {
+    String shifted =
+        "SELECT g, SUM(cost) AS spend FROM TABLE(TUMBLE(TABLE t, DESCRIPTOR(log_time), INTERVAL '60'"
+            + " SECOND, INTERVAL '20' SECOND)) GROUP BY window_start, window_end, g";
+
+    assertThat(boundary(MINUTE, shifted)).isEqualTo(60);
+  }
+
+  @Test
+  void aChangeThatWouldHaveToWaitForHoursIsRefusedWithItsTime() {
+    assertThatThrownBy(() -> boundary(DAY, MINUTE))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContainingAll("[q]", "2024-10-05T00:00:00Z");
+  }
+}
