@@ -67,7 +67,8 @@ final class ApplyCommand implements Callable<Integer> {
       return 0;
     }
     String jobFile = given != null ? given : earlierFile(history);
-    JobManifest latest = JobChanger.apply(settings, history, jobFile, change.raisesFormat, cutsWindows);
+    JobManifest latest =
+        JobChanger.apply(settings, history, jobFile, change.raisesFormat, cutsWindows);
     System.out.println(
         (latest.equals(history.latest()) ? "Nothing has changed. " : "") + describe(latest));
     return 0;

@@ -1,17 +1,14 @@
 package dev.weir.cli;
 
-import dev.weir.engine.compose.CompiledJobVersions;
-import dev.weir.core.compose.ComposedWindowBill;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.compose.ComposedWindowBill.Period;
-import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
-import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
-import dev.weir.core.job.Query;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.compose.CompiledJobVersions;
 import dev.weir.engine.recount.ComposedRangeRecount;
 import dev.weir.engine.recount.RecountRangeByJobVersion;
 import dev.weir.gateway.http.CsvFormat;
@@ -22,7 +19,6 @@ import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -63,13 +59,15 @@ final class RecountCommand implements Callable<Integer> {
     String name =
         queryName != null ? queryName : history.jobAt(askedToMs - 1).queries().get(0).name();
     if (history.versions().stream().noneMatch(version -> history.job(version).composes(name))) {
-      return print(settings, new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs));
+      return print(
+          settings, new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs));
     }
     var bill =
         new ComposedWindowBill(
             new CompiledJobVersions(() -> history), name, askedFromMs, askedToMs);
     if (bill.isPlain()) {
-      return print(settings, new RecountRangeByJobVersion(history, name, bill.fromMs(), bill.toMs()));
+      return print(
+          settings, new RecountRangeByJobVersion(history, name, bill.fromMs(), bill.toMs()));
     }
     List<ExactTotals> totals = ComposedRangeRecount.recount(settings, history, bill);
     if (bill.spansAnEdit()) {

@@ -1,8 +1,8 @@
 package dev.weir.cli.export;
 
-import dev.weir.core.job.ResultSchedule;
-import dev.weir.core.job.Query;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
@@ -44,7 +44,8 @@ public final class FlattenersByJobVersion {
     boolean hadOtherWindows =
         known.versions().subList(0, version.jobVersion()).stream()
                 .map(known::job)
-                .flatMap(then -> queryIn(then).map(q -> ResultSchedule.of(then, q).windows()).stream())
+                .flatMap(
+                    then -> queryIn(then).map(q -> ResultSchedule.of(then, q).windows()).stream())
                 .distinct()
                 .count()
             > 1;

@@ -72,7 +72,8 @@ public final class ResultFlattener {
    *
    * @param otherWindowsUntilMs until when the query may have had other windows, or 0
    */
-  public ResultFlattener(Job job, Query query, boolean byArrival, boolean withSchema, long otherWindowsUntilMs) {
+  public ResultFlattener(
+      Job job, Query query, boolean byArrival, boolean withSchema, long otherWindowsUntilMs) {
     this.query = query.name();
     copy(Type.STRING, "kind", "basis");
     copy(Type.INT64, "window_start", "window_end", "shard", "shards", "rows");

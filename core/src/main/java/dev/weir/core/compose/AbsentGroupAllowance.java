@@ -29,8 +29,18 @@ final class AbsentGroupAllowance {
 
   /** Allows for as much as a row's upper bounds. */
   static AbsentGroupAllowance upTo(PaneColumns columns, List<Bound> row, boolean isByChance) {
-    return new AbsentGroupAllowance(
-        columns, m -> Double.isNaN(row.get(m).low()) ? 0 : row.get(m).high(), isByChance);
+    return new AbsentGroupAllowance(columns, m -> mostOf(columns, row, m), isByChance);
+  }
+
+  /**
+   * A sum of zeros gets room for one unit, or a sum that is null elsewhere would stay exactly so.
+   */
+  private static double mostOf(PaneColumns columns, List<Bound> row, int measure) {
+    if (Double.isNaN(row.get(measure).low())) {
+      return 0;
+    }
+    double high = row.get(measure).high();
+    return high == 0 && row.get(0).high() > 0 && columns.isNullable(measure) ? 1 : high;
   }
 
   double most(int measure) {

@@ -2,11 +2,11 @@ package dev.weir.core.compose;
 
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import dev.weir.core.job.GroupMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,9 +1,9 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.job.WindowSpec;
 import java.math.BigInteger;
 import java.time.Instant;

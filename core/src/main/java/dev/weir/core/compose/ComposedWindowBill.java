@@ -1,16 +1,16 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.recount.ExactTotals;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
-import dev.weir.core.job.GroupMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;

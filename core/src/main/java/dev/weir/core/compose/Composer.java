@@ -60,7 +60,8 @@ public final class Composer {
     this(versions, shards, MOST_BYTES);
   }
 
-  Composer(JobVersions versions, int shards, long mostBytes) {
+  /** With other room for its slices than a node has. */
+  public Composer(JobVersions versions, int shards, long mostBytes) {
     this.versions = versions;
     this.shards = shards;
     this.mostBytes = mostBytes;

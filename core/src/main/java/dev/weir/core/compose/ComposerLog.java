@@ -33,6 +33,12 @@ public interface ComposerLog {
   /** Pauses or resumes the delivery of a feed. */
   void hold(int feed, boolean hold);
 
+  /**
+   * Whether the version of the job that began at a time has sent all its panes, and a feed has been
+   * delivered past the last of them.
+   */
+  boolean hasDeliveredAll(int feed, long versionMs);
+
   /** Delivers what is new, and may wait up to the timeout for something to come. */
   void poll(long timeoutMs, Listener listener);
 

@@ -47,6 +47,8 @@ public final class ComposerReplica {
    */
   private static final long BACKOFF_MS = 2000;
 
+  private static final long LONGEST_BACKOFF_MS = 128_000;
+
   /**
    * What a replica is given.
    *
@@ -87,6 +89,14 @@ public final class ComposerReplica {
   private long panesSinceSnapshot;
   private long bytesUntilSnapshot;
 
+  /**
+   * It doubles with each further claim for one window, since the leader may only need longer to
+   * write it. It comes down again as windows are written faster.
+   */
+  private long backoffMs = BACKOFF_MS;
+
+  private boolean inHandWasClaimed;
+
   public ComposerReplica(Setup setup, ComposerLog log, Observer observer) {
     this.setup = setup;
     this.log = log;
@@ -106,6 +116,9 @@ public final class ComposerReplica {
     } else if (!inHand.isEmpty() || !addNextPane()) {
       if (inHand.isEmpty() && !setup.ofRecounts()) {
         composer.prepare();
+      }
+      if (inHand.isEmpty()) {
+        assembler.noteEndOf(composer.version(), log);
       }
       assembler.throttle(log);
       log.poll(POLL_MS, records);
@@ -198,7 +211,7 @@ public final class ComposerReplica {
   }
 
   private boolean isBackingOff() {
-    return log.nowMs() < rivalClaimedMs + BACKOFF_MS;
+    return log.nowMs() < rivalClaimedMs + backoffMs;
   }
 
   /**
@@ -212,7 +225,9 @@ public final class ComposerReplica {
     long dueMs = inHand.stream().mapToLong(ComposedWindow::dueMs).min().orElseThrow();
     long soonestMs = waitingSinceMs + LEADER_PATIENCE_MS;
     long claimMs =
-        soonestMs < dueMs ? Math.max(soonestMs, dueMs - TAKEOVER_MS) : waitingSinceMs + BACKOFF_MS;
+        soonestMs < dueMs && backoffMs == BACKOFF_MS
+            ? Math.max(soonestMs, dueMs - TAKEOVER_MS)
+            : waitingSinceMs + backoffMs;
     return log.nowMs() >= claimMs;
   }
 
@@ -220,8 +235,15 @@ public final class ComposerReplica {
     leads = true; // Until it hears of a later claim, which it may do before this call returns.
     log.claim(records);
     if (leads) {
+      noteClaim();
       observer.claimed();
     }
+  }
+
+  private void noteClaim() {
+    waitingSinceMs = log.nowMs();
+    backoffMs = inHandWasClaimed ? Math.min(2 * backoffMs, LONGEST_BACKOFF_MS) : backoffMs;
+    inHandWasClaimed = !inHand.isEmpty();
   }
 
   /**
@@ -277,14 +299,17 @@ public final class ComposerReplica {
       resign();
       if (composer != null) { // A claim that is read during startup may be an old one.
         rivalClaimedMs = log.nowMs();
-        waitingSinceMs = rivalClaimedMs;
+        noteClaim();
       }
     }
 
     @Override
     public void published(ComposerLedger ledger) {
       publishedToMs = Math.max(publishedToMs, ledger.closedMs());
-      if (inHandClosedMs <= publishedToMs) {
+      if (inHandClosedMs <= publishedToMs && !inHand.isEmpty()) {
+        long tookMs = log.nowMs() - waitingSinceMs;
+        backoffMs = Math.max(BACKOFF_MS, Math.min(backoffMs, 2 * tookMs));
+        inHandWasClaimed = false;
         inHand = List.of();
       }
     }

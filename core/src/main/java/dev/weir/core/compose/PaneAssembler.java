@@ -86,6 +86,18 @@ final class PaneAssembler {
     }
   }
 
+  /**
+   * Stops waiting for the panes of a version that has sent its last. No later pane could prove that
+   * those are gone.
+   */
+  void noteEndOf(JobVersions.Version version, ComposerLog log) {
+    for (int feed = 0; feed < shards && version.endMs() != Long.MAX_VALUE; feed++) {
+      if (log.hasDeliveredAll(feed, version.firstMs())) {
+        feeds.get(feed).versionIsOver();
+      }
+    }
+  }
+
   /** Stops reading the feeds that are ahead, and goes on with the others. */
   void throttle(ComposerLog log) {
     for (int feed = 0; feed < feeds.size(); feed++) {

@@ -73,6 +73,11 @@ final class PaneColumns {
     return query.measures().size();
   }
 
+  /** Whether a group can have events and yet no value for a sum. */
+  boolean isNullable(int measure) {
+    return compiled.valuesIn(query.measures().get(measure).numerator()).isPresent();
+  }
+
   String nameOf(int measure) {
     return query.measures().get(measure).name();
   }

@@ -76,7 +76,12 @@ final class PaneReorderBuffer {
         .filter(message -> message.versionMs() == wantedVersionMs);
   }
 
-  /** Whether later records prove that the wanted pane will never be read. */
+  /** Notes that the wanted pane's version will send nothing that has not been read. */
+  void versionIsOver() {
+    settledBeforeMs.put(wantedVersionMs, Long.MAX_VALUE);
+  }
+
+  /** Whether it is proven that the wanted pane will never be read. */
   boolean hasLostWanted() {
     long settledMs = settledBeforeMs.getOrDefault(wantedVersionMs, 0L);
     return !held.containsKey(wantedMs) && wantedMs < Math.min(settledMs, releasedPaneMs);

@@ -44,18 +44,28 @@ final class ShardPaneAnswer {
     ofAnyGroup =
         new AbsentGroupAllowance(
             columns, m -> hasWorstCase ? unlisted(m).each() : unlisted(m).likely(), !hasWorstCase);
-    for (Result.Row part : answer.absentParts()) {
-      List<AbsentGroupAllowance> absences =
-          ofParts.computeIfAbsent(columns.wholeOf(part.group()), whole -> newAbsences());
-      absences.add(AbsentGroupAllowance.upTo(columns, part.measures(), !hasWorstCase));
-      absences.removeIf(AbsentGroupAllowance::isNone);
-    }
+    answer.absentParts().forEach(this::allowForAbsentPart);
     if (hasWorstCase && columns.hasSlotInStratum() && !columns.breakdown) {
       allowForOtherSlots();
     }
     if (skipped && columns.hasSeveralSlotsInAWindow()) {
       answer.rows().forEach(this::addSpreads);
     }
+  }
+
+  /**
+   * Events whose labels are too long to keep may be one group in every pane, so they add up. They
+   * are filed under a key that no whole has, since a group with a name cannot be among them.
+   */
+  private void allowForAbsentPart(Result.Row part) {
+    boolean isUnnamed = part.measures().get(0).low() > 0;
+    List<String> key = new ArrayList<>(columns.wholeOf(part.group()));
+    if (isUnnamed) {
+      key.add(null);
+    }
+    List<AbsentGroupAllowance> absences = ofParts.computeIfAbsent(key, whole -> newAbsences());
+    absences.add(AbsentGroupAllowance.upTo(columns, part.measures(), !hasWorstCase && !isUnnamed));
+    absences.removeIf(AbsentGroupAllowance::isNone);
   }
 
   /**

@@ -193,6 +193,11 @@ public record Job(
         .orElseThrow();
   }
 
+  /** Its query of this name, which it must have. */
+  public Query query(String name) {
+    return queries.stream().filter(query -> query.name().equals(name)).findAny().orElseThrow();
+  }
+
   /** Whether it has a composed query of this name. */
   public boolean composes(String name) {
     return queries.stream()

@@ -1,7 +1,7 @@
 package dev.weir.core.job;
 
-import java.util.stream.Stream;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A named column of a result: {@code factor * numerator}, divided by the denominator if there is

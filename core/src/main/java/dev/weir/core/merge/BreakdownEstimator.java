@@ -24,8 +24,13 @@ final class BreakdownEstimator {
    * @param reach the most that one shed event could stand for
    * @param rowless the most that the events without a row can add up to
    * @param all the rows of all its parts; added up only if blocks were skipped
+   * @param unnamed the rows whose labels were too long to keep
    */
-  private record Shed(double reach, double rowless, HorvitzThompsonEstimator all) {}
+  private record Shed(
+      double reach,
+      double rowless,
+      HorvitzThompsonEstimator all,
+      HorvitzThompsonEstimator unnamed) {}
 
   /** The events of a group that share all labels. */
   static final class Part {
@@ -118,7 +123,10 @@ final class BreakdownEstimator {
     return parts;
   }
 
-  /** For each group, a part that has no row. Its key is the group's. */
+  /**
+   * For each group, a part that has no row, and then any events whose labels are too long to keep.
+   * Only the latter are known to exist. Both have the group's key.
+   */
   List<Part> absentParts() {
     return absentParts;
   }
@@ -147,6 +155,11 @@ final class BreakdownEstimator {
     parts.addAll(byLabels.values());
     if (output.query().composition().isPresent()) {
       absentParts.add(new Part(group.key(), group, shed));
+      if (shed[0].unnamed().value() > 0) {
+        Part unnamed = new Part(group.key(), group, shed);
+        Arrays.setAll(unnamed.estimators, source -> shed[source].unnamed());
+        absentParts.add(unnamed);
+      }
     }
   }
 
@@ -191,7 +204,7 @@ final class BreakdownEstimator {
       eventsDecoded += whole.decodedValue();
       eventsKept += kept;
     }
-    return new Shed(reach, rowless + skippedEvents.events() * cap, all);
+    return new Shed(reach, rowless + skippedEvents.events() * cap, all, unnamed);
   }
 
   /**

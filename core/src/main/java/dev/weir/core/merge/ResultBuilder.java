@@ -197,13 +197,15 @@ public final class ResultBuilder {
 
   /**
    * Whether the window is degraded because a group may have no row. A breakdown leaves that to its
-   * {@code unlisted} bounds, but an extreme has none.
+   * {@code unlisted} bounds, but an extreme has none, and nor has a query of ratios alone.
    */
   private boolean mustFlagUnlisted() {
     if (!output.breakdown()) {
       return unseen(0) > 0;
     }
-    return query.measures().stream().anyMatch(Measure::isExtreme)
+    List<Measure> stated = compiled.job().query(query.name()).measures();
+    return (stated.stream().anyMatch(Measure::isExtreme)
+            || stated.stream().noneMatch(Measure::isAdditive))
         && unseen(0) + sums.breakdown(output).unassigned(0) > 0;
   }
 

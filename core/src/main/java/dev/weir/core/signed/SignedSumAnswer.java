@@ -95,8 +95,14 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
 
   private static Bound difference(
       Bound positive, Bound negative, double divisor, RationalFactor scale) {
-    if (Double.isNaN(positive.low()) || Double.isNaN(negative.low())) {
+    if (Double.isNaN(positive.low()) && Double.isNaN(negative.low())) {
       return Bound.UNDEFINED;
+    }
+    // If only one part is surely null, the sum may still have values of the other sign.
+    if (Double.isNaN(positive.low())) {
+      return difference(Bound.exact(0), negative, divisor, scale);
+    } else if (Double.isNaN(negative.low())) {
+      return difference(positive, Bound.exact(0), divisor, scale);
     }
     double estimate = scaled(positive.estimate() - negative.estimate(), divisor, scale);
     double low = scaled(positive.low() - negative.high(), divisor, scale);

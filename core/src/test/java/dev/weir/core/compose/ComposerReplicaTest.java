@@ -29,6 +29,7 @@ class ComposerReplicaTest {
 
   private CountingJob job = new CountingJob(WindowSpec.hop(2000, 6000));
   private FaultyComposerLog.Topics topics;
+  private long changedMs = Long.MAX_VALUE;
   private final PublicationLedger[] ledgers = new PublicationLedger[SHARDS];
 
   private final class Node implements ComposerReplica.Observer {
@@ -39,9 +40,12 @@ class ComposerReplicaTest {
     Node(boolean shouldLead) {
       this.shouldLead = shouldLead;
       boolean ofRecounts = topics.feeds.size() > SHARDS;
-      var setup =
-          new ComposerReplica.Setup(
-              JobVersions.of(job.compiled, FIRST_PANE_MS), SHARDS, ofRecounts, BUFFER_BYTES);
+      JobVersions versions =
+          timeMs ->
+              timeMs < changedMs
+                  ? new JobVersions.Version(FIRST_PANE_MS, changedMs, job.compiled)
+                  : new JobVersions.Version(changedMs, Long.MAX_VALUE, job.compiled);
+      var setup = new ComposerReplica.Setup(versions, SHARDS, ofRecounts, BUFFER_BYTES);
       replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this);
     }
 
@@ -81,8 +85,9 @@ class ComposerReplicaTest {
   private void merge(Result result, boolean isKept) {
     int shard = result.shard();
     ledgers[shard] = ledgers[shard].plus(result.windowMs(), result.windowMs() + PANE_MS, 0);
+    long versionMs = result.windowMs() < changedMs ? FIRST_PANE_MS : changedMs;
     PaneMessage message =
-        PaneMessage.of(FIRST_PANE_MS, result).settledBefore(ledgers[shard].settledBeforeMs());
+        PaneMessage.of(versionMs, result).settledBefore(ledgers[shard].settledBeforeMs());
     topics.feeds.get(shard).addAll(isKept ? message.toRecords() : List.of());
   }
 
@@ -199,6 +204,47 @@ class ComposerReplicaTest {
       assertThat(each.window().answer().rows())
           .allMatch(row -> Double.isInfinite(row.measures().get(0).high()) == drawsOnIt);
     }
+  }
+
+  @Test
+  void theLastPanesOfAVersionAreAwaitedOnlyUntilItIsFinished() {
+    begin(SHARDS, 1);
+    changedMs = FIRST_PANE_MS + 10 * PANE_MS;
+    for (int pane = 0; pane < 20; pane++) {
+      merge(result(pane, 0, true), pane >= 10);
+      merge(result(pane, 1, true), pane >= 10);
+    }
+    Node node = new Node(true);
+    run(5000, node);
+    assertThat(topics.published).isEmpty();
+
+    topics.finishedBeforeMs = changedMs;
+    run(5000, node);
+
+    assertThat(topics.published)
+        .map(each -> each.window().result().eventsMissing().isPresent())
+        .containsExactly(false, false, false, false, false, true, true, true);
+  }
+
+  /** A write takes 7 s, unless a rival's claim ends it. */
+  @Test
+  void windowsThatTakeLongToWriteArePublishedBesideAStandby() {
+    begin(SHARDS, 1);
+    Node[] nodes = {new Node(true), new Node(false)};
+    topics.whileWriting =
+        () -> {
+          long untilMs = topics.nowMs + 7000;
+          for (int epoch = topics.epoch; topics.epoch == epoch && topics.nowMs < untilMs; ) {
+            run(TICK_MS, nodes);
+          }
+        };
+    IntStream.range(0, 20 * SHARDS).forEach(i -> merge(result(i / SHARDS, i % SHARDS, true), true));
+    topics.nowMs += 30_000;
+
+    run(90_000, nodes);
+
+    assertThat(topics.published).hasSize(8);
+    assertThat(topics.fenced).isLessThan(5);
   }
 
   @Test

@@ -19,12 +19,16 @@ final class FaultyComposerLog implements ComposerLog {
     private final List<Optional<ComposerLedger>> ledger = new ArrayList<>();
 
     private Optional<byte[]> snapshot = Optional.empty();
-    private int epoch;
+    int epoch;
 
     /** Runs before each request, as if the replica were paused there. */
     Runnable meanwhile = () -> {};
 
+    /** Runs while windows are being written. */
+    Runnable whileWriting = () -> {};
+
     long nowMs;
+    long finishedBeforeMs;
     double failureRate;
     int fenced;
     int recordsRead;
@@ -104,6 +108,11 @@ final class FaultyComposerLog implements ComposerLog {
   }
 
   @Override
+  public boolean hasDeliveredAll(int feed, long versionMs) {
+    return versionMs < topics.finishedBeforeMs && positions[feed] >= topics.feeds.get(feed).size();
+  }
+
+  @Override
   public void poll(long timeoutMs, Listener listener) {
     mayFail();
     if (topics.random.nextBoolean()) {
@@ -132,6 +141,7 @@ final class FaultyComposerLog implements ComposerLog {
   @Override
   public long write(List<ComposedWindow> windows, ComposerLedger ledger) {
     topics.meanwhile.run();
+    topics.whileWriting.run();
     requireClaim();
     written = windows;
     writtenLedger = ledger;

@@ -81,6 +81,10 @@ final class ComposerConsumer implements AutoCloseable {
     consumer.seek(feed, offset);
   }
 
+  long position(TopicPartition feed) {
+    return consumer.position(feed, TIMEOUT);
+  }
+
   void hold(TopicPartition feed, boolean hold) {
     if (hold) {
       consumer.pause(List.of(feed));

@@ -8,6 +8,7 @@ import dev.weir.core.compose.ComposerLog;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.MessageFragments;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.DecisionsTopicReader;
@@ -18,10 +19,12 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.Transactions;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -45,6 +48,10 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private Producer<byte[], byte[]> producer;
 
   private long heardMs;
+
+  // Where the feeds ended, at some time after a version was known to be finished.
+  private long finishedVersionMs = -1;
+  private final Map<TopicPartition, Long> endsOfFinished = new HashMap<>();
 
   /** The first deadline among the windows last written that are not marked late. */
   private long unmarkedDueMs;
@@ -80,6 +87,26 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   @Override
   public void hold(int feed, boolean hold) {
     consumer.hold(topics.feed(feed), hold);
+  }
+
+  @Override
+  public boolean hasDeliveredAll(int feed, long versionMs) {
+    JobHistory history = context.history().get();
+    if (history.unfinished().contains(history.at(versionMs))) {
+      return false;
+    }
+    if (versionMs != finishedVersionMs) {
+      finishedVersionMs = versionMs;
+      endsOfFinished.clear();
+    }
+    return consumer.position(topics.feed(feed))
+        >= endsOfFinished.computeIfAbsent(topics.feed(feed), this::end);
+  }
+
+  /** It includes open transactions, since a commit may reach the ledger before the panes. */
+  private long end(TopicPartition feed) {
+    var ends = context.admin().listOffsets(Map.of(feed, OffsetSpec.latest()));
+    return KafkaFutures.await(ends.partitionResult(feed)).offset();
   }
 
   @Override

@@ -1,8 +1,8 @@
 package dev.weir.engine.node;
 
-import dev.weir.core.compose.ChangeBoundary;
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.core.compose.ChangeBoundary;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
@@ -15,7 +15,6 @@ import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
-import java.math.BigInteger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -78,7 +77,11 @@ public final class JobChanger {
    * @return that version, which is not a new one if there was nothing to change
    */
   public static JobManifest apply(
-      KafkaSettings kafka, JobHistory known, String jobFile, boolean raisesFormat, boolean cutsWindows) {
+      KafkaSettings kafka,
+      JobHistory known,
+      String jobFile,
+      boolean raisesFormat,
+      boolean cutsWindows) {
     Job job = known.job(known.latest());
     requireChangeable(known, JobFile.parse(jobFile));
     TopicNames topics = new TopicNames(job.namespace());
@@ -136,7 +139,8 @@ public final class JobChanger {
    *
    * @param isDone whether a history needs no change, as when another node was quicker
    * @throws KafkaException if it should be tried again; the version may or may not have been added
-   * @throws SetupException if a running node could not follow, a window would be cut, or Kafka refuses the topics
+   * @throws SetupException if a running node could not follow, a window would be cut, or Kafka
+   *     refuses the topics
    */
   JobManifest attempt(String jobFile, boolean pinned, Predicate<JobHistory> isDone) {
     JobHistory history = history();

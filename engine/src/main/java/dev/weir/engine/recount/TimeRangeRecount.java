@@ -1,17 +1,15 @@
 package dev.weir.engine.recount;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.UnrecountableReason;
-import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;
@@ -33,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
@@ -205,7 +204,8 @@ public final class TimeRangeRecount {
 
   /** Reads partitions until none is left. */
   private ExactTotals readPartitions(PublishedOffsetRanges known, InputSource source) {
-    ExactTotals totals = new ExactTotals(new CompiledJob(readingJob), query, Decoders.of(readingJob), classifier);
+    ExactTotals totals =
+        new ExactTotals(new CompiledJob(readingJob), query, Decoders.of(readingJob), classifier);
     int partitions = known.input().partitions();
     try (var input = new RecountInputReader(source, job.topic(), PATIENCE_MS)) {
       for (int p = nextPartition.getAndIncrement();
@@ -215,8 +215,7 @@ public final class TimeRangeRecount {
         var range =
             new CompletenessCheckedRead.Range(
                 p, fromMs, toMs, job.windowLengthMs(), w -> known.of(w, partition));
-        CompletenessCheckedRead read =
-            new CompletenessCheckedRead(range, addingTo(totals));
+        CompletenessCheckedRead read = new CompletenessCheckedRead(range, addingTo(totals));
         input.begin(read);
         while (!read.isDone()) {
           input.step();

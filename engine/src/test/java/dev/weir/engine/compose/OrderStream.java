@@ -1,9 +1,9 @@
 package dev.weir.engine.compose;
 
-import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.compose.Composer;
+import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
@@ -12,6 +12,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.merge.Result;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.BatchSlice;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Seeded orders, taken from their bytes through a reader and two mergers to a composer. */
@@ -56,6 +58,11 @@ final class OrderStream {
   final CompiledJob compiled;
   final List<Order> orders = new ArrayList<>();
   final List<List<PaneResult>> panes = new ArrayList<>();
+
+  /** Changes the text of each order before it is read. */
+  UnaryOperator<String> rewrite = UnaryOperator.identity();
+
+  long composerBytes = 96 << 20;
 
   private final List<EventBatch> log = new ArrayList<>();
   private final SplittableRandom random;
@@ -107,7 +114,8 @@ final class OrderStream {
 
   /** Makes so many panes, each read as its number says, and composes them. */
   List<ComposedWindow> run(int count, IntFunction<Reading> reading) {
-    Composer composer = new Composer(compiled, SHARDS, FIRST_PANE_MS);
+    Composer composer =
+        new Composer(JobVersions.of(compiled, FIRST_PANE_MS), SHARDS, composerBytes);
     List<ComposedWindow> windows = new ArrayList<>();
     for (int number = 0; number < count; number++) {
       panes.add(merge(composer.nextPaneMs(), reading.apply(number)));
@@ -117,18 +125,23 @@ final class OrderStream {
   }
 
   private List<PaneResult> merge(long paneMs, Reading reading) {
+    return results(paneMs, reading).stream()
+        .map(result -> PaneResult.parse(compiled, PaneResult.of(result).toBytes()).orElseThrow())
+        .toList();
+  }
+
+  /** Makes the next pane, and gives each shard's result. */
+  List<Result> results(long paneMs, Reading reading) {
     long from = orders.size();
     long endMs = paneMs + job.windowLengthMs();
     List<Partial> partials = read(paneMs, reading);
-    List<PaneResult> shards = new ArrayList<>();
+    List<Result> shards = new ArrayList<>();
     for (Merger merger : mergers) {
       merger.accept(partials.get(shards.size()), panes.size(), endMs);
       if (reading == Reading.END_UNREAD) {
         merger.hear(paneMs, Map.of(0, new LeaderWindowOffsets(from, orders.size(), 0, true)));
       }
-      shards.add(
-          PaneResult.parse(compiled, PaneResult.of(merger.draft(paneMs).result()).toBytes())
-              .orElseThrow());
+      shards.add(merger.draft(paneMs).result());
       merger.settle(merger.ledgerWith(paneMs), endMs);
     }
     return shards;
@@ -144,7 +157,8 @@ final class OrderStream {
     int read = reading == Reading.END_UNREAD ? batches * 9 / 10 : batches;
     for (int number = 0; number < batches; number++) {
       long offset = orders.size();
-      List<String> lines = IntStream.range(0, BATCH_EVENTS).mapToObj(i -> order(paneMs)).toList();
+      List<String> lines =
+          IntStream.range(0, BATCH_EVENTS).mapToObj(i -> rewrite.apply(order(paneMs))).toList();
       EventBatch batch = new TextBatch(offset, lines);
       log.add(batch);
       if (reading == Reading.SKIPPING) {

@@ -21,7 +21,10 @@ import java.util.regex.Pattern;
 /** Results as CSV (RFC 4180) for a spreadsheet. What JSON gives as null is an empty cell. */
 public final class CsvFormat {
 
-  /** Group names come from outside, and a spreadsheet runs a cell that starts like this. A name that already has the leading apostrophe gets another, so that no two are printed alike. */
+  /**
+   * Group names come from outside, and a spreadsheet runs a cell that starts like this. A name that
+   * already has the leading apostrophe gets another, so that no two are printed alike.
+   */
   private static final Pattern FORMULA = Pattern.compile("'*+(?:[\\t\\r\\n]|\\s*[=+\\-@])");
 
   private final List<Field> fields;

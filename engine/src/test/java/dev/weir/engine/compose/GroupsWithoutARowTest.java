@@ -1,0 +1,97 @@
+package dev.weir.engine.compose;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.merge.Result;
+import dev.weir.engine.compose.OrderStream.Reading;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What has no row, since its name is too long or a table is full, is still allowed for. */
+class GroupsWithoutARowTest {
+
+  private static final String HOP = "HOP(log_time, INTERVAL '2' SECOND, INTERVAL '20' SECOND)";
+
+  private static String order(String shop, String item, int profit) {
+    return "%s {\"shop\":\"%s\",\"item\":\"%s\",\"sold\":0,\"price\":1,\"profit\":%d}"
+        .formatted(shop, shop, item, profit);
+  }
+
+  /** Of a pane's 100 orders, 60 are for an item with a long name. The rest share another. */
+  private static OrderStream withALongName(String sql) {
+    OrderStream stream = new OrderStream(sql, true, 1, 100, 1);
+    AtomicInteger orders = new AtomicInteger();
+    stream.rewrite = any -> order("s", orders.getAndIncrement() % 5 < 3 ? "x".repeat(300) : "i", 1);
+    return stream;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ORDER BY n DESC LIMIT 1, true",
+    "HAVING COUNT(*) > 500, true",
+    "HAVING COUNT(*) > 700, false"
+  })
+  void aWindowIsFlaggedIfAGroupWithALongNameMayQualify(String selection, boolean mayQualify) {
+    String sql = "SELECT shop, item, COUNT(*) AS n FROM orders GROUP BY shop, item, %s %s";
+
+    ComposedWindow window =
+        withALongName(sql.formatted(HOP, selection)).run(10, pane -> Reading.EXACT).get(0);
+
+    assertThat(window.answer().reasons().contains(Result.Reason.ACCURACY)).isEqualTo(mayQualify);
+    assertThat(window.uncertain().cardinality()).isEqualTo(window.answer().rows().size());
+  }
+
+  @Test
+  void aLongNameLeavesTheOtherGroupsExactEvenInPanesWhereTheyAreAbsent() {
+    OrderStream stream =
+        new OrderStream(
+            "SELECT shop, item, COUNT(*) FROM orders GROUP BY shop, item, " + HOP, true, 1, 50, 1);
+    stream.rewrite = any -> order("s", stream.panes.size() == 5 ? "i" : "x".repeat(300), 1);
+
+    List<Result.Row> rows = stream.run(10, pane -> Reading.EXACT).get(0).answer().rows();
+
+    assertThat(rows).map(Result.Row::measures).containsExactly(List.of(Bound.exact(50)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"price", "profit"})
+  void aPlainAverageIsFlaggedIfItLacksAGroupWithALongName(String field) {
+    OrderStream stream =
+        withALongName(
+            "SELECT shop, item, AVG(%s) FROM orders GROUP BY shop, item, TUMBLE(INTERVAL '2' SECOND)"
+                .formatted(field));
+
+    assertThat(stream.results(OrderStream.FIRST_PANE_MS, Reading.EXACT))
+        .anyMatch(result -> result.answers().get(0).reasons().contains(Result.Reason.ACCURACY));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 0, -30})
+  void aSumWhoseOnlyValueWasDroppedIsNotExactlyNull(int profit) {
+    String sql =
+        "SELECT shop, SUM(profit) FILTER (WHERE item = 'paid') FROM orders GROUP BY shop, ";
+    OrderStream stream = new OrderStream(sql + HOP, true, 1, 100, 1);
+    stream.composerBytes = 30_000;
+    stream.rewrite =
+        any -> {
+          int number = stream.orders.size();
+          return stream.panes.size() != 5
+              ? order("zoe", "free", 0)
+              : number % 100 == 0 ? order("zoe", "paid", profit) : order("s" + number, "free", 0);
+        };
+
+    List<Result.Row> rows = stream.run(10, pane -> Reading.EXACT).get(0).answer().rows();
+
+    assertThat(rows)
+        .filteredOn(row -> row.group().contains("zoe"))
+        .map(row -> row.measures().get(0))
+        .singleElement()
+        .matches(sum -> sum.low() <= profit && profit <= sum.high() && !sum.isExact());
+  }
+}
