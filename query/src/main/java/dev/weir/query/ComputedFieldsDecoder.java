@@ -8,6 +8,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.FullEventReader;
+import dev.weir.query.format.TextBuffer;
 import dev.weir.query.message.InvalidEventMessages;
 import java.util.Arrays;
 import java.util.List;
@@ -29,7 +30,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   private final FieldComputation[] computations;
   private final Object[] values;
   private final String[] failures;
-  private final byte[][] texts;
+  private final TextBuffer[] texts;
 
   /** The field that made the last event invalid, or -1 if it was not a computed one. */
   private int failed = -1;
@@ -51,7 +52,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
             .toArray();
     values = new Object[fields.size()];
     failures = new String[fields.size()];
-    texts = new byte[fields.size()][PADDING];
+    texts = fields.stream().map(field -> new TextBuffer()).toArray(TextBuffer[]::new);
   }
 
   @Override
@@ -110,18 +111,16 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
     } catch (RuntimeException e) {
       failure = e.getMessage() == null ? e.getClass().getSimpleName() : e.getMessage();
     }
-    values[index] = field.optional() ? null : field.isText() ? "" : (Object) field.min();
+    values[index] = field.standIn();
     return failure;
   }
 
   private void store(int field, Event into) {
     if (values[field] instanceof String text) {
       byte[] bytes = text.getBytes(UTF_8);
-      if (texts[field].length < bytes.length + PADDING) {
-        texts[field] = new byte[2 * bytes.length + PADDING];
-      }
-      System.arraycopy(bytes, 0, texts[field], 0, bytes.length);
-      into.setText(field, texts[field], 0, bytes.length);
+      byte[] padded = texts[field].withRoomFor(bytes.length);
+      System.arraycopy(bytes, 0, padded, 0, bytes.length);
+      into.setText(field, padded, 0, bytes.length);
     } else if (values[field] instanceof Long units) {
       into.setNumber(field, units);
     } else {

@@ -25,6 +25,7 @@ public final class JsonDecoder implements Decoder {
   private final FieldReader[] readers;
   private final LastIllegalValue illegal = new LastIllegalValue();
   private final int[] strata;
+  private final boolean[] isOptional;
   private final int[] summed;
   private final boolean peeksSizes;
 
@@ -42,6 +43,10 @@ public final class JsonDecoder implements Decoder {
     readers = new FieldReader[fields.size()];
     Arrays.setAll(readers, field -> new FieldReader(field, fields.get(field)));
     strata = stratumFields.stream().mapToInt(Integer::intValue).toArray();
+    isOptional = new boolean[strata.length];
+    for (int i = 0; i < strata.length; i++) {
+      isOptional[i] = fields.get(strata[i]).optional();
+    }
     summed = job.summedFields().stream().mapToInt(f -> f).filter(f -> f < fields.size()).toArray();
     peeksSizes = job.peek() && summed.length > 0;
 
@@ -89,6 +94,11 @@ public final class JsonDecoder implements Decoder {
     for (int i = 0; i < strata.length; i++) {
       int at = sizeAndStratumSearch.valueStart(summed.length + i);
       if (at == MemberNameSearch.ABSENT || !readers[strata[i]].readJson(buffer, at, end, into)) {
+        return false;
+      }
+      // The search gives a nested member only if there is none at the top. That makes the event
+      // invalid, unless the field is optional, as an event time may be.
+      if (isOptional[i] && !MemberNameSearch.isTopLevel(buffer, start, at)) {
         return false;
       }
     }

@@ -165,6 +165,25 @@ class EventTimeTest {
     assertThat(job.strata()).map(event::text).containsExactly(wanted, "-1");
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          "request":{"ts":1800000000000}           | false
+          "a":"}","list":[{"ts":1800000000000}]    | false
+          "a":{"b":"{","ts":1},"ts":1800000000000  | true
+          """)
+  void aPeekDoesNotTakeANestedMemberForAnOptionalTime(String members, boolean peeked) {
+    Job job = job("", TUMBLE);
+    Slice json = Slice.of("{\"k\":\"a\",\"x\":1," + members + "}");
+    Event event = new Event(job.fields().size());
+
+    assertThat(Decoders.of(job).peek(json.buffer(), json.start(), json.length(), event))
+        .isEqualTo(peeked);
+  }
+
   private record Stamped(long timestampMs, String key) implements Decoder.KafkaRecord {
     @Override
     public byte[] buffer() {

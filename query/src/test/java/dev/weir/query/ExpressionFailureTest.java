@@ -51,6 +51,10 @@ class ExpressionFailureTest {
           COUNT(big / zero)                             | zero <> 0                  | ~~
           COUNT(big / zero) FILTER (WHERE zero > 0)     | TRUE                       | ~~
           COUNT(CASE WHEN zero > 0 THEN big / zero END) | TRUE                       | ~~
+          SUM(big / zero)                               | zero <> 0                  | ~~
+          SUM((zero - 5) * big / zero)                  | zero <> 0                  | ~~
+          AVG(CAST(word AS BIGINT))                     | REGEXP(word, '^[0-9]+$')   | ~~
+          SUM(-big - 1)                                 | zero <> 0                  | ~~
           COUNT(TRY_CAST(word AS BIGINT))               | TRUE                       | ~~
           COUNT(TRY_CAST(huge AS DECIMAL(9, 2)))        | TRUE                       | ~~
           COUNT(*)                                      | 1 / zero > 0 AND zero <> 0 | ~~

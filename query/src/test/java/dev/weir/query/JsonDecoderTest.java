@@ -198,6 +198,16 @@ class JsonDecoderTest {
             });
   }
 
+  @Test
+  void roomForAHugeEscapedTextIsNotKept() {
+    assertThat(decode(event("'cost_micros':1,'region':'\\n" + "x".repeat(1_000_000) + "'")))
+        .isNull();
+    assertThat(event.textLength(REGION)).isEqualTo(1_000_001);
+
+    assertThat(decode(event("'cost_micros':1,'region':'\\n'"))).isNull();
+    assertThat(event.textBuffer(REGION).length).isLessThan(100_000);
+  }
+
   private String verdict(JsonDecoder by, Slice slice) {
     String problem = by.decode(slice.buffer(), slice.start(), slice.length(), event);
     return problem != null ? problem : Long.toString(event.number(COST));

@@ -29,9 +29,12 @@ public final class Event {
   /** Makes every field null. */
   public void clear() {
     Arrays.fill(lengths, NULL);
+    Arrays.fill(buffers, null);
   }
 
+  /** It lets go of the last text too, which may be huge. */
   public void setNull(int field) {
+    buffers[field] = null;
     lengths[field] = NULL;
   }
 

@@ -110,6 +110,11 @@ public record Field(
     return type == Type.INTEGER || type == Type.DECIMAL;
   }
 
+  /** What a computed field holds when its formula fails. See {@link FieldComputation}. */
+  public Object standIn() {
+    return optional ? null : isText() ? "" : (Object) Math.max(min, Math.min(max, 0));
+  }
+
   /** False for a number that only its 64 bits limit from above. */
   public boolean hasMax() {
     return max != Long.MAX_VALUE;

@@ -5,7 +5,7 @@ package dev.weir.core.job;
  *
  * <p>An event on which the formula fails is invalid only if it passes {@code needed}. So {@code
  * SUM(a / b) ... WHERE b <> 0} rejects nothing. Otherwise the field is null if it may be, and else
- * empty text or its least value.
+ * empty text or its legal value nearest to 0, from which nothing that is derived can overflow.
  *
  * @param needed passed by every event for which some query uses the value
  */

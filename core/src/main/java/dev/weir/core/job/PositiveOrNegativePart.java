@@ -26,13 +26,13 @@ public record PositiveOrNegativePart(int field, boolean negative) implements Fie
     return Math.max(0, negative ? Math.negateExact(value) : value);
   }
 
-  /** The computed field that holds this part of another. */
-  public Field of(Field whole) {
+  /** The computed field that holds this part of another, for the events that are summed. */
+  public Field of(Field whole, Condition needed) {
     long most = negative ? -Math.max(whole.min(), -Long.MAX_VALUE) : whole.max();
     String name = (negative ? "the negative part of " : "the positive part of ") + whole.name();
     Field part = Field.decimal(name, whole.scale(), 0, Math.max(1, most));
     return (whole.optional() ? part.asOptional() : part)
-        .computedBy(new FieldComputation(this, Condition.ALWAYS));
+        .computedBy(new FieldComputation(this, needed));
   }
 
   /**

@@ -43,6 +43,8 @@ class AvroTest {
           "int"                                                | 1             | boolean                 | v must be true or false: 1
           {"type":"long","logicalType":"timestamp-micros"}     | 1800000000000999 | timestamp            | 1800000000000
           {"type":"long","logicalType":"local-timestamp-millis"} | 1800000000000 | timestamp             | 1800000000000
+          {"type":"int","logicalType":"date"}                  | 20833         | timestamp               | 1799971200000
+          {"type":"int","logicalType":"date"}                  | 20833         | integer                 | 20833
           "string"                                             | "2027-01-15T08:00:00Z" | timestamp      | 1800000000000
           ["null","long"]                                      | {"long":5}    | integer                 | 5
           ["null","long"]                                      | null          | integer, optional: true | null
@@ -98,6 +100,15 @@ class AvroTest {
 
     assertThat(events.decode(HexFormat.of().parseHex(hex.repeat(times)), new Event(1)))
         .isEqualTo("malformed Avro");
+  }
+
+  @Test
+  void aRecordMayRecurHundredsOfTimes() {
+    String schema = record("R", "next", "[\"null\",\"R\"]", "v", "\"int\"");
+    Events events = new Events("format: avro\nschema: '" + schema + "'", "v: {type: integer}");
+
+    assertThat(events.read(HexFormat.of().parseHex("02".repeat(300) + "00" + "0e".repeat(301))))
+        .isEqualTo("7");
   }
 
   @Test

@@ -26,6 +26,8 @@ import org.apache.avro.io.EncoderFactory;
 /** Reads binary events with a job's decoder and with the verifier's parser, which must agree. */
 public final class Events {
 
+  private static final int ROUNDS = Integer.getInteger("weir.rounds", 5000);
+
   private final Job job;
   private final Decoder decoder;
   private final EventParser parser;
@@ -94,7 +96,7 @@ public final class Events {
   void readGarbled(byte[] value) {
     Random random = new Random(1);
     int valid = 0;
-    for (int round = 0; round < 5000; round++) {
+    for (int round = 0; round < ROUNDS; round++) {
       byte[] garbled =
           Arrays.copyOf(
               value, random.nextInt(8) > 0 ? value.length : 1 + random.nextInt(value.length + 2));
@@ -104,6 +106,6 @@ public final class Events {
       read(garbled);
       valid += parser.parse(null, garbled).valid() ? 1 : 0;
     }
-    assertThat(valid).isBetween(500, 4500);
+    assertThat(valid).isBetween(ROUNDS / 10, ROUNDS - ROUNDS / 10);
   }
 }

@@ -4,8 +4,12 @@ import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import dev.weir.core.job.Event;
+import java.lang.management.ManagementFactory;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -53,6 +57,10 @@ class ProtobufTest {
           google.protobuf.Timestamp   | 0a06080210c0843d       | timestamp               | 2001
           google.protobuf.Int64Value  | 0a00                   | integer                 | 0
           google.protobuf.Int64Value  | 2801                   | integer, optional: true | null
+          google.protobuf.Int64Value  | 0a02082a               | integer, path: v.value  | 42
+          google.protobuf.Timestamp   | 0a06080210c0843d       | integer, path: v.seconds | 2
+          Shop                        | 0a030a01610a00         | text, path: v.country   | a
+          int32                       | 22030a01611a0162       | text, path: shop.country | v is missing
           Shop                        | 0a040a026e6f           | text, path: v.country   | no
           repeated string             | 0a0161                 | text                    | v must be text that is not empty: a repeated field
           """)
@@ -72,6 +80,60 @@ class ProtobufTest {
 
     assertThat(events.read(order)).isEqualTo("1250 no");
     events.readGarbled(order);
+  }
+
+  @Test
+  void garbledEventsOfAClosedSchemaAreReadAlike() {
+    Events events =
+        new Events(
+            """
+            format: protobuf
+            schema: |
+              syntax = "proto2";
+              message Node {
+                enum Kind { A = 1; B = 2; }
+                required int32 id = 1;
+                optional Kind kind = 2;
+                optional string name = 3 [default = "none"];
+                optional Node next = 4;
+                repeated Node more = 5;
+                repeated fixed32 marks = 6;
+              }""",
+            "id: {type: integer, path: next.id, optional: true}, kind: {type: text, optional: true},"
+                + " name: {type: text, optional: true}");
+    byte[] node =
+        bytes("0801" + "1002" + "1a0161" + "22020807" + "2a020803" + "320401020304" + "4b48014c");
+
+    assertThat(events.read(node)).isEqualTo("7 B a");
+    events.readGarbled(node);
+  }
+
+  /** The limit only ends a test that would otherwise run for hours. */
+  @ParameterizedTest
+  @CsvSource({"4b4b4b4c4c4c", "22024801", "1200"})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void whatAJobDoesNotReadIsNotKept(String repeatedHex) {
+    Events events =
+        new Events(
+            settings("int32", "message: Order"),
+            "v: {type: integer}, country: {type: text, path: shop.country, optional: true}");
+    byte[] order = bytes("0807" + repeatedHex.repeat(2_000_000));
+    Event event = new Event(2);
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    assertThat(events.decode(order, event)).isNull();
+    assertThat(event.number(0)).isEqualTo(7);
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(200 * 2_000_000L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 7", "101, malformed Protobuf"})
+  void unknownGroupsNestAsDeeplyAsTheLibraryAllows(int depth, String expected) {
+    Events events = new Events(settings("int32", "message: Order"), "v: {type: integer}");
+
+    assertThat(events.read(bytes("0807" + "4b".repeat(depth) + "4c".repeat(depth))))
+        .isEqualTo(expected);
   }
 
   @Test

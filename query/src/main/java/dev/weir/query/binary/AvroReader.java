@@ -1,5 +1,6 @@
 package dev.weir.query.binary;
 
+import static dev.weir.query.binary.FieldPathNode.UNWANTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -23,7 +24,9 @@ import org.apache.avro.io.DecoderFactory;
  */
 final class AvroReader implements RecordReader {
 
-  private static final int DEEPEST = 100;
+  /** As for JSON. A union is a level too. */
+  private static final int DEEPEST = 1000;
+
   private static final int LONGEST_DECIMAL = 64;
 
   /**
@@ -32,7 +35,6 @@ final class AvroReader implements RecordReader {
    */
   private static final int SPARE_VALUES = 10_000;
 
-  private static final FieldPathNode UNWANTED = new FieldPathNode();
   private static final Unusable RECORD = new Unusable("a record");
   private static final Unusable COLLECTION = new Unusable("an array or a map");
   private static final Unusable BYTES = new Unusable("bytes");
@@ -95,7 +97,7 @@ final class AvroReader implements RecordReader {
       case RECORD -> {
         member.set(RECORD, values);
         for (Schema.Field field : type.getFields()) {
-          visit(field.schema(), member.inner.getOrDefault(field.name(), UNWANTED), depth + 1);
+          visit(field.schema(), member.at(field.name()), depth + 1);
         }
       }
       case ARRAY, MAP -> {
@@ -109,7 +111,13 @@ final class AvroReader implements RecordReader {
           member.set(ofBytes(type, start, length), values);
         }
       }
-      case INT -> member.set((long) in.readInt(), values);
+      case INT -> {
+        if (type.getLogicalType() instanceof LogicalTypes.Date) {
+          member.setDate(in.readInt(), values);
+        } else {
+          member.set((long) in.readInt(), values);
+        }
+      }
       case LONG -> member.set(ofLong(type, in.readLong()), values);
       case FLOAT -> setBinary(member, in.readFloat());
       case DOUBLE -> setBinary(member, in.readDouble());
@@ -125,14 +133,14 @@ final class AvroReader implements RecordReader {
     }
   }
 
-  /** Items come in blocks. A negative count is followed by the block's size in bytes. */
+  /** Items come in blocks. A negative count is followed by the block's size, which Avro ignores. */
   private void passItems(Schema type, int depth) throws IOException {
     boolean isMap = type.getType() == Schema.Type.MAP;
     for (long count = in.readLong(); count != 0; count = in.readLong()) {
       if (count < 0) {
-        pass(in.readInt());
+        in.readLong();
       }
-      for (long item = 0; item < count; item++) {
+      for (long left = count; left != 0; left -= Long.signum(count)) {
         if (isMap) {
           pass(in.readInt());
         }

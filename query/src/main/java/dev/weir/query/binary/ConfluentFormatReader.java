@@ -70,8 +70,10 @@ final class ConfluentFormatReader implements RecordReader {
       if (kind == Encoding.Kind.AVRO) {
         return new AvroReader(AvroReader.parse(schema.references().values(), schema.text()), top);
       }
+      ProtobufScanner scanner = new ProtobufScanner();
       FileDescriptor file = ProtoSchemaParser.parse(schema.references(), schema.text());
-      return (buffer, start, length, into) -> readMessage(file, buffer, start, length, into);
+      return (buffer, start, length, into) ->
+          readMessage(file, scanner, buffer, start, length, into);
     } catch (RuntimeException e) {
       return refusing(
           "schema " + id + " cannot be read: " + InvalidEventMessages.value("" + e.getMessage()));
@@ -87,7 +89,12 @@ final class ConfluentFormatReader implements RecordReader {
    * count the messages that the text declares, which come before those made for maps.
    */
   private String readMessage(
-      FileDescriptor file, byte[] buffer, int start, int length, Object[] into) {
+      FileDescriptor file,
+      ProtobufScanner scanner,
+      byte[] buffer,
+      int start,
+      int length,
+      Object[] into) {
     CodedInputStream in = CodedInputStream.newInstance(buffer, start, length);
     Descriptor type;
     try {
@@ -101,6 +108,7 @@ final class ConfluentFormatReader implements RecordReader {
       return "no such message in the schema";
     }
     int passed = in.getTotalBytesRead();
-    return new ProtobufReader(type, top).read(buffer, start + passed, length - passed, into);
+    return new ProtobufReader(type, top, scanner)
+        .read(buffer, start + passed, length - passed, into);
   }
 }

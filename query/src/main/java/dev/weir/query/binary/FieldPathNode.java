@@ -2,6 +2,8 @@ package dev.weir.query.binary;
 
 import dev.weir.core.job.Field;
 import java.math.BigDecimal;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,8 +12,12 @@ import java.util.Map;
 /** A node in the tree of a job's paths: the fields that end here, and the members further in. */
 final class FieldPathNode {
 
+  /** Stands for every member that no path leads to. */
+  static final FieldPathNode UNWANTED = new FieldPathNode();
+
   final Map<String, FieldPathNode> inner = new HashMap<>();
   private final List<Integer> fields = new ArrayList<>();
+  private final List<Integer> timestampFields = new ArrayList<>();
 
   static FieldPathNode treeOf(List<Field> members) {
     FieldPathNode top = new FieldPathNode();
@@ -21,8 +27,23 @@ final class FieldPathNode {
         member = member.inner.computeIfAbsent(name, unused -> new FieldPathNode());
       }
       member.fields.add(field);
+      if (members.get(field).type() == Field.Type.TIMESTAMP) {
+        member.timestampFields.add(field);
+      }
     }
     return top;
+  }
+
+  FieldPathNode at(String name) {
+    return inner.getOrDefault(name, UNWANTED);
+  }
+
+  /** A date is its midnight in UTC to a timestamp field, and a number of days to any other. */
+  void setDate(long epochDay, Object[] into) {
+    set(epochDay, into);
+    for (int field : timestampFields) {
+      into[field] = Instant.EPOCH.plus(epochDay, ChronoUnit.DAYS);
+    }
   }
 
   void set(Object value, Object[] into) {

@@ -48,7 +48,7 @@ public final class RecordReaderFactory {
     FileDescriptor file = ProtoSchemaParser.parse(Map.of(), encoding.schema().orElseThrow());
     Descriptor type = message(file, encoding);
     requireAll(members, path -> ProtobufReader.has(type, path));
-    return new ProtobufReader(type, FieldPathNode.treeOf(members));
+    return new ProtobufReader(type, FieldPathNode.treeOf(members), new ProtobufScanner());
   }
 
   static Descriptor message(FileDescriptor file, Encoding encoding) {

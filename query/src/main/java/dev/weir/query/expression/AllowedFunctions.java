@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import org.apache.calcite.schema.impl.ScalarFunctionImpl;
+import org.apache.calcite.sql.SqlBasicFunction;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -77,7 +78,8 @@ final class AllowedFunctions {
   private static final SqlReturnTypeInference TIME_OR_NULL =
       ReturnTypes.explicit(SqlTypeName.TIMESTAMP, 3).andThen(SqlTypeTransforms.FORCE_NULLABLE);
 
-  static final SqlOperator MODEST_NUMBER = own("NUMBER", "modestNumber", TEXT, STRING);
+  static final SqlOperator MODEST_NUMBER =
+      own("NUMBER", CastFunctions.class, "modestNumber", TEXT, STRING);
 
   static final SqlOperatorTable TABLE =
       SqlOperatorTables.chain(
@@ -90,7 +92,10 @@ final class AllowedFunctions {
               SqlLibraryOperators.LEAST,
               SqlLibraryOperators.LTRIM,
               SqlLibraryOperators.RTRIM,
-              SqlLibraryOperators.SUBSTR_POSTGRESQL,
+              SqlBasicFunction.create(
+                  "SUBSTR",
+                  ReturnTypes.ARG0_NULLABLE_VARYING,
+                  OperandTypes.STRING_INTEGER_OPTIONAL_INTEGER),
               SqlLibraryOperators.LEFT,
               SqlLibraryOperators.RIGHT,
               SqlLibraryOperators.CONCAT_FUNCTION,
@@ -104,7 +109,14 @@ final class AllowedFunctions {
               own("REGEXP_EXTRACT", "regexpMatch", TEXT_OR_NULL, STRING, STRING),
               own("REGEXP_EXTRACT", "regexpExtract", TEXT_OR_NULL, STRING, STRING, INTEGER),
               own("REGEXP_REPLACE", "regexpReplace", TEXT, STRING, STRING, STRING),
-              own("SPLIT_INDEX", "splitIndex", TEXT_OR_NULL, STRING, STRING, INTEGER),
+              own(
+                  "SPLIT_INDEX",
+                  TextFunctions.class,
+                  "splitIndex",
+                  TEXT_OR_NULL,
+                  STRING,
+                  STRING,
+                  INTEGER),
               own("DATE_FORMAT", "dateFormat", TEXT, TIMESTAMP, STRING),
               own("FROM_UNIXTIME", "fromUnixTime", TEXT, INTEGER),
               own("TO_TIMESTAMP", "parseTime", TIME_OR_NULL, STRING),
@@ -115,6 +127,16 @@ final class AllowedFunctions {
 
   private static SqlOperator own(
       String name, String method, SqlReturnTypeInference result, SqlTypeFamily... operands) {
+    return own(name, ScalarFunctionImplementations.class, method, result, operands);
+  }
+
+  /** A function whose code is a static method of Weir's. */
+  static SqlOperator own(
+      String name,
+      Class<?> owner,
+      String method,
+      SqlReturnTypeInference result,
+      SqlTypeFamily... operands) {
     List<SqlTypeFamily> families = List.of(operands);
     return new SqlUserDefinedFunction(
         new SqlIdentifier(name, SqlParserPos.ZERO),
@@ -126,7 +148,7 @@ final class AllowedFunctions {
             types -> families.stream().map(family -> family.getDefaultConcreteType(types)).toList(),
             i -> "operand" + i,
             i -> false),
-        ScalarFunctionImpl.create(ScalarFunctionImplementations.class, method));
+        ScalarFunctionImpl.create(owner, method));
   }
 
   /** Refuses whatever a parsed expression calls that it may not. */

@@ -16,6 +16,9 @@ final class BoundedRegex {
 
   private static final int STEPS_PER_CHARACTER = 40;
 
+  /** Enough to replace in any text of 200 characters, even if each match reads to its end. */
+  private static final int SPARE_STEPS_TO_REPLACE = 100_000;
+
   /** One character, or one of a class. Classes neither nest nor intersect. */
   private static final String ATOM =
       "(?:[ -~&&[^\\\\\\[\\](){}|^$*+?]]|\\\\[\\p{Punct}dDwWsS]"
@@ -47,21 +50,26 @@ final class BoundedRegex {
     }
   }
 
-  /** Text that gives up when it has been read too often, or at a character that is not plain. */
+  /**
+   * Text that gives up when it has been read too often, or perhaps at a character that is not
+   * plain.
+   */
   private static final class MeteredText implements CharSequence {
 
     private final String text;
+    private final boolean plainOnly;
     private long stepsLeft;
 
-    MeteredText(String text) {
+    MeteredText(String text, boolean plainOnly, int spareSteps) {
       this.text = text;
-      stepsLeft = STEPS_PER_CHARACTER * (text.length() + 1L);
+      this.plainOnly = plainOnly;
+      stepsLeft = STEPS_PER_CHARACTER * (text.length() + 1L) + spareSteps;
     }
 
     @Override
     public char charAt(int index) {
       char read = text.charAt(index);
-      if (--stepsLeft < 0 || read < ' ' || read > '~') {
+      if (--stepsLeft < 0 || (plainOnly && (read < ' ' || read > '~'))) {
         throw new GaveUp();
       }
       return read;
@@ -129,7 +137,7 @@ final class BoundedRegex {
   }
 
   private Matcher metered(String text) {
-    return backtracking.matcher(new MeteredText(text));
+    return backtracking.matcher(new MeteredText(text, true, 0));
   }
 
   private String extractLinearly(String text, int group) {
@@ -137,8 +145,19 @@ final class BoundedRegex {
     return matcher.find() ? matcher.group(group) : null;
   }
 
-  /** Replaces every match with text that is taken literally. */
+  /**
+   * Replaces every match with text that is taken literally. Each search is linear, but may read to
+   * the end to rule out a longer match, so all of them together have a budget of steps.
+   *
+   * @throws IllegalArgumentException if that is used up, which depends only on the text
+   */
   String replaceAll(String text, String replacement) {
-    return linear.matcher(text).replaceAll(com.google.re2j.Matcher.quoteReplacement(replacement));
+    try {
+      return linear
+          .matcher(new MeteredText(text, false, SPARE_STEPS_TO_REPLACE))
+          .replaceAll(com.google.re2j.Matcher.quoteReplacement(replacement));
+    } catch (GaveUp e) {
+      throw new IllegalArgumentException("replacing would take too long", e);
+    }
   }
 }

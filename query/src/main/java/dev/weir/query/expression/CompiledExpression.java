@@ -45,7 +45,7 @@ final class CompiledExpression implements FieldFormula {
   private static String source(
       CalciteExpressionParser translator, RexNode node, List<Field> fields) {
     RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
-    program.addProject(node, "value");
+    program.addProject(node.accept(new FlinkCallRewriter(translator.builder)), "value");
     ParameterExpression row = Expressions.parameter(Object.class, "row");
     BlockBuilder body = new BlockBuilder();
     Expression value =
@@ -61,7 +61,7 @@ final class CompiledExpression implements FieldFormula {
                 null)
             .get(0);
     body.add(Expressions.return_(null, Expressions.box(value)));
-    // Inside a class, Calcite moves constants and its cache of LIKE patterns into static fields.
+    // Inside a class, Calcite moves constants into static fields.
     BlockBuilder outer = new BlockBuilder();
     var apply =
         Expressions.methodDecl(

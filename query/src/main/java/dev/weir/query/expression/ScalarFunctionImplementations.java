@@ -3,12 +3,16 @@ package dev.weir.query.expression;
 import dev.weir.core.job.Field;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
-import java.time.format.DateTimeParseException;
+import java.time.format.DateTimeFormatterBuilder;
+import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,8 +28,18 @@ import org.apache.calcite.linq4j.function.Strict;
 public final class ScalarFunctionImplementations {
 
   private static final Field TIMES = Field.timestamp("any time");
-  private static final int LONGEST_NUMBER = 100;
-  private static final int LONGEST_EXPONENT = "e+999".length();
+  private static final DateTimeFormatter SQL_TIME =
+      new DateTimeFormatterBuilder()
+          .appendPattern("yyyy-M-d[ H:m:s")
+          .appendFraction(ChronoField.NANO_OF_SECOND, 0, 9, true)
+          .toFormatter(Locale.US)
+          .withZone(ZoneOffset.UTC);
+  private static final List<ChronoField> PARTS_OF_A_TIME =
+      List.of(
+          ChronoField.YEAR,
+          ChronoField.MONTH_OF_YEAR,
+          ChronoField.DAY_OF_MONTH,
+          ChronoField.NANO_OF_DAY);
 
   // Patterns and formats are constants of the job, so these cannot grow with the input.
   private static final Map<String, BoundedRegex> PATTERNS = new ConcurrentHashMap<>();
@@ -62,22 +76,10 @@ public final class ScalarFunctionImplementations {
     return pattern(regex).replaceAll(text, replacement);
   }
 
-  /** One of the parts between separators, counting from 0, or null. */
-  @SemiStrict
-  public static String splitIndex(String text, String separator, long index) {
-    if (index < 0 || text.isEmpty() || separator.isEmpty()) {
-      return null;
-    }
-    int start = 0;
-    for (long part = 0; part < index; part++) {
-      int found = text.indexOf(separator, start);
-      if (found < 0) {
-        return null;
-      }
-      start = found + separator.length();
-    }
-    int end = text.indexOf(separator, start);
-    return text.substring(start, end < 0 ? text.length() : end);
+  /** Calcite divides two natural logarithms, which puts 1000 just below 3. */
+  @Strict
+  public static double log10(double number) {
+    return StrictMath.log10(number);
   }
 
   /** A time in UTC, in one of the JDK's formats. */
@@ -101,18 +103,28 @@ public final class ScalarFunctionImplementations {
   /** A time as SQL writes it, in UTC, or null if the text is none. */
   @SemiStrict
   public static Long parseTime(String text) {
-    return parseTimeAs(text, "yyyy-MM-dd HH:mm:ss[.SSSSSS][.SSS][.SS][.S]");
+    return parse(text, SQL_TIME);
   }
 
   /** A time in one of the JDK's formats, in UTC unless it has a zone, or null. */
   @SemiStrict
   public static Long parseTimeAs(String text, String format) {
+    return parse(text, formatter(format));
+  }
+
+  /** What the text does not say is as at the start of 1970. */
+  private static Long parse(String text, DateTimeFormatter format) {
     try {
-      TemporalAccessor time = formatter(format).parseBest(text, Instant::from, LocalDate::from);
-      return time instanceof LocalDate day
-          ? day.atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli()
-          : Instant.from(time).toEpochMilli();
-    } catch (DateTimeParseException e) {
+      TemporalAccessor time = format.parse(text);
+      if (time.isSupported(ChronoField.INSTANT_SECONDS)) {
+        return Instant.from(time).toEpochMilli();
+      }
+      LocalDateTime filled = LocalDate.EPOCH.atStartOfDay();
+      for (ChronoField part : PARTS_OF_A_TIME) {
+        filled = time.isSupported(part) ? filled.with(part, time.getLong(part)) : filled;
+      }
+      return filled.toInstant(ZoneOffset.UTC).toEpochMilli();
+    } catch (DateTimeException e) {
       return null;
     }
   }
@@ -125,19 +137,5 @@ public final class ScalarFunctionImplementations {
       return null;
     }
     return count.scaleByPowerOfTen(3 - (int) digits).setScale(0, RoundingMode.FLOOR).longValue();
-  }
-
-  /**
-   * Passes text on to a numeric cast. Text such as 1e99999999, which would take minutes to round,
-   * is made unparsable first.
-   */
-  @Strict
-  public static String modestNumber(String text) {
-    String number = text.strip();
-    int exponent = Math.max(number.indexOf('e'), number.indexOf('E'));
-    boolean modest =
-        number.length() <= LONGEST_NUMBER
-            && (exponent < 0 || number.length() - exponent <= LONGEST_EXPONENT);
-    return modest ? text : "not a number";
   }
 }

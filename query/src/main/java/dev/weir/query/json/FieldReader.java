@@ -1,8 +1,8 @@
 package dev.weir.query.json;
 
-import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
+import dev.weir.query.format.TextBuffer;
 import dev.weir.query.message.InvalidEventMessages;
 
 /**
@@ -19,8 +19,8 @@ public final class FieldReader {
   private final String missing;
   private final String rule;
 
-  /** Holds text that is not plain ASCII. It grows to the longest such text and is then reused. */
-  private byte[] unescaped = new byte[64];
+  /** Holds text that is not plain ASCII. */
+  private final TextBuffer unescaped = new TextBuffer();
 
   public FieldReader(int index, Field field) {
     this.index = index;
@@ -62,8 +62,9 @@ public final class FieldReader {
     if (field.type() != Field.Type.TIMESTAMP) {
       return false;
     }
-    int length = unescape(buffer, at + 1, after);
-    return setNumber(TimestampParser.epochMs(unescaped, 0, length), into);
+    byte[] text = unescaped.withRoomFor(after - at);
+    int length = JsonEscapes.unescape(buffer, at + 1, after - 1, text);
+    return setNumber(TimestampParser.epochMs(text, 0, length), into);
   }
 
   /** Reads a well-formed JSON number, true, false or null. */
@@ -107,17 +108,8 @@ public final class FieldReader {
     if (after == JsonTokens.BAD) {
       return false;
     }
-    int length = unescape(buffer, start, after);
-    return setText(unescaped, 0, length, into);
-  }
-
-  /** Puts a string's text in {@link #unescaped}, and gives its length. */
-  private int unescape(byte[] buffer, int start, int after) {
-    int room = after - start + Decoder.PADDING;
-    if (unescaped.length < room) {
-      unescaped = new byte[Math.max(room, 2 * unescaped.length)];
-    }
-    return JsonEscapes.unescape(buffer, start, after - 1, unescaped);
+    byte[] text = unescaped.withRoomFor(after - start);
+    return setText(text, 0, JsonEscapes.unescape(buffer, start, after - 1, text), into);
   }
 
   private boolean readNumber(byte[] buffer, int start, int end, Event into) {

@@ -81,6 +81,11 @@ public final class MemberNameSearch {
     return valueStarts[name];
   }
 
+  /** Whether a value in the valid JSON object that begins at {@code start} is its own member's. */
+  public static boolean isTopLevel(byte[] buffer, int start, int valueStart) {
+    return depthAt(buffer, start, valueStart, 0) == 1;
+  }
+
   public void search(byte[] buffer, int start, int end) {
     if (valueStarts.length != 1
         || !VectorApiSwitch.areFast()

@@ -166,8 +166,8 @@ final class MeasureTranslator {
     Field summed = scope.field(field);
     checkSummable(summed);
     if (summed.min() < 0) {
-      scope.schema().add(new PositiveOrNegativePart(field, false).of(summed));
-      scope.schema().add(new PositiveOrNegativePart(field, true).of(summed));
+      scope.schema().add(new PositiveOrNegativePart(field, false).of(summed, needed));
+      scope.schema().add(new PositiveOrNegativePart(field, true).of(summed, needed));
     }
     Fraction sum = new Fraction(unit, List.of(new Aggregate(field, filter)), List.of());
     return function.equals("SUM") ? sum : sum.over(count);

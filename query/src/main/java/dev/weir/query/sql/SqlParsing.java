@@ -2,9 +2,12 @@ package dev.weir.query.sql;
 
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import net.sf.jsqlparser.expression.AnalyticExpression;
 import net.sf.jsqlparser.expression.AnalyticType;
 import net.sf.jsqlparser.expression.DoubleValue;
@@ -13,6 +16,7 @@ import net.sf.jsqlparser.expression.ExpressionVisitorAdapter;
 import net.sf.jsqlparser.expression.Function;
 import net.sf.jsqlparser.expression.LongValue;
 import net.sf.jsqlparser.expression.SignedExpression;
+import net.sf.jsqlparser.expression.operators.relational.IsDistinctExpression;
 import net.sf.jsqlparser.expression.operators.relational.ParenthesedExpressionList;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.ParseException;
@@ -77,15 +81,46 @@ final class SqlParsing {
     return parse("SELECT " + text).getSelectItem(0).getExpression();
   }
 
-  /** An expression in which each column is replaced by what it stands for. */
+  /**
+   * An expression in which each column is replaced by what it stands for. It is refused if the
+   * library would print a column without asking, which would then mean the field of that name.
+   */
   static Expression replaceColumns(Expression expression, ColumnMeaning meaning) {
     if (unwrap(expression) instanceof Column column) {
       return meaning.of(column);
     }
-    String replaced = deparse(expression, meaning);
+    Set<Column> unvisited = columnsIn(expression);
+    String replaced =
+        deparse(
+            expression,
+            column -> {
+              unvisited.remove(column);
+              return meaning.of(column);
+            });
+    for (Column column : unvisited) {
+      if (!unwrap(meaning.of(column)).toString().equals(column.toString())) {
+        throw new SqlException(
+            "`" + expression + "` cannot use a subquery's column " + column,
+            "Write out what that column stands for.");
+      }
+    }
     return replaced.equals(deparse(expression, column -> column))
         ? expression
         : expression(replaced);
+  }
+
+  private static Set<Column> columnsIn(Expression expression) {
+    Set<Column> columns = Collections.newSetFromMap(new IdentityHashMap<>());
+    expression.accept(
+        new ExpressionVisitorAdapter<Void>() {
+          @Override
+          public <S> Void visit(Column column, S context) {
+            columns.add(column);
+            return null;
+          }
+        },
+        null);
+    return columns;
   }
 
   private static String deparse(Expression expression, ColumnMeaning meaning) {
@@ -100,6 +135,15 @@ final class SqlParsing {
                     || meant instanceof Function
                     || meant instanceof AnalyticExpression;
             return text.append(whole ? meant : "(" + meant + ")");
+          }
+
+          /** The library prints these operands without visiting them. */
+          @Override
+          public <S> StringBuilder visit(IsDistinctExpression test, S context) {
+            test.getLeftExpression().accept(this, context);
+            text.append(test.getStringExpression());
+            test.getRightExpression().accept(this, context);
+            return text;
           }
 
           @Override

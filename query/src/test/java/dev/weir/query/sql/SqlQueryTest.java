@@ -73,6 +73,22 @@ class SqlQueryTest {
         .isEqualTo(SqlQuery.parse(sql.formatted("city"), nested));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s IS DISTINCT FROM 'US'",
+        "'US' IS NOT DISTINCT FROM %s",
+        "%s = 'US'",
+        "%s LIKE 'U_'"
+      })
+  void aSubquerysColumnHidesTheFieldOfItsName(String test) {
+    String select = "SELECT COUNT(*) FILTER (WHERE " + test + ") c FROM ";
+    String subquery = "(SELECT UPPER(site) AS site FROM web.logs)";
+
+    assertThat(SqlQuery.parse(select.formatted("site") + subquery + WINDOW, schema))
+        .isEqualTo(SqlQuery.parse(select.formatted("UPPER(site)") + "web.logs" + WINDOW, schema));
+  }
+
   @Test
   void anAliasMayTakeTheNameOfAGroupedFieldThatIsNotSelected() {
     String sql = "SELECT COALESCE(site, '-') AS site, COUNT(*) c FROM web.logs" + WINDOW + ", site";

@@ -4,15 +4,18 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
+import com.google.protobuf.DiscardUnknownFieldsParser;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import dev.weir.core.job.Encoding;
+import dev.weir.core.job.Field;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.HashMap;
@@ -33,6 +36,9 @@ import org.apache.avro.util.Utf8;
 /** Reads whole Avro and Protobuf events into nested maps, with those libraries' generic readers. */
 final class BinaryEventParser {
 
+  /** Under this name, a message that stands for one value has that value. */
+  private static final String ITSELF = "";
+
   private static final int HEADER_BYTES = 5;
   private static final GenericData AVRO = new GenericData();
 
@@ -40,6 +46,7 @@ final class BinaryEventParser {
     AVRO.setFastReaderEnabled(false);
     List.of(
             new Conversions.DecimalConversion(),
+            new TimeConversions.DateConversion(),
             new TimeConversions.TimestampMillisConversion(),
             new TimeConversions.TimestampMicrosConversion(),
             new TimeConversions.TimestampNanosConversion(),
@@ -72,7 +79,11 @@ final class BinaryEventParser {
     try {
       if (schema.orElse(null) instanceof FileDescriptor file) {
         Descriptor type = framed ? indexed(file, in) : named(file);
-        return ofMessage(DynamicMessage.parseFrom(type, in.inputStream().readAllBytes()));
+        // Keeping unknown fields can take quadratic time, and a hundred times the event's size.
+        var parser =
+            DiscardUnknownFieldsParser.wrap(
+                DynamicMessage.getDefaultInstance(type).getParserForType());
+        return ofMessage(parser.parseFrom(in.inputStream().readAllBytes()));
       }
       if (schema.orElse(null) instanceof Schema type) {
         Object record = new GenericDatumReader<>(type, type, AVRO).read(null, in);
@@ -82,6 +93,22 @@ final class BinaryEventParser {
     } catch (IOException | RuntimeException | StackOverflowError | OutOfMemoryError illFormed) {
       return null; // Avro's reader believes the lengths in an event.
     }
+  }
+
+  /** What a parsed event has at a field's path, or null. */
+  static Object valueOf(Field field, Object event) {
+    Object found = event;
+    for (String name : field.path()) {
+      found = found instanceof Map<?, ?> object ? object.get(name) : null;
+    }
+    if (found instanceof LocalDate day) {
+      return field.type() == Field.Type.TIMESTAMP
+          ? day.atStartOfDay().toInstant(ZoneOffset.UTC)
+          : (Object) day.toEpochDay();
+    }
+    return found instanceof Map<?, ?> object && object.containsKey(ITSELF)
+        ? object.get(ITSELF)
+        : found;
   }
 
   /** The indexes are zigzag numbers, as Avro's are. */
@@ -143,13 +170,17 @@ final class BinaryEventParser {
     String type = message.getDescriptorForType().getFullName();
     if (type.equals("google.protobuf.Timestamp")) {
       try {
-        return Instant.ofEpochSecond((Long) members.get("seconds"), (Long) members.get("nanos"));
+        members.put(
+            ITSELF,
+            Instant.ofEpochSecond((Long) members.get("seconds"), (Long) members.get("nanos")));
       } catch (DateTimeException | ArithmeticException noSuchTime) {
         return members;
       }
     }
-    boolean wraps = type.matches("google\\.protobuf\\.(?!List)\\w+Value");
-    return wraps ? Optional.ofNullable(members.get("value")).orElse("") : members;
+    if (type.matches("google\\.protobuf\\.(?!List)\\w+Value")) {
+      members.put(ITSELF, Optional.ofNullable(members.get("value")).orElse(""));
+    }
+    return members;
   }
 
   private static Object ofField(FieldDescriptor field, Object value) {

@@ -158,10 +158,7 @@ public final class EventParser {
     }
     Object[] fields = new Object[job.fields().size()];
     for (int i = 0; i < members; i++) {
-      Object found = event;
-      for (String name : job.fields().get(i).path()) {
-        found = found instanceof Map<?, ?> object ? object.get(name) : null;
-      }
+      Object found = BinaryEventParser.valueOf(job.fields().get(i), event);
       fields[i] = LegalValues.legalBinary(job.fields().get(i), found);
       if (found != null && fields[i] == null) {
         return null;

@@ -32,7 +32,7 @@ final class SqlEvaluator {
       }
       if (!legal || (fields[index] instanceof Long n && (n < field.min() || n > field.max()))) {
         failed.add(computation.needed());
-        fields[index] = field.optional() ? null : field.isText() ? "" : (Object) field.min();
+        fields[index] = field.standIn();
       }
     }
     return !someIs(true, failed, Arrays.asList(fields));

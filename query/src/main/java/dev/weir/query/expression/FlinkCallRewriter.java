@@ -1,0 +1,170 @@
+package dev.weir.query.expression;
+
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Objects;
+import org.apache.calcite.avatica.util.TimeUnitRange;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.fun.SqlLikeOperator;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.fun.SqlTrimFunction;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/**
+ * Replaces the calls whose code in Calcite gives another answer than Flink's, or takes more than
+ * linear time. It runs just before code is written, and changes no type.
+ */
+final class FlinkCallRewriter extends RexShuttle {
+
+  private static final int MILLISECOND_DIGITS = 3;
+
+  private final RexBuilder builder;
+
+  FlinkCallRewriter(RexBuilder builder) {
+    this.builder = builder;
+  }
+
+  @Override
+  public RexNode visitCall(RexCall original) {
+    RexCall call = (RexCall) super.visitCall(original);
+    List<RexNode> operands = call.getOperands();
+    if (call.getKind() == SqlKind.CAST || call.getKind() == SqlKind.SAFE_CAST) {
+      return cast(call);
+    }
+    return switch (call.getOperator().getName()) {
+      case "LIKE", "ILIKE" -> like(call);
+      case "SUBSTRING", "SUBSTR" ->
+          text(
+              call,
+              "substring",
+              operands.get(0),
+              operands.get(1),
+              operandOr(call, 2, Long.MAX_VALUE));
+      case "POSITION" ->
+          text(
+              call,
+              "position",
+              operands.get(0),
+              operands.get(1),
+              operandOr(call, 2, 1),
+              operandOr(call, 3, 1));
+      case "TRIM" -> operands.get(1) instanceof RexLiteral ? call : trim(call);
+      case "LOG10" ->
+          own(
+              call.getType(),
+              ScalarFunctionImplementations.class,
+              "log10",
+              builder.makeCast(typeLike(operands.get(0), SqlTypeName.DOUBLE), operands.get(0)));
+      case "EXTRACT" -> extract(call);
+      default -> call;
+    };
+  }
+
+  private RexNode like(RexCall call) {
+    List<String> constants =
+        call.getOperands().stream().skip(1).map(RexLiteral::stringValue).toList();
+    if (constants.stream().anyMatch(Objects::isNull)) {
+      return call;
+    }
+    boolean caseSensitive = ((SqlLikeOperator) call.getOperator()).isCaseSensitive();
+    String regex =
+        LikePattern.toRegex(
+            constants.get(0), constants.size() > 1 ? constants.get(1) : null, caseSensitive);
+    return text(call, "like", call.getOperands().get(0), builder.makeLiteral(regex));
+  }
+
+  private RexNode trim(RexCall call) {
+    List<RexNode> operands = call.getOperands();
+    var ends = ((RexLiteral) operands.get(0)).getValueAs(SqlTrimFunction.Flag.class);
+    return text(
+        call,
+        "trim",
+        builder.makeLiteral(ends.getLeft() > 0),
+        builder.makeLiteral(ends.getRight() > 0),
+        operands.get(1),
+        operands.get(2));
+  }
+
+  /** Calcite counts a fraction of a second from the start of the minute. */
+  private RexNode extract(RexCall call) {
+    long perSecond =
+        switch (((RexLiteral) call.getOperands().get(0)).getValueAs(TimeUnitRange.class)) {
+          case MILLISECOND -> 1000;
+          case MICROSECOND -> 1_000_000;
+          case NANOSECOND -> 1_000_000_000;
+          default -> 0;
+        };
+    return perSecond == 0
+        ? call
+        : builder.makeCall(
+            call.getType(), SqlStdOperatorTable.MOD, List.of(call, number(perSecond)));
+  }
+
+  private RexNode cast(RexCall call) {
+    RelDataType to = call.getType();
+    RexNode cast = call.clone(to, List.of(castOperand(call.getOperands().get(0), to)));
+    if (to.getSqlTypeName() != SqlTypeName.TIMESTAMP || to.getPrecision() >= MILLISECOND_DIGITS) {
+      return cast;
+    }
+    long unitMs = (long) Math.pow(10, MILLISECOND_DIGITS - to.getPrecision());
+    return own(to, CastFunctions.class, "floorTime", cast, number(unitMs));
+  }
+
+  private RexNode castOperand(RexNode operand, RelDataType to) {
+    RelDataType from = operand.getType();
+    if (SqlTypeUtil.isCharacter(from)) {
+      String respelling =
+          switch (to.getSqlTypeName()) {
+            case TINYINT, SMALLINT, INTEGER, BIGINT -> "integerText";
+            case BOOLEAN -> "booleanText";
+            case DATE -> "dateText";
+            case TIMESTAMP -> "timestampText";
+            default -> null;
+          };
+      return respelling == null
+          ? operand
+          : own(typeLike(operand, SqlTypeName.VARCHAR), CastFunctions.class, respelling, operand);
+    }
+    if (from.getSqlTypeName() == SqlTypeName.TIMESTAMP && SqlTypeUtil.isCharacter(to)) {
+      String fraction = from.getPrecision() > 0 ? "." + "S".repeat(from.getPrecision()) : "";
+      return own(
+          typeLike(operand, SqlTypeName.VARCHAR),
+          ScalarFunctionImplementations.class,
+          "dateFormat",
+          operand,
+          builder.makeLiteral("uuuu-MM-dd HH:mm:ss" + fraction));
+    }
+    return operand;
+  }
+
+  private RexNode operandOr(RexCall call, int index, long otherwise) {
+    return index < call.getOperands().size() ? call.getOperands().get(index) : number(otherwise);
+  }
+
+  private RexNode number(long value) {
+    return builder.makeBigintLiteral(BigDecimal.valueOf(value));
+  }
+
+  /** A type that is null whenever an operand is. */
+  private RelDataType typeLike(RexNode operand, SqlTypeName name) {
+    var types = builder.getTypeFactory();
+    return types.createTypeWithNullability(
+        types.createSqlType(name), operand.getType().isNullable());
+  }
+
+  private RexNode text(RexCall replaced, String method, RexNode... operands) {
+    return own(replaced.getType(), TextFunctions.class, method, operands);
+  }
+
+  private RexNode own(RelDataType type, Class<?> owner, String method, RexNode... operands) {
+    return builder.makeCall(
+        type, AllowedFunctions.own(method, owner, method, null), List.of(operands));
+  }
+}

@@ -1,0 +1,130 @@
+package dev.weir.query.expression;
+
+import java.util.BitSet;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
+import org.apache.calcite.linq4j.function.SemiStrict;
+import org.apache.calcite.linq4j.function.Strict;
+
+/**
+ * Functions that search or cut text, as Flink defines them. Each takes linear time, even if an
+ * event gives every operand. Generated code calls them.
+ */
+public final class TextFunctions {
+
+  /** Up to this length the JDK's search is quicker, and its worst case is a small multiple. */
+  private static final int SHORT_TEXT = 16;
+
+  /** Patterns are constants of the job, so this cannot grow with the input. */
+  private static final Map<String, Pattern> LIKES = new ConcurrentHashMap<>();
+
+  private TextFunctions() {}
+
+  /** Takes a regular expression from {@link LikePattern}. */
+  @Strict
+  public static boolean like(String text, String regex) {
+    Pattern known = LIKES.get(regex);
+    return (known != null ? known : LIKES.computeIfAbsent(regex, Pattern::compile))
+        .matcher(text)
+        .matches();
+  }
+
+  /** Places count from 1, or back from the end if negative, and 0 is the first as well. */
+  @SemiStrict
+  public static String substring(String text, long place, long length) {
+    if (length < 0) {
+      return null;
+    }
+    long start = place < 0 ? text.length() + place : Math.max(0, place - 1);
+    return start < 0 || start >= text.length()
+        ? ""
+        : text.substring((int) start, (int) (start + Math.min(length, text.length() - start)));
+  }
+
+  /** The place, from 1, of an occurrence, or 0. A negative start searches back from the end. */
+  @Strict
+  public static int position(String sought, String text, long from, long occurrence) {
+    if (occurrence <= 0) {
+      throw new IllegalArgumentException("occurrences count from 1");
+    }
+    if (from == 0 || from < -text.length() || from > text.length() + 1L) {
+      return 0;
+    }
+    if (from > 0) {
+      return 1 + indexOf(sought, text, (int) from - 1, occurrence);
+    }
+    int fromEnd = indexOf(reversed(sought), reversed(text), (int) -from - 1, occurrence);
+    return fromEnd < 0 ? 0 : text.length() - fromEnd - sought.length() + 1;
+  }
+
+  private static String reversed(String text) {
+    return new StringBuilder(text).reverse().toString();
+  }
+
+  /** One of the parts between separators, counting from 0, or null. */
+  @SemiStrict
+  public static String splitIndex(String text, String separator, long index) {
+    if (index < 0 || text.isEmpty() || separator.isEmpty()) {
+      return null;
+    }
+    int start = 0;
+    for (long part = 0; part < index; part++) {
+      int found = indexOf(separator, text, start, 1);
+      if (found < 0) {
+        return null;
+      }
+      start = found + separator.length();
+    }
+    int end = indexOf(separator, text, start, 1);
+    return text.substring(start, end < 0 ? text.length() : end);
+  }
+
+  /** The search of Knuth, Morris and Pratt. Occurrences may overlap. */
+  private static int indexOf(String sought, String text, int from, long occurrence) {
+    if (sought.isEmpty()) {
+      return occurrence - 1 <= text.length() - from ? (int) (from + occurrence - 1) : -1;
+    }
+    if (occurrence == 1 && sought.length() <= SHORT_TEXT) {
+      return text.indexOf(sought, from);
+    }
+    // For each prefix of what is sought, the length of the longest shorter one that also ends it.
+    int[] borders = new int[sought.length()];
+    for (int at = 1; at < borders.length; at++) {
+      borders[at] = extend(sought, borders, borders[at - 1], sought.charAt(at));
+    }
+    long left = occurrence;
+    for (int at = from, matched = 0; at < text.length(); at++) {
+      matched = extend(sought, borders, matched, text.charAt(at));
+      if (matched == sought.length() && --left == 0) {
+        return at + 1 - matched;
+      }
+    }
+    return -1;
+  }
+
+  /** How much of what is sought is matched after one more character. */
+  private static int extend(String sought, int[] borders, int matched, char next) {
+    int length = matched;
+    while (length > 0 && (length == sought.length() || sought.charAt(length) != next)) {
+      length = borders[length - 1];
+    }
+    return sought.charAt(length) == next ? length + 1 : 0;
+  }
+
+  /** Removes any of some characters from one end or both. */
+  @Strict
+  public static String trim(boolean leading, boolean trailing, String characters, String text) {
+    BitSet unwanted = new BitSet();
+    characters.chars().forEach(unwanted::set);
+    int start = 0;
+    int end = text.length();
+    while (leading && start < end && unwanted.get(text.charAt(start))) {
+      start++;
+    }
+    while (trailing && start < end && unwanted.get(text.charAt(end - 1))) {
+      end--;
+    }
+    return text.substring(start, end);
+  }
+}
