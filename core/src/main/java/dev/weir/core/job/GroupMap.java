@@ -9,7 +9,7 @@ import java.util.Set;
 /**
  * A map from groups, in order of insertion, that stays quick whatever their names. Events choose
  * the names, and so their hash codes. A hash map searches colliding keys one by one unless they are
- * of one comparable class, which lists are not, so each key is made a {@link GroupKey}.
+ * of one comparable class, which lists are not, so each key is made a {@link GroupKey}. A key may be null.
  */
 public final class GroupMap<V> extends AbstractMap<List<String>, V> {
 
@@ -41,8 +41,8 @@ public final class GroupMap<V> extends AbstractMap<List<String>, V> {
   }
 
   private static GroupKey keyOf(Object group) {
-    return group instanceof GroupKey key
-        ? key
+    return group == null || group instanceof GroupKey
+        ? (GroupKey) group
         : new GroupKey(((List<?>) group).toArray(new String[0]));
   }
 }
