@@ -15,21 +15,22 @@ public class Client {
 
     Object[] answers = {
       api.job(),
-      api.latest("pacing", null, null),
-      api.history("pacing", one, null, null, "5m", null, null),
-      api.totals("pacing", null, "campaign_id", null, null, "1h", null, 2L, null, null, null),
-      api.cumulative("pacing", one, null, null, "1h", null, null),
-      api.breakdown("pacing", "device", one, null, null, "1h", null, null, null, null, null),
-      api.audit("pacing", null, null, "1h", null),
+      api.latest("pacing", null, null, null),
+      api.history("pacing", null, one, null, null, "5m", null, null),
+      api.totals("pacing", null, null, "campaign_id", null, null, "1h", null, 2L, null, null, null),
+      api.cumulative("pacing", null, one, null, null, "1h", null, null),
+      api.breakdown("pacing", "device", null, one, null, null, "1h", null, null, null, null, null),
+      api.audit("pacing", null, null, null, "1h", null),
       api.cluster(null)
     };
     for (Object answer : answers) {
       System.out.println(client.getObjectMapper().writeValueAsString(answer));
     }
-    var totals = api.totals("pacing", one, null, null, null, "1h", null, null, null, null, null);
+    var totals =
+        api.totals("pacing", null, one, null, null, null, "1h", null, null, null, null, null);
     System.out.println(totals.getRows().get(0).getMeasures().get("spend").getHigh() == null);
     try {
-      api.latest("absent", null, null);
+      api.latest("absent", null, null, null);
     } catch (ApiException refusal) {
       System.out.println(refusal.getCode());
     }

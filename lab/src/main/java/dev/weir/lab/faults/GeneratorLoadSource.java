@@ -10,6 +10,7 @@ import dev.weir.tools.verify.truth.InputCensus;
 import dev.weir.tools.verify.truth.WindowRange;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,5 +74,24 @@ final class GeneratorLoadSource implements LoadSourceWithTruth {
     }
     checked.addAll(due);
     return census;
+  }
+
+  @Override
+  public long uncheckedFrom(int partition) {
+    return firstGap(checked, partition);
+  }
+
+  /** An acknowledgement can be heard long after those of later offsets, so a gap may yet fill. */
+  static long firstGap(Set<AckedRange> ranges, int partition) {
+    List<AckedRange> inOrder =
+        ranges.stream()
+            .filter(range -> range.partition() == partition)
+            .sorted(Comparator.comparingLong(AckedRange::start))
+            .toList();
+    long end = 0;
+    for (AckedRange range : inOrder) {
+      end = range.start() <= end ? Math.max(end, range.end()) : end;
+    }
+    return end;
   }
 }

@@ -20,4 +20,9 @@ interface LoadSourceWithTruth {
    * @param isLast whether the input has ended
    */
   InputCensus count(WindowRange span, boolean isLast) throws InterruptedException;
+
+  /** The offset from which a partition may hold events that have yet to be checked in the log. */
+  default long uncheckedFrom(int partition) {
+    return Long.MAX_VALUE;
+  }
 }

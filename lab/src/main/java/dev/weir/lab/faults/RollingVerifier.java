@@ -83,7 +83,9 @@ final class RollingVerifier {
 
   synchronized void freeDisk() {
     freedBeforeMs = Math.min(countedToMs, replayedToMs) - WINDOW_MS / 2;
-    delete(offsetsAt(freedBeforeMs));
+    Map<TopicPartition, Long> ends = offsetsAt(freedBeforeMs);
+    ends.replaceAll((each, end) -> Math.min(end, load.uncheckedFrom(each.partition())));
+    delete(ends);
   }
 
   /** Notes that a fault has destroyed input of the windows that start before a time. */

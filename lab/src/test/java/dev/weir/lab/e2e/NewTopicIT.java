@@ -16,8 +16,8 @@ import org.junit.jupiter.api.Test;
 
 class NewTopicIT {
 
-  /** With five requests in flight, the first batch is lost in about one round of fifteen. */
-  private static final int ROUNDS = 80;
+  /** With five requests in flight, the first batch is lost in a few rounds of a hundred. */
+  private static final int ROUNDS = 200;
 
   @Test
   void weirsProducersLoseNoBatchToATopicThatIsStillBeingCreated() {

@@ -220,8 +220,7 @@ public final class Audit {
     // Otherwise nobody can know the truth, and the answer says so.
     if (!counts.mayHoldUnplaced() || !answer.admitsMissingInput()) {
       FlaggedBoundWidthCheck.check(job, answer, breaches);
-      boolean unsampled =
-          query.isSelective() && answers.showsExact(query, truth.arrivals(answer.endMs()));
+      boolean unsampled = answers.showsExact(query, truth.arrivals(answer.endMs()));
       new EstimateAndBoundChecks(answer, breaches, coverage).check(exact, unsampled);
       WindowRecordChecks checks = new WindowRecordChecks(answer, breaches);
       if (scope == Scope.EVERYTHING) {

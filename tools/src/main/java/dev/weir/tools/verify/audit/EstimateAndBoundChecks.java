@@ -70,6 +70,12 @@ final class EstimateAndBoundChecks {
     List<List<String>> absent = truth.required().stream().filter(g -> !listed.contains(g)).toList();
     if (!query.isSelective()) {
       checkUnlisted(truth, absent);
+      if (unsampled
+          && !answer.admitsInaccuracy()
+          && columns.stream().allMatch(this::hasNoUnlisted)) {
+        absent.forEach(
+            group -> breaches.add(ContractBreachKind.UNLISTED, answer.at(group + " has no row")));
+      }
     } else if (unsampled) {
       checkExactSelection(truth, absent);
     } else {
@@ -150,6 +156,11 @@ final class EstimateAndBoundChecks {
     if (estimated || missed) {
       coverage.addUnlisted(answer, missed);
     }
+  }
+
+  /** As for an average or an extreme, where nothing bounds a group that has no row. */
+  private boolean hasNoUnlisted(ResultColumn column) {
+    return answer.closings().stream().noneMatch(each -> each.unlisted().containsKey(column.name()));
   }
 
   private void checkExactSelection(ExactWindowResult truth, List<List<String>> absent) {

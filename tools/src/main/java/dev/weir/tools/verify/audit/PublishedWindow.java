@@ -137,6 +137,12 @@ final class PublishedWindow {
     return true;
   }
 
+  /** Whether it says that it may be less accurate than its target, as when it lacks a group. */
+  boolean admitsInaccuracy() {
+    return closings().stream()
+        .anyMatch(closing -> closing.heading().reasons().contains(DegradedReasons.ACCURACY));
+  }
+
   boolean admitsMissingInput() {
     return closings().stream().anyMatch(Closing::missesInput);
   }

@@ -29,6 +29,9 @@ public final class RecountCommandAudit {
   private static final List<String> EXCUSES =
       List.of("retention has deleted", "Cannot read the log");
 
+  /** The one cause that a result's missing input can excuse. */
+  private static final String LOSS = "has lost some of its input";
+
   private final Job job;
   private final InputCensus census;
   private final BiFunction<Query, WindowRange, Printed> command;
@@ -84,8 +87,10 @@ public final class RecountCommandAudit {
             run.get(run.size() - 1).windowStart() + ResultSchedule.of(job, query).slideMs());
     Printed printed = command.apply(query, span);
     if (!printed.succeeded()) {
+      boolean missedInput =
+          run.stream().anyMatch(window -> window.reasons().contains(DegradedReasons.MISSING_INPUT));
       boolean excused =
-          run.stream().anyMatch(window -> window.reasons().contains(DegradedReasons.MISSING_INPUT))
+          (missedInput && printed.complaint().contains(LOSS))
               || EXCUSES.stream().anyMatch(printed.complaint()::contains);
       if (!excused) {
         breaches.add(ContractBreachKind.REFUSED_BILL, query.name() + ": " + printed.complaint());

@@ -44,6 +44,14 @@ class RecountCommandAuditTest {
   }
 
   @Test
+  void missingInputDoesNotExcuseARefusalForAnotherReason() {
+    refuse(run, "a name is long");
+    run.first().closing().putArray("reasons").add("missing_input");
+
+    assertThat(run.audit().breaches()).contains(ContractBreachKind.REFUSED_BILL);
+  }
+
+  @Test
   void windowsUpToOneWhoseTruthIsUnknownAreNotBilled() {
     run.bill = csv -> new Printed(true, csv, "");
     run.truth.get(2 * Run.JOB.windowLengthMs()).noteUnplaced();
