@@ -9,7 +9,8 @@ import java.util.Set;
 /**
  * A map from groups, in order of insertion, that stays quick whatever their names. Events choose
  * the names, and so their hash codes. A hash map searches colliding keys one by one unless they are
- * of one comparable class, which lists are not, so each key is made a {@link GroupKey}. A key may be null.
+ * of one comparable class, which lists are not, so each key is made a {@link GroupKey}. A key may
+ * be null.
  */
 public final class GroupMap<V> extends AbstractMap<List<String>, V> {
 
