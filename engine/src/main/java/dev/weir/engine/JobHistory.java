@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -18,6 +19,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
@@ -118,9 +120,26 @@ public final class JobHistory {
     return new JobHistory(more, finished, jobs);
   }
 
-  /** The union of this history and another. */
+  /**
+   * The union of this history and a later reading of the job topic.
+   *
+   * @throws SetupException if that is of another job
+   */
   JobHistory including(JobHistory other) {
+    if (!first().isSameAs(other.first())) {
+      throw new SetupException(
+          ("The job '%s' was deleted while this node ran it, and another has begun under that name."
+                  + " Start this node again to join the new one.")
+              .formatted(job(first()).namespace()));
+    }
     return other.versions.stream().reduce(this, JobHistory::plus, (first, second) -> second);
+  }
+
+  /** Whether a record says that it belongs to none of these versions. */
+  public boolean isForeign(ConsumerRecord<byte[], byte[]> record) {
+    return JobIdHeader.of(record)
+        .filter(id -> versions.stream().map(JobManifest::id).noneMatch(id::equals))
+        .isPresent();
   }
 
   /** Oldest first. */

@@ -1,11 +1,14 @@
 package dev.weir.engine;
 
+import dev.weir.core.job.SetupException;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -34,6 +37,7 @@ public final class JobHistoryFollower implements WorkerThread.Task, Supplier<Job
   private final TopicNames topics;
   private volatile KafkaConsumer<byte[], byte[]> consumer;
   private volatile JobHistory history;
+  private volatile Optional<String> lastForeignId = Optional.empty();
 
   /**
    * It connects at its first step. If no thread runs its steps, it reads the job topic only when it
@@ -53,7 +57,12 @@ public final class JobHistoryFollower implements WorkerThread.Task, Supplier<Job
 
   /** A history that has the version under which a record was written. For any thread. */
   public JobHistory covering(ConsumerRecord<byte[], byte[]> record) {
-    return covering(JobVersionHeader.of(record));
+    JobHistory covering = covering(JobVersionHeader.of(record));
+    if (covering.isForeign(record) && !JobIdHeader.of(record).equals(lastForeignId)) {
+      covering = refresh(); // It may be this node whose job is gone.
+      lastForeignId = JobIdHeader.of(record);
+    }
+    return covering;
   }
 
   /** A history that has a version, if there is such a one. For any thread. */
@@ -61,7 +70,11 @@ public final class JobHistoryFollower implements WorkerThread.Task, Supplier<Job
     return version > history.versions().size() ? refresh() : history;
   }
 
-  /** Reads the job topic to its end, and blocks until it has. For any thread. */
+  /**
+   * Reads the job topic to its end, and blocks until it has. For any thread.
+   *
+   * @throws SetupException if it now defines another job, so that this process must stop
+   */
   public JobHistory refresh() {
     JobHistory.read(kafka, topics).ifPresent(read -> update(known -> known.including(read)));
     return history;

@@ -1,5 +1,7 @@
 package dev.weir.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.ComposedQuery;
@@ -9,7 +11,9 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
+import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
@@ -74,6 +78,18 @@ public record JobManifest(
     return jobVersion == 1
         && job.composes()
         && paneMs < firstWindowMs + ComposedQuery.leadInMs(job);
+  }
+
+  /** Differs from that of any other version, and of any other job that has had the namespace. */
+  public String id() {
+    String text = List.of(jobVersion, firstWindowMs, seed, shards) + inputId + jobFile;
+    return Long.toHexString(UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getMostSignificantBits());
+  }
+
+  /** Whether they are one version, though only one may have been given an input id. */
+  boolean isSameAs(JobManifest other) {
+    boolean lacksId = inputId == null || other.inputId == null;
+    return lacksId ? withInputId(null).equals(other.withInputId(null)) : equals(other);
   }
 
   public boolean byArrival() {

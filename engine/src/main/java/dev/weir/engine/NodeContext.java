@@ -1,12 +1,15 @@
 package dev.weir.engine;
 
 import dev.weir.core.job.CompiledJob;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * What the threads of one node share, for one version of the job. Each part is safe for any thread.
@@ -76,6 +79,17 @@ public record NodeContext(
         closeTimes,
         meters,
         failure);
+  }
+
+  /** A record for one of this version's topics, which says whose it is. */
+  public ProducerRecord<byte[], byte[]> record(
+      String topic, int partition, byte[] key, byte[] value) {
+    return JobIdHeader.mark(new ProducerRecord<>(topic, partition, key, value), manifest.id());
+  }
+
+  /** Whether a record in one of this version's topics is from a node of another job. */
+  public boolean isForeign(ConsumerRecord<byte[], byte[]> record) {
+    return JobIdHeader.isForeign(record, manifest.id());
   }
 
   /** Where the next version begins, as far as this node has heard. */

@@ -47,6 +47,17 @@ class JobHistoryTest {
   }
 
   @Test
+  void aJobTopicThatNowDefinesAnotherJobIsRefused() {
+    var other = new JobManifest(FILE, 10_000, 8, 1, "id");
+
+    assertThat(history.including(JobHistory.of(FIRST.withInputId(null), FIRST.job())).first())
+        .isEqualTo(FIRST);
+    assertThatThrownBy(() -> history.including(JobHistory.of(other, other.job())))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContaining("was deleted");
+  }
+
+  @Test
   void aVersionCountsOnlyOnceThoseBeforeItAreKnown() {
     JobManifest third = SECOND.next(FILE, 90_000, JobManifest.FORMAT, true);
     append(third);

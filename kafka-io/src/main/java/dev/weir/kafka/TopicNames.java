@@ -2,6 +2,9 @@ package dev.weir.kafka;
 
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * The names of everything that a job keeps in Kafka. Each version of the job has its own group, and
@@ -21,6 +24,8 @@ public record TopicNames(String namespace, int jobVersion) {
   /** Where Kafka records which transactions are committed. */
   public static final String TRANSACTION_LOG = "__transaction_state";
 
+  private static final Pattern VERSION_NAMESPACE = Pattern.compile("(.+)\\.v([2-9]|[1-9]\\d+)");
+
   /** The names for a job's first version. */
   public TopicNames(String namespace) {
     this(namespace, 1);
@@ -30,8 +35,19 @@ public record TopicNames(String namespace, int jobVersion) {
     return new TopicNames(namespace, version);
   }
 
+  /** What the names of this version's own topics begin with. No other job may have it. */
+  public String versionNamespace() {
+    return jobVersion == 1 ? namespace : namespace + ".v" + jobVersion;
+  }
+
+  /** The namespace of the job, if there were one, of which this looks like a later version. */
+  public Optional<String> resemblesVersionOf() {
+    Matcher name = VERSION_NAMESPACE.matcher(namespace);
+    return name.matches() ? Optional.of(name.group(1)) : Optional.empty();
+  }
+
   private String ownedByVersion(String name) {
-    return namespace + (jobVersion == 1 ? "." : ".v" + jobVersion + ".") + name;
+    return versionNamespace() + "." + name;
   }
 
   /** The key of a reader's record in the decisions topic. */

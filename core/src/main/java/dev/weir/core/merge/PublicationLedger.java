@@ -115,6 +115,24 @@ public record PublicationLedger(
     return all;
   }
 
+  /** A copy that also holds the windows of another. */
+  public PublicationLedger union(PublicationLedger other) {
+    NavigableMap<Long, Long> both = new TreeMap<>(published);
+    other.published.forEach((start, end) -> both.merge(start, end, Math::max));
+    NavigableMap<Long, Long> runs = new TreeMap<>();
+    both.forEach(
+        (start, end) -> {
+          boolean joins = !runs.isEmpty() && start <= runs.lastEntry().getValue();
+          runs.merge(joins ? runs.lastKey() : start, end, Math::max);
+        });
+    return new PublicationLedger(runs, resumeOffset, outliers, boundaries);
+  }
+
+  /** A small copy that says only which windows are published. */
+  public PublicationLedger windowsOnly() {
+    return startingAt(0).union(this);
+  }
+
   public byte[] toBytes() {
     WireWriter out =
         new WireWriter().number(published.size()).number(VERSION).number(settledBeforeMs());

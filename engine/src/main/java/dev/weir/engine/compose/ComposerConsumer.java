@@ -6,6 +6,7 @@ import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerLog;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistoryFollower;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.Arrays;
@@ -27,14 +28,10 @@ final class ComposerConsumer implements AutoCloseable {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration GLANCE = Duration.ofMillis(20);
 
-  // CRCs are not checked, since a consumer would never get past a corrupt batch. Each record has a
-  // checksum of its own instead.
   private static final Map<String, Object> SETTINGS =
       Map.of(
           "fetch.max.wait.ms",
           200,
-          "check.crcs",
-          false,
           "max.partition.fetch.bytes",
           4 << 20,
           "receive.buffer.bytes",
@@ -95,20 +92,24 @@ final class ComposerConsumer implements AutoCloseable {
 
   /** Says whether anything came. */
   boolean poll(Duration timeout, ComposerLog.Listener listener) {
-    var records = consumer.poll(timeout);
+    var records = DamagedBatches.pollPast(consumer, timeout, this::skipped);
     for (ConsumerRecord<byte[], byte[]> record : records) {
       var partition = new TopicPartition(record.topic(), record.partition());
       boolean wentBack = record.offset() < heardTo.put(partition, record.offset() + 1);
       if (partition.equals(topics.ledger())) {
         inDoubt |= wentBack;
         hearLedger(record, listener);
-      } else {
-        history.covering(record);
+      } else if (!history.covering(record).isForeign(record)) {
         int feed = topics.feedOf(record.topic(), record.partition());
         listener.pane(feed, record.offset(), record.value());
       }
     }
     return !records.isEmpty();
+  }
+
+  private void skipped(TopicPartition partition, long offset) {
+    heardTo.put(partition, offset + 1);
+    inDoubt |= partition.equals(topics.ledger());
   }
 
   private void hearLedger(ConsumerRecord<byte[], byte[]> record, ComposerLog.Listener listener) {
@@ -171,7 +172,7 @@ final class ComposerConsumer implements AutoCloseable {
     try {
       reader.assign(List.of(snapshots));
       while (reader.position(snapshots, TIMEOUT) < end(reader, snapshots)) {
-        for (ConsumerRecord<byte[], byte[]> record : reader.poll(GLANCE)) {
+        for (ConsumerRecord<byte[], byte[]> record : DamagedBatches.pollPast(reader, GLANCE)) {
           Optional<byte[]> joined = fragments.join(record.value(), record.offset());
           latest = joined.isPresent() ? joined : latest;
         }

@@ -14,12 +14,16 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TransactionalPublisher;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.PartitionTail;
 import dev.weir.kafka.Transactions;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,7 +32,10 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 
 /**
  * A composer's topics in Kafka. All its replicas use one transactional id, so Kafka lets only the
@@ -39,6 +46,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private static final long FIRST_LOOK_BACK_MS = 600_000;
 
+  /** On the last record of each window: the ledger that was committed with it. */
+  private static final String LEDGER_HEADER = "weir.composed";
+
   private final NodeContext context;
 
   private final ComposerTopics topics;
@@ -48,6 +58,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private Producer<byte[], byte[]> producer;
 
   private long heardMs;
+  private boolean isLedgerChecked;
 
   // Where the feeds ended, at some time after a version was known to be finished.
   private long finishedVersionMs = -1;
@@ -146,14 +157,52 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       resign();
       offset = commitClaim(context.kafka().patient());
     }
+    isLedgerChecked = false;
     consumer.readLedgerToClaim(offset, listener);
     if (producer != null && consumer.ledgerIsInDoubt()) {
       ComposerLedger recovered = recoverLedger();
       listener.published(recovered);
-      producer.beginTransaction();
-      send(topics.ledger(), ComposerConsumer.LEDGER_KEY, recovered.toBytes());
-      Transactions.commit(producer);
+      restore(recovered);
     }
+  }
+
+  private void restore(ComposerLedger ledger) {
+    producer.beginTransaction();
+    send(topics.ledger(), ComposerConsumer.LEDGER_KEY, ledger.toBytes());
+    Transactions.commit(producer);
+  }
+
+  /**
+   * A ledger can lose its tail and leave no sign of that. So before its first write a leader looks
+   * for those windows in the output. If they are there, it restores the ledger and resigns.
+   */
+  private void requireUnpublished(long closedMs) {
+    var tail =
+        new PartitionTail(PartitionTail.consumersOf(context.kafka()), topics.output(), closedMs);
+    Optional<ComposerLedger> published =
+        lastLedgerIn(tail, IsolationLevel.READ_UNCOMMITTED, closedMs)
+            .flatMap(perhapsAborted -> lastLedgerIn(tail, IsolationLevel.READ_COMMITTED, closedMs));
+    if (published.isPresent()) {
+      restore(published.get());
+      throw new KafkaException("The composer's ledger was behind its output, and is restored");
+    }
+  }
+
+  private Optional<ComposerLedger> lastLedgerIn(
+      PartitionTail tail, IsolationLevel level, long fromClosedMs) {
+    List<ComposerLedger> found = new ArrayList<>();
+    tail.read(
+        level,
+        record -> {
+          Header header = record.headers().lastHeader(LEDGER_HEADER);
+          if (header != null && !context.history().get().isForeign(record)) {
+            ComposerLedger.parse(header.value()).ifPresent(found::add);
+          }
+          return !found.isEmpty();
+        });
+    return found.stream()
+        .filter(ledger -> ledger.closedMs() >= fromClosedMs)
+        .max(Comparator.comparingLong(ComposerLedger::closedMs));
   }
 
   private long commitClaim(KafkaSettings kafka) {
@@ -188,6 +237,10 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public long write(List<ComposedWindow> windows, ComposerLedger ledger) {
+    if (!isLedgerChecked) {
+      requireUnpublished(ledger.closedMs());
+      isLedgerChecked = true;
+    }
     unmarkedDueMs =
         windows.stream()
             .filter(window -> !topics.ofRecounts() && !ledger.marksLate(window))
@@ -204,8 +257,12 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
           topics.ofRecounts()
               ? ResultJson.composedRecount(job, window)
               : ResultJson.composed(job, window, ledger.marksLate(window));
-      for (byte[] record : records) {
-        var output = new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, record);
+      for (int i = 0; i < records.size(); i++) {
+        var output =
+            new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, records.get(i));
+        if (i == records.size() - 1) {
+          JobIdHeader.mark(output, version.id()).headers().add(LEDGER_HEADER, ledger.toBytes());
+        }
         last = producer.send(JobVersionHeader.mark(output, version.jobVersion()));
       }
     }

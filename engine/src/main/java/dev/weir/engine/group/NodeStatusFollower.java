@@ -2,6 +2,7 @@ package dev.weir.engine.group;
 
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeStatus;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +38,7 @@ final class NodeStatusFollower implements AutoCloseable {
                 .consumer(Map.of("auto.offset.reset", "latest", "max.poll.records", 5000));
         consumer.assign(List.of(new TopicPartition(context.topics().status(), 0)));
       }
-      for (var record : consumer.poll(Duration.ZERO)) {
+      for (var record : DamagedBatches.pollPast(consumer, Duration.ZERO)) {
         NodeStatus.parse(record.value()).ifPresent(listener);
       }
     } catch (KafkaException e) {

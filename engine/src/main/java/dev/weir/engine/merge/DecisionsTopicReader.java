@@ -3,6 +3,7 @@ package dev.weir.engine.merge;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.sample.SamplingRecord;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
@@ -126,7 +127,7 @@ public final class DecisionsTopicReader implements AutoCloseable {
         .forEach((p, found) -> consumer.seek(p, found == null ? ends.get(p) : found.offset()));
     while (!enough.getAsBoolean()
         && ends.keySet().stream().anyMatch(p -> consumer.position(p) < ends.get(p))) {
-      for (var record : consumer.poll(Duration.ofMillis(100))) {
+      for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
         if (Arrays.equals(record.key(), key)) {
           each.accept(record.value());
         }

@@ -7,7 +7,6 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.TopicNames;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * Sends a replica's heartbeats. It has a thread of its own, so that a leader that is busy with a
@@ -48,7 +47,7 @@ final class HeartbeatSender implements WorkerThread.Task {
 
   private void send(Heartbeat heartbeat) {
     String topic = context.topics().partials();
-    var record = new ProducerRecord<>(topic, shard, TopicNames.heartbeatKey(), heartbeat.toBytes());
+    var record = context.record(topic, shard, TopicNames.heartbeatKey(), heartbeat.toBytes());
     last =
         context
             .producer()

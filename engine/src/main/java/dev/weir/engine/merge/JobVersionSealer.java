@@ -6,10 +6,11 @@ import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.merge.PublicationLedger;
-import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.PartitionTail;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,25 +47,24 @@ public final class JobVersionSealer {
   private final List<Reading> readings;
 
   /** Reads the ledgers of a version. */
-  public JobVersionSealer(
-      KafkaSettings kafka, Admin admin, JobManifest version, Job job, long nowMs) {
+  public JobVersionSealer(KafkaSettings kafka, Admin admin, JobManifest version, Job job) {
     this.kafka = kafka;
     this.admin = admin;
     this.version = version;
     this.job = job;
     topics = new TopicNames(job.namespace(), version.jobVersion());
-    readings = IntStream.range(0, version.shards()).mapToObj(s -> read(s, nowMs)).toList();
+    readings = IntStream.range(0, version.shards()).mapToObj(this::read).toList();
   }
 
-  private Reading read(int shard, long nowMs) {
-    try (ShardConsumer consumer = ShardConsumer.open(kafka, topics, shard, version.format())) {
+  private Reading read(int shard) {
+    try (ShardConsumer consumer = ShardConsumer.open(kafka, topics, shard, version)) {
       long nextOffset = consumer.readLedger(PATIENCE);
       PublicationLedger ledger =
           consumer.lastLedger().orElse(PublicationLedger.startingAt(version.firstWindowMs()));
       if (consumer.ledgerIsInDoubt()) {
         ledger =
-            new LedgerRecovery(kafka, topics, job, shard)
-                .recover(ledger, nowMs, JobHistory.OPEN_END);
+            new LedgerRecovery(PartitionTail.consumersOf(kafka), version, job, shard)
+                .recover(ledger, true);
       }
       return new Reading(ledger, nextOffset);
     }
@@ -104,13 +104,19 @@ public final class JobVersionSealer {
       byte[] begun =
           (keepsOutliers ? ledger.passedOnAt(fromMs) : PublicationLedger.startingAt(fromMs))
               .toBytes();
-      seals.add(producer.send(new ProducerRecord<>(topics.ledger(), shard, ledgerKey, sealed)));
-      producer.send(new ProducerRecord<>(topics.ledger(), shard, claimKey, claim));
-      producer.send(new ProducerRecord<>(nextLedger, shard, ledgerKey, begun));
+      seals.add(producer.send(record(version, shard, ledgerKey, sealed)));
+      producer.send(record(version, shard, claimKey, claim));
+      producer.send(record(next, shard, ledgerKey, begun));
     }
     producer.flush();
     return IntStream.range(0, readings.size())
         .allMatch(s -> KafkaFutures.await(seals.get(s)).offset() == readings.get(s).nextOffset());
+  }
+
+  private ProducerRecord<byte[], byte[]> record(
+      JobManifest of, int shard, byte[] key, byte[] value) {
+    String ledger = topics.ofVersion(of.jobVersion()).ledger();
+    return JobIdHeader.mark(new ProducerRecord<>(ledger, shard, key, value), of.id());
   }
 
   /** What bounds have learned is filed by each query's place in the job, and by its sums. */

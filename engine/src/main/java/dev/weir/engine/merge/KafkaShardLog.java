@@ -9,9 +9,12 @@ import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.PartitionTail;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
 import java.util.List;
@@ -20,7 +23,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
@@ -51,6 +53,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private Rendered rendered;
   private volatile byte[] lastPlan;
 
+  /** The ledger as it was last checked, so that a long recovery need not be repeated. */
+  private PublicationLedger recovered;
+
   /** The offset of its claim, until it is sure to know all that was published before that. */
   private long unconfirmedClaim = NONE;
 
@@ -58,8 +63,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     this.offsetLookups = offsetLookups;
     this.context = context;
     this.shard = shard;
-    consumer =
-        ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest().format());
+    consumer = ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest());
+    recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
     decisionLookups = new DecisionLookups(context, shard);
   }
@@ -124,19 +129,29 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     }
     consumer.poll(timeoutMs, listener);
     if (unconfirmedClaim != NONE && consumer.ledgerPosition() > unconfirmedClaim) {
-      if (consumer.ledgerIsInDoubt()) {
-        PublicationLedger known =
-            consumer
-                .lastLedger()
-                .orElse(PublicationLedger.startingAt(context.manifest().firstWindowMs()));
-        // A ledger that was lost may have been sealed.
-        long endMs = context.history().refresh().endMs(context.manifest());
-        listener.published(
-            new LedgerRecovery(context.kafka(), context.topics(), context.compiled().job(), shard)
-                .recover(known, nowMs(), endMs));
-      }
+      listener.published(checkedLedger());
       unconfirmedClaim = NONE;
     }
+  }
+
+  private PublicationLedger checkedLedger() {
+    boolean inDoubt = consumer.ledgerIsInDoubt();
+    if (inDoubt) {
+      context.history().refresh(); // The lost ledger may have been sealed, or be another job's.
+    }
+    // The broker that has just taken the claim is alive, which others may not be.
+    Node leader = consumer.leaderIn(publisher.ledgerLeaders());
+    KafkaSettings kafka =
+        leader == null ? context.kafka() : context.kafka().at(KafkaInternalRules.address(leader));
+    recovered =
+        new LedgerRecovery(
+                PartitionTail.consumersOf(kafka),
+                context.manifest(),
+                context.compiled().job(),
+                shard)
+            .recover(consumer.lastLedger().orElse(recovered).union(recovered), inDoubt);
+    long endMs = context.endMs();
+    return endMs == JobHistory.OPEN_END ? recovered : recovered.sealedAt(endMs);
   }
 
   /**
@@ -322,9 +337,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (plan == null) {
       return;
     }
-    context
-        .producer()
-        .send(new ProducerRecord<>(context.topics().plan(), shard, new byte[1], plan));
+    context.producer().send(context.record(context.topics().plan(), shard, new byte[1], plan));
   }
 
   @Override

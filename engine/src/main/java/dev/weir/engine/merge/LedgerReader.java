@@ -1,6 +1,7 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.merge.PublicationLedger;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
@@ -25,7 +26,7 @@ public final class LedgerReader {
       consumer.assign(partitions);
       Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
       while (partitions.stream().anyMatch(each -> consumer.position(each) < ends.get(each))) {
-        for (var record : consumer.poll(Duration.ofMillis(100))) {
+        for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
           PublicationLedger.parse(record.value())
               .ifPresent(ledger -> latest.put(record.partition(), ledger));
         }

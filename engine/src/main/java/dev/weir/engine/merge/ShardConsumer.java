@@ -9,6 +9,9 @@ import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.DamagedBatches;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.KafkaInternalRules;
@@ -19,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.Node;
@@ -48,9 +52,6 @@ final class ShardConsumer implements AutoCloseable {
   private static final Map<String, Object> SETTINGS =
       Map.ofEntries(
           entry("fetch.max.wait.ms", 900),
-          // With this check, the consumer would stop at a corrupt batch for ever. Weir's records
-          // have checksums of their own.
-          entry("check.crcs", false),
           entry("max.partition.fetch.bytes", 4 << 20),
           entry("max.poll.records", 5000),
           entry("receive.buffer.bytes", -1));
@@ -59,11 +60,16 @@ final class ShardConsumer implements AutoCloseable {
   private final TopicPartition ledger;
   private final TopicPartition partials;
   private final int format;
+  private final String jobId;
 
   /** For each partition that it follows, the offset after the last record heard. */
   private final Map<TopicPartition, Long> heardTo = new HashMap<>();
 
   private Consumer<byte[], byte[]> consumer;
+
+  /** The only broker that the consumer was told of; null if it has the user's whole list. */
+  private Node enteredAt;
+
   private Node restartedFrom;
   private Optional<PublicationLedger> lastLedger = Optional.empty();
   private boolean inDoubt = true;
@@ -75,8 +81,9 @@ final class ShardConsumer implements AutoCloseable {
       String bootstrap,
       TopicNames topics,
       int shard,
-      int format) {
-    this.format = format;
+      JobManifest version) {
+    format = version.format();
+    jobId = version.id();
     this.consumerFrom = consumerFrom;
     ledger = new TopicPartition(topics.ledger(), shard);
     partials = new TopicPartition(topics.partials(), shard);
@@ -84,9 +91,10 @@ final class ShardConsumer implements AutoCloseable {
     connect(bootstrap);
   }
 
-  static ShardConsumer open(KafkaSettings kafka, TopicNames topics, int shard, int format) {
+  static ShardConsumer open(
+      KafkaSettings kafka, TopicNames topics, int shard, JobManifest version) {
     return new ShardConsumer(
-        address -> kafka.at(address).consumer(SETTINGS), kafka.bootstrap(), topics, shard, format);
+        address -> kafka.at(address).consumer(SETTINGS), kafka.bootstrap(), topics, shard, version);
   }
 
   private void connect(String bootstrap) {
@@ -103,14 +111,15 @@ final class ShardConsumer implements AutoCloseable {
     Node leader = leaderIn(producersView);
     Node own = leaderIn(ownView(producersView.get(0).topic()));
     // A consumer that knows no leader will find one by itself, unless the only broker that it knows
-    // has gone.
-    boolean astray = own == null ? restartedFrom != null : !own.equals(leader);
+    // has gone. It forgets all others whenever it has lost them all for a moment.
+    boolean astray =
+        own == null ? enteredAt != null && !enteredAt.equals(leader) : !own.equals(leader);
     if (leader == null || !astray) {
       restartedFrom = null;
     } else if (!leader.equals(restartedFrom)) {
       LOG.info(
           "Reading shard {} afresh, since broker {} leads it", ledger.partition(), leader.id());
-      restartedFrom = leader;
+      enteredAt = restartedFrom = leader;
       close();
       connect(KafkaInternalRules.address(leader));
     }
@@ -149,7 +158,8 @@ final class ShardConsumer implements AutoCloseable {
       if (System.nanoTime() - giveUpNs > 0) {
         throw new TimeoutException("Cannot read " + ledger);
       }
-      consumer.poll(Duration.ofMillis(20)).forEach(this::newLedgerIn);
+      DamagedBatches.pollPast(consumer, Duration.ofMillis(20), this::skipped)
+          .forEach(this::newLedgerIn);
     }
     return ledgerPosition();
   }
@@ -170,21 +180,40 @@ final class ShardConsumer implements AutoCloseable {
 
   void poll(long timeoutMs, ShardLog.Listener listener) {
     polledBytes = 0;
-    for (ConsumerRecord<byte[], byte[]> record : consumer.poll(Duration.ofMillis(timeoutMs))) {
+    ObjLongConsumer<TopicPartition> damaged =
+        (partition, offset) -> {
+          skipped(partition, offset);
+          if (partition.equals(partials)) {
+            listener.partial(Optional.empty(), offset);
+          }
+        };
+    for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(timeoutMs), damaged)) {
       polledBytes += record.serializedValueSize();
       if (record.topic().equals(ledger.topic())) {
         hearLedger(record, listener);
       } else {
         heardTo.put(partials, record.offset() + 1);
-        if (Arrays.equals(record.key(), TopicNames.heartbeatKey())) {
-          Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
-        } else if (Arrays.equals(record.key(), TopicNames.largestEventsKey())) {
-          LargestEventsReport.parse(record.value()).ifPresent(listener::recounted);
-        } else {
-          listener.partial(Partial.parse(record.value()), record.offset());
+        if (!JobIdHeader.isForeign(record, jobId)) {
+          hearAmongPartials(record, listener);
         }
       }
     }
+  }
+
+  private static void hearAmongPartials(
+      ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
+    if (Arrays.equals(record.key(), TopicNames.heartbeatKey())) {
+      Heartbeat.parse(record.value()).ifPresent(listener::heartbeat);
+    } else if (Arrays.equals(record.key(), TopicNames.largestEventsKey())) {
+      LargestEventsReport.parse(record.value()).ifPresent(listener::recounted);
+    } else {
+      listener.partial(Partial.parse(record.value()), record.offset());
+    }
+  }
+
+  private void skipped(TopicPartition partition, long offset) {
+    heardTo.put(partition, offset + 1);
+    inDoubt |= partition.equals(ledger);
   }
 
   boolean mayBeBehind() {
@@ -200,8 +229,9 @@ final class ShardConsumer implements AutoCloseable {
   }
 
   private Optional<PublicationLedger> newLedgerIn(ConsumerRecord<byte[], byte[]> record) {
-    inDoubt |= record.offset() < heardTo.put(ledger, record.offset() + 1);
-    if (!isKeyed(record, TransactionalPublisher.LEDGER_KEY)) {
+    boolean isForeign = JobIdHeader.isForeign(record, jobId);
+    inDoubt |= record.offset() < heardTo.put(ledger, record.offset() + 1) || isForeign;
+    if (isForeign || !isKeyed(record, TransactionalPublisher.LEDGER_KEY)) {
       return Optional.empty();
     }
     Optional<PublicationLedger> read =

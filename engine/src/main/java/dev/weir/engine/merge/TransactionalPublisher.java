@@ -6,13 +6,13 @@ import static java.util.Map.entry;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.NodeContext;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -35,9 +35,12 @@ public final class TransactionalPublisher implements AutoCloseable {
 
   private final Producer<byte[], byte[]> producer;
   private final TopicNames topics;
+  private final String jobId;
   private final int shard;
 
-  TransactionalPublisher(Producer<byte[], byte[]> producer, TopicNames topics, int shard) {
+  TransactionalPublisher(
+      Producer<byte[], byte[]> producer, TopicNames topics, String jobId, int shard) {
+    this.jobId = jobId;
     this.producer = producer;
     this.topics = topics;
     this.shard = shard;
@@ -48,7 +51,10 @@ public final class TransactionalPublisher implements AutoCloseable {
    */
   static TransactionalPublisher open(NodeContext context, KafkaSettings kafka, int shard) {
     return new TransactionalPublisher(
-        producer(kafka, context.topics().transactionalId(shard)), context.topics(), shard);
+        producer(kafka, context.topics().transactionalId(shard)),
+        context.topics(),
+        context.manifest().id(),
+        shard);
   }
 
   /** A producer that is fit to publish results by a deadline. */
@@ -90,18 +96,34 @@ public final class TransactionalPublisher implements AutoCloseable {
   long write(
       List<byte[]> records, List<byte[]> pane, MergeDecision decision, PublicationLedger ledger) {
     producer.beginTransaction();
-    send(topics.decisions(), TopicNames.resultKey(), decision.toBytes());
+    byte[] published = ledger.windowsOnly().toBytes();
+    sendAll(
+        topics.decisions(),
+        TopicNames.resultKey(),
+        List.of(decision.toBytes()),
+        topics.jobVersion(),
+        published);
     send(topics.ledger(), LEDGER_KEY.getBytes(UTF_8), ledger.toBytes());
-    List<Future<RecordMetadata>> sent = new ArrayList<>();
     // A composer must know where a version ends before it takes that version's last pane.
     int newestVersion = topics.jobVersion() + (ledger.isSealed() ? 1 : 0);
-    for (byte[] record : pane) {
-      var toPanes = new ProducerRecord<byte[], byte[]>(topics.panes(), shard, null, record);
-      sent.add(producer.send(JobVersionHeader.mark(toPanes, newestVersion)));
-    }
-    records.forEach(record -> sent.add(send(topics.results(), null, record)));
+    var lastOfPane = sendAll(topics.panes(), null, pane, newestVersion, published);
+    var lastOfResult = sendAll(topics.results(), null, records, topics.jobVersion(), published);
     producer.flush();
-    return KafkaFutures.await(sent.get(sent.size() - 1)).timestamp();
+    return KafkaFutures.await(records.isEmpty() ? lastOfPane : lastOfResult).timestamp();
+  }
+
+  /** The last record says whose they are, and what is published. Null if there is none. */
+  private Future<RecordMetadata> sendAll(
+      String topic, byte[] key, List<byte[]> values, int version, byte[] published) {
+    Future<RecordMetadata> last = null;
+    for (int i = 0; i < values.size(); i++) {
+      var record = new ProducerRecord<>(topic, shard, key, values.get(i));
+      if (i == values.size() - 1) {
+        JobIdHeader.mark(record, jobId).headers().add(LedgerRecovery.HEADER, published);
+      }
+      last = producer.send(JobVersionHeader.mark(record, version));
+    }
+    return last;
   }
 
   void commitBy(long deadlineMs, long nowMs) {
@@ -113,8 +135,8 @@ public final class TransactionalPublisher implements AutoCloseable {
   }
 
   private Future<RecordMetadata> send(String topic, byte[] key, byte[] value) {
-    return producer.send(
-        JobVersionHeader.mark(new ProducerRecord<>(topic, shard, key, value), topics.jobVersion()));
+    var record = JobIdHeader.mark(new ProducerRecord<>(topic, shard, key, value), jobId);
+    return producer.send(JobVersionHeader.mark(record, topics.jobVersion()));
   }
 
   /** Fetches metadata now, which a takeover would otherwise wait for. */

@@ -173,6 +173,13 @@ final class JobBootstrap {
   /** Stops a node that may not join the job in its namespace, before it has changed anything. */
   void requireJoinable() {
     existing.ifPresent(this::requireRunnable);
+    Optional<String> owner = topics.resemblesVersionOf().filter(any -> existing.isEmpty());
+    if (owner.isPresent() && exists(new TopicNames(owner.get()).job())) {
+      throw new SetupException(
+          ("The job '%s' names the topics of a later version '%s'. Give this job a `namespace:` that"
+                  + " does not end in '.v' and a number.")
+              .formatted(owner.get(), job.namespace()));
+    }
   }
 
   /** The topics that are needed to agree a manifest. */
@@ -322,8 +329,11 @@ final class JobBootstrap {
   }
 
   private boolean hasRunBefore() {
-    return persist(() -> await(admin.listTopics().names())).contains(topics.ledger())
-        && !isEmpty(topics.ledger());
+    return exists(topics.ledger()) && !isEmpty(topics.ledger());
+  }
+
+  private boolean exists(String topic) {
+    return persist(() -> await(admin.listTopics().names())).contains(topic);
   }
 
   /**

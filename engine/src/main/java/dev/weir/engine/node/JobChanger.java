@@ -150,6 +150,7 @@ public final class JobChanger {
     JobManifest last = history.latest();
     Job job = history.job(last);
     requireUpgradedNodes();
+    requireUnusedNames(topics.ofVersion(last.jobVersion() + 1).versionNamespace());
     Job nextJob = JobFile.parse(jobFile);
     // A change must be refused before it creates a topic or fences a publisher.
     long likelyMs = boundaryMs(job, nextJob, last.firstWindowMs() + 1);
@@ -166,7 +167,7 @@ public final class JobChanger {
         throw new TimeoutException("Another change came first.");
       }
 
-      JobVersionSealer seal = new JobVersionSealer(kafka, admin, last, job, clock.getAsLong());
+      JobVersionSealer seal = new JobVersionSealer(kafka, admin, last, job);
       long fromMs = boundaryMs(job, nextJob, seal.publishedUntilMs() + 1);
       JobManifest next = last.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
       commit(producer, seal, history, next, nextJob);
@@ -215,6 +216,15 @@ public final class JobChanger {
           ("A changed job has format %d, which the nodes %s are too old to read. Upgrade or stop"
                   + " them first.")
               .formatted(JobManifest.FORMAT, old));
+    }
+  }
+
+  private void requireUnusedNames(String namespace) {
+    if (await(admin.listTopics().names()).contains(new TopicNames(namespace).job())) {
+      throw new SetupException(
+          ("The next version of this job needs the topics that begin with '%s.', and another job has"
+                  + " that namespace. Move that job to a new one, and delete its topics.")
+              .formatted(namespace));
     }
   }
 

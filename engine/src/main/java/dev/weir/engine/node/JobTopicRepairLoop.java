@@ -22,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the job's own topics in order while it runs, as {@link JobBootstrap} did at the start, and
- * writes the job's versions again if the job topic has lost them.
+ * writes the job's versions again if the job topic has lost them. It ends the node if that topic
+ * defines another job.
  */
 final class JobTopicRepairLoop implements WorkerThread.Task {
 
@@ -46,20 +47,31 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
   @Override
   public void step() {
     WorkerThread.rest(EVERY_MS);
+    unlessKafkaFails(this::keepHistory); // First, so that it repairs no other job's topics.
+    unlessKafkaFails(this::repair);
+    unlessKafkaFails(this::keepHistory);
+  }
+
+  private static void unlessKafkaFails(Runnable check) {
+    try {
+      check.run();
+    } catch (KafkaException e) {
+      LOG.debug("The job's topics cannot be checked now", e);
+    }
+  }
+
+  private void repair() {
     try {
       ownTopics.ensure(
           context.topics(), TopicSpec.unsharded(context.topics(), context.manifest().byArrival()));
       JobHistory history = context.history().get();
       history.unfinished().forEach(version -> ownTopics.ensure(version, history.job(version)));
       fault = "";
-      keepHistory();
     } catch (SetupException refusal) {
       if (!refusal.getMessage().equals(fault)) {
         fault = refusal.getMessage();
         LOG.error(fault);
       }
-    } catch (KafkaException e) {
-      LOG.debug("The job's topics cannot be checked now", e);
     }
   }
 
@@ -67,17 +79,21 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
   private void keepHistory() {
     String name = context.topics().job();
     TopicPartition only = new TopicPartition(name, 0);
-    var start = context.admin().listOffsets(Map.of(only, OffsetSpec.earliest()));
     Uuid id =
         await(context.admin().describeTopics(List.of(name)).allTopicNames()).get(name).topicId();
+    var start = context.admin().listOffsets(Map.of(only, OffsetSpec.earliest()));
     String seen = id + "@" + await(start.partitionResult(only)).offset();
-    if (!seen.equals(lastSeen) && JobManifest.read(context.kafka(), context.topics()).isEmpty()) {
+    if (seen.equals(lastSeen)) {
+      return;
+    }
+    if (JobManifest.read(context.kafka(), context.topics()).isEmpty()) {
       LOG.warn("Topic {} has lost the job's definition, so this node writes it again", name);
       List<JobManifest> versions = new ArrayList<>(context.history().get().versions());
       Collections.reverse(versions); // So a build that knows only the first format stays out.
       versions.forEach(
           each -> await(context.producer().send(each.toRecord(context.compiled().job()))));
     }
+    context.history().refresh(); // This ends the node if another job's definition came first.
     lastSeen = seen;
   }
 

@@ -2,6 +2,7 @@ package dev.weir.engine.node;
 
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.NodeStatus;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
@@ -28,7 +29,7 @@ final class RunningNodeFinder {
       var first = consumer.offsetsForTimes(Map.of(status, nowMs - SILENCE_MS)).get(status);
       consumer.seek(status, first == null ? end : first.offset());
       while (consumer.position(status) < end) {
-        for (var record : consumer.poll(Duration.ofMillis(100))) {
+        for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
           NodeStatus.parse(record.value()).ifPresent(report -> byNode.put(report.node(), report));
           NodeNote.parse(record.value())
               .filter(note -> note.kind() == NodeNote.Kind.STOPPED)

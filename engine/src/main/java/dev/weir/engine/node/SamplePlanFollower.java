@@ -4,6 +4,7 @@ import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
@@ -18,12 +19,14 @@ import org.apache.kafka.common.errors.WakeupException;
 /** Keeps each shard's latest plan at hand. Nothing ever waits for it. */
 final class SamplePlanFollower implements WorkerThread.Task, Supplier<LatestSamplePlans> {
 
+  private final NodeContext context;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final List<TopicPartition> partitions;
   private volatile LatestSamplePlans plans;
   private boolean positioned;
 
   SamplePlanFollower(NodeContext context) {
+    this.context = context;
     int shards = context.manifest().shards();
     plans = new LatestSamplePlans(context.compiled(), shards);
     consumer =
@@ -49,9 +52,10 @@ final class SamplePlanFollower implements WorkerThread.Task, Supplier<LatestSamp
             .forEach((partition, end) -> consumer.seek(partition, Math.max(0, end - 1)));
         positioned = true;
       }
-      for (var record : consumer.poll(Duration.ofSeconds(5))) {
+      for (var record : DamagedBatches.pollPast(consumer, Duration.ofSeconds(5))) {
         plans =
             SamplePlan.parse(record.value())
+                .filter(any -> !context.isForeign(record))
                 .map(p -> plans.with(record.partition(), p))
                 .orElse(plans);
       }

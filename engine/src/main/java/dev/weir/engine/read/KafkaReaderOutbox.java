@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -121,7 +120,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     context
         .bulkProducer()
         .send(
-            new ProducerRecord<>(topic, partition, key, value),
+            context.record(topic, partition, key, value),
             (saved, error) -> {
               if (error != null) { // Not retriable. The merger will see a gap, and say so.
                 pending.refused = true;

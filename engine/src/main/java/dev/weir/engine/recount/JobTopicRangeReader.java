@@ -5,6 +5,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -66,7 +67,7 @@ final class JobTopicRangeReader implements AutoCloseable {
     long reached = from;
     long progressNs = System.nanoTime();
     while (reached < to) {
-      for (var record : consumer.poll(Duration.ofMillis(20))) {
+      for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(20))) {
         if (record.offset() >= to || !wantsMore.test(record)) {
           return;
         }

@@ -12,6 +12,7 @@ import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -230,12 +231,13 @@ final class RecountPublisher implements AutoCloseable {
       follower.resume(followed);
     }
     List<PartitionRecountOutcome> reports = new ArrayList<>();
-    for (var record : follower.poll(wait)) {
+    for (var record : DamagedBatches.pollPast(follower, wait)) {
       if (record.topic().equals(topics.results())) {
         takeResult(record);
       } else if (record.topic().equals(topics.panes())) {
         takePane(record);
-      } else if (Arrays.equals(record.key(), key(REPORT))) {
+      } else if (Arrays.equals(record.key(), key(REPORT))
+          && !context.history().covering(record).isForeign(record)) {
         PartitionRecountOutcome.parse(record.value()).ifPresent(reports::add);
       }
     }

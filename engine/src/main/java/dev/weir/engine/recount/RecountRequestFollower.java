@@ -6,6 +6,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
@@ -56,7 +57,7 @@ final class RecountRequestFollower implements WorkerThread.Task {
   @Override
   public void step() {
     try {
-      for (var record : consumer.poll(Duration.ofMillis(WAIT_MS))) {
+      for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(WAIT_MS))) {
         if (Arrays.equals(record.key(), RecountPublisher.key(RecountPublisher.REQUESTS))) {
           // Readers must know the version of each window that they are asked for.
           if (history.covering(record).versions().size() >= JobVersionHeader.of(record)) {

@@ -148,7 +148,7 @@ final class RecountScanWorker implements WorkerThread.Task {
         new PartitionRecountOutcome(task.requestId(), task.partition(), spanId, obstacle).toBytes();
     byte[] key = RecountPublisher.key(RecountPublisher.REPORT);
     KafkaFutures.await(
-        producer.send(new ProducerRecord<>(context.topics().recountLedger(), 0, key, report)));
+        producer.send(context.record(context.topics().recountLedger(), 0, key, report)));
   }
 
   private void endTask() {

@@ -32,7 +32,6 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -179,8 +178,7 @@ final class WindowRecountState {
       String topic = current.topics().partials();
       current
           .bulkProducer()
-          .send(
-              new ProducerRecord<>(topic, shard, TopicNames.largestEventsKey(), largest.toBytes()));
+          .send(current.record(topic, shard, TopicNames.largestEventsKey(), largest.toBytes()));
     }
   }
 

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** Sends a reader node's progress. It has a thread of its own, so it never waits behind a scan. */
 public final class ProgressSender implements WorkerThread.Task {
@@ -65,9 +64,7 @@ public final class ProgressSender implements WorkerThread.Task {
     byte[] report = readerThreads.progress().toBytes();
     return context
         .producer()
-        .send(
-            new ProducerRecord<>(
-                context.topics().rescue(), TopicNames.RESCUE_PROGRESS, null, report));
+        .send(context.record(context.topics().rescue(), TopicNames.RESCUE_PROGRESS, null, report));
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.weir.core.rescue.RescuePlan;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.read.ReaderThreads;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
@@ -21,16 +22,17 @@ public final class RescuePlanFollower implements WorkerThread.Task {
   static final Map<String, Object> SETTINGS =
       Map.of(
           "auto.offset.reset", "latest",
-          "check.crcs", false,
           "fetch.max.wait.ms", 3000,
           "request.timeout.ms", 5000,
           "max.poll.records", 5000);
 
+  private final NodeContext context;
   private final ReaderThreads readerThreads;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private RescuePlan followed = RescuePlan.NONE;
 
   public RescuePlanFollower(NodeContext context, ReaderThreads readerThreads) {
+    this.context = context;
     this.readerThreads = readerThreads;
     consumer = context.kafka().consumer(SETTINGS);
     consumer.assign(
@@ -40,8 +42,10 @@ public final class RescuePlanFollower implements WorkerThread.Task {
   @Override
   public void step() {
     try {
-      for (var record : consumer.poll(Duration.ofSeconds(5))) {
-        RescuePlan.parse(record.value()).ifPresent(this::follow);
+      for (var record : DamagedBatches.pollPast(consumer, Duration.ofSeconds(5))) {
+        RescuePlan.parse(record.value())
+            .filter(any -> !context.isForeign(record))
+            .ifPresent(this::follow);
       }
     } catch (RetriableException | WakeupException e) {
       // The next step tries again.

@@ -9,6 +9,7 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.PartitionCountWatcher;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
@@ -17,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
@@ -98,7 +98,10 @@ public final class RescuePlannerTask implements WorkerThread.Task {
       var unused = partitionCount.isCurrent(nowMs);
     }
     RescuePlan latest = null;
-    for (var record : consumer.poll(Duration.ofMillis(times.roundMs()))) {
+    for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(times.roundMs()))) {
+      if (context.isForeign(record)) {
+        continue;
+      }
       readToMs = record.timestamp();
       planner.inputHas(partitionCount.partitions());
       latest =
@@ -111,7 +114,7 @@ public final class RescuePlannerTask implements WorkerThread.Task {
       String topic = context.topics().rescue();
       context
           .producer()
-          .send(new ProducerRecord<>(topic, TopicNames.RESCUE_PLANS, null, latest.toBytes()));
+          .send(context.record(topic, TopicNames.RESCUE_PLANS, null, latest.toBytes()));
     }
   }
 

@@ -8,6 +8,8 @@ import dev.weir.core.failover.ShardLog;
 import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.TopicNames;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -16,6 +18,8 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -24,14 +28,17 @@ import org.junit.jupiter.api.Test;
 class ShardConsumerTest {
 
   private static final TopicNames TOPICS = new TopicNames("test");
+  private static final JobManifest VERSION = new JobManifest("", 0, 7, 1, "id", 1, null, 1, false);
   private static final Node DEPOSED = new Node(1, "deposed", 9092);
   private static final Node SUCCESSOR = new Node(2, "successor", 9092);
 
   private final List<String> claimants = new ArrayList<>();
   private final List<LargestEventsReport> recounts = new ArrayList<>();
+  private final List<Long> partialOffsets = new ArrayList<>();
   private final List<String> asked = new ArrayList<>();
   private final Map<String, MockConsumer<byte[], byte[]>> consumers = new HashMap<>();
-  private final ShardConsumer log = new ShardConsumer(this::consumerFrom, "any:9092", TOPICS, 0, 1);
+  private final ShardConsumer log =
+      new ShardConsumer(this::consumerFrom, "any:9092", TOPICS, 0, VERSION);
 
   @Test
   void aReplicaThatReadsFromADeposedLeaderCarriesOnFromItsSuccessor() {
@@ -70,6 +77,55 @@ class ShardConsumerTest {
     log.savedBy(ledBy(SUCCESSOR));
 
     assertThat(asked).containsExactly("any:9092", "successor:9092");
+  }
+
+  @Test
+  void aConsumerThatKnowsOnlyABrokerWhichHasGoneIsReplaced() {
+    consumers.get("any:9092").updatePartitions(TOPICS.ledger(), ledBy(DEPOSED));
+    log.savedBy(ledBy(SUCCESSOR));
+    consumers.get("successor:9092").updatePartitions(TOPICS.ledger(), ledBy(SUCCESSOR));
+    log.savedBy(ledBy(SUCCESSOR));
+
+    consumers.get("successor:9092").updatePartitions(TOPICS.ledger(), List.of());
+    log.savedBy(ledBy(new Node(3, "third", 9092)));
+
+    assertThat(asked).containsExactly("any:9092", "successor:9092", "third:9092");
+  }
+
+  @Test
+  void aDamagedBatchOfTheLedgerIsPassedOverAndLeavesItInDoubt() {
+    hearLedger(0, PublicationLedger.startingAt(20_000).toBytes());
+    String text =
+        "Received exception when fetching the next record from test.ledger-0. If needed, please"
+            + " seek past the record to continue consumption.";
+    consumers.get("any:9092").setPollException(new KafkaException(text));
+
+    log.poll(0, new Ear());
+
+    assertThat(log.ledgerPosition()).isEqualTo(2);
+    assertThat(log.ledgerIsInDoubt()).isTrue();
+  }
+
+  @Test
+  void thePartialsAndLedgersOfAnotherJobArePassedOver() {
+    log.followPartials(0);
+    byte[] key = TransactionalPublisher.LEDGER_KEY.getBytes(UTF_8);
+    hearFrom("other", TOPICS.partials(), 0, null, new byte[1]);
+    hearFrom(VERSION.id(), TOPICS.partials(), 1, null, new byte[1]);
+    hearFrom("other", TOPICS.ledger(), 0, key, PublicationLedger.startingAt(20_000).toBytes());
+
+    assertThat(partialOffsets).containsExactly(1L);
+    assertThat(log.lastLedger()).isEmpty();
+    assertThat(log.ledgerIsInDoubt()).isTrue();
+  }
+
+  private void hearFrom(String jobId, String topic, long offset, byte[] key, byte[] value) {
+    var record = new ConsumerRecord<>(topic, 0, offset, key, value);
+    JobIdHeader.mark(new ProducerRecord<>(topic, value), jobId)
+        .headers()
+        .forEach(record.headers()::add);
+    consumers.get("any:9092").addRecord(record);
+    log.poll(0, new Ear());
   }
 
   @Test
@@ -156,6 +212,8 @@ class ShardConsumerTest {
     }
 
     @Override
-    public void partial(Optional<Partial> partial, long offset) {}
+    public void partial(Optional<Partial> partial, long offset) {
+      partialOffsets.add(offset);
+    }
   }
 }

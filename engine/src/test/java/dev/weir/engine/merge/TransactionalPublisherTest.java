@@ -28,7 +28,7 @@ class TransactionalPublisherTest {
   /** A replica marks a result late by this stamp when its own clock has stood still. */
   @Test
   void writingGivesTheStampThatTheLogPutOnTheResult() {
-    TransactionalPublisher publisher = new TransactionalPublisher(new Log(), TOPICS, 0);
+    TransactionalPublisher publisher = new TransactionalPublisher(new Log(), TOPICS, "job", 0);
     publisher.claim(new LedgerClaimRecord("node").toBytes(2));
     PriorWindowEvidence none =
         PriorWindowEvidence.none(new CompiledJob(JobFile.parse(JobFile.defaultText())));

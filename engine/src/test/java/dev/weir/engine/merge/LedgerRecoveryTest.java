@@ -1,0 +1,158 @@
+package dev.weir.engine.merge;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.JobIdHeader;
+import dev.weir.query.JobFile;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.Test;
+
+/** Windows are numbered from the job's first. */
+class LedgerRecoveryTest {
+
+  private static final long WINDOW_MS = 10_000;
+  private static final long FIRST_MS = 1_800_000_000_000L;
+  private static final JobManifest VERSION =
+      new JobManifest(JobFile.defaultText(), FIRST_MS, 7, 1, "id");
+  private static final TopicPartition RESULTS = new TopicPartition("weir.results", 0);
+
+  private final List<ConsumerRecord<byte[], byte[]>> results = new ArrayList<>();
+  private final Set<Long> aborted = new HashSet<>();
+  private long logStart;
+  private long lowestRead = Long.MAX_VALUE;
+
+  @Test
+  void aLedgerThatIsUpToDateIsCheckedByTheLastFewRecords() {
+    IntStream.range(0, 100).forEach(this::publishAsAnOlderBuild);
+    PublicationLedger known = ledgerOf(IntStream.range(0, 100));
+
+    assertThat(recover(known, false)).isEqualTo(known);
+    assertThat(lowestRead).isGreaterThan(90);
+  }
+
+  @Test
+  void aLedgerThatLostItsTailWithoutASignGetsItBackFromTheResults() {
+    IntStream.range(0, 100).forEach(this::publishAsAnOlderBuild);
+
+    assertThat(recover(ledgerOf(IntStream.range(0, 40)), false))
+        .isEqualTo(ledgerOf(IntStream.range(0, 100)));
+  }
+
+  @Test
+  void oldWindowsThatWereOwedAreStillOwedOnceTheLedgerIsLost() {
+    IntStream.of(0, 5000, 1, 2, 5001).forEach(this::publishAsAnOlderBuild);
+
+    assertThat(recover(ledgerOf(IntStream.empty()), true))
+        .isEqualTo(ledgerOf(IntStream.of(0, 1, 2, 5000, 5001)));
+  }
+
+  @Test
+  void theLastResultSaysWhatWasPublishedEvenIfAllOthersHaveExpired() {
+    PublicationLedger lost = ledgerOf(IntStream.of(0, 1, 2, 5000, 5001));
+    publishAsAnOlderBuild(5000);
+    publish(5001, VERSION.id(), lost);
+    logStart = 1;
+
+    assertThat(recover(ledgerOf(IntStream.empty()), true)).isEqualTo(lost);
+  }
+
+  @Test
+  void windowsWhoseResultsMayHaveExpiredAreNotPublishedAgain() {
+    IntStream.range(0, 100).forEach(this::publishAsAnOlderBuild);
+    logStart = 60;
+
+    assertThat(recover(ledgerOf(IntStream.empty()), true))
+        .isEqualTo(ledgerOf(IntStream.range(0, 100)));
+  }
+
+  @Test
+  void anAbortedResultOrAnotherJobsIsNotPublished() {
+    PublicationLedger known = ledgerOf(IntStream.of(0));
+    publish(0, VERSION.id(), known);
+    publish(1, VERSION.id(), ledgerOf(IntStream.of(0, 1)));
+    aborted.add(1L);
+    publish(2, "other", ledgerOf(IntStream.of(0, 1, 2)));
+
+    assertThat(recover(known, false)).isEqualTo(known);
+  }
+
+  private static PublicationLedger ledgerOf(IntStream windows) {
+    List<Long> starts = windows.mapToObj(window -> FIRST_MS + window * WINDOW_MS).toList();
+    return PublicationLedger.startingAt(FIRST_MS).including(0, starts, WINDOW_MS);
+  }
+
+  private PublicationLedger recover(PublicationLedger known, boolean inDoubt) {
+    return new LedgerRecovery(Results::new, VERSION, VERSION.job(), 0).recover(known, inDoubt);
+  }
+
+  private void publish(int window, String jobId, PublicationLedger ledger) {
+    publishAsAnOlderBuild(window);
+    var headers = results.get(results.size() - 1).headers();
+    JobIdHeader.mark(new ProducerRecord<>("any", null), jobId).headers().forEach(headers::add);
+    headers.add(LedgerRecovery.HEADER, ledger.windowsOnly().toBytes());
+  }
+
+  private void publishAsAnOlderBuild(int window) {
+    long startMs = FIRST_MS + window * WINDOW_MS;
+    long lastMs = results.isEmpty() ? 0 : results.get(results.size() - 1).timestamp();
+    String json = "{\"kind\":\"window\",\"query\":\"pacing\",\"window_start\":" + startMs + "}";
+    results.add(
+        new ConsumerRecord<>(
+            RESULTS.topic(),
+            0,
+            results.size(),
+            Math.max(lastMs, startMs + WINDOW_MS + 300),
+            TimestampType.LOG_APPEND_TIME,
+            0,
+            0,
+            null,
+            json.getBytes(UTF_8),
+            new RecordHeaders(),
+            Optional.empty()));
+  }
+
+  /** A cluster on which only the results topic is left. */
+  private final class Results extends MockConsumer<byte[], byte[]> {
+    private final IsolationLevel level;
+
+    Results(IsolationLevel level) {
+      super("earliest");
+      this.level = level;
+      updatePartitions(
+          RESULTS.topic(), List.of(new PartitionInfo(RESULTS.topic(), 0, null, null, null)));
+      updateBeginningOffsets(Map.of(RESULTS, logStart));
+      updateEndOffsets(Map.of(RESULTS, (long) results.size()));
+    }
+
+    @Override
+    public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
+      long offset = position(RESULTS);
+      lowestRead = Math.min(lowestRead, offset);
+      if (level == IsolationLevel.READ_COMMITTED && aborted.contains(offset)) {
+        seek(RESULTS, offset + 1);
+      } else {
+        addRecord(results.get((int) offset));
+      }
+      return super.poll(timeout);
+    }
+  }
+}

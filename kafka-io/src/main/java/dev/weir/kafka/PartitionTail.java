@@ -1,0 +1,126 @@
+package dev.weir.kafka;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+
+/**
+ * Reads a partition backwards in growing stretches, for when its last few records will usually do.
+ *
+ * <p>A first read includes what is not committed, and so waits for nobody's open transaction. It
+ * also fixes the end, up to which a read of committed records must then wait.
+ */
+public final class PartitionTail {
+
+  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final int FIRST_STRETCH = 8;
+  private static final int LONGEST_STRETCH = 1 << 17;
+
+  /** A record about a moment is stamped after it, but for the skew between brokers. */
+  private static final long SKEW_MS = 120_000;
+
+  private final Function<IsolationLevel, Consumer<byte[], byte[]>> consumers;
+  private final TopicPartition partition;
+  private final long sinceMs;
+  private long end = -1;
+  private OptionalLong trimmedAtMs = OptionalLong.empty();
+
+  /** It need not read what was written before {@code sinceMs}. */
+  public PartitionTail(
+      Function<IsolationLevel, Consumer<byte[], byte[]>> consumers,
+      TopicPartition partition,
+      long sinceMs) {
+    this.consumers = consumers;
+    this.partition = partition;
+    this.sinceMs = sinceMs;
+  }
+
+  public static Function<IsolationLevel, Consumer<byte[], byte[]>> consumersOf(
+      KafkaSettings kafka) {
+    return level ->
+        kafka.consumer(
+            Map.of(
+                "isolation.level", level.name().toLowerCase(Locale.ROOT), "fetch.max.wait.ms", 10));
+  }
+
+  /** Hands over records, and stops after the stretch in which one of them was enough. */
+  public void read(IsolationLevel level, Predicate<ConsumerRecord<byte[], byte[]>> isEnough) {
+    Consumer<byte[], byte[]> consumer = consumers.apply(level);
+    try {
+      if (!consumer.partitionsFor(partition.topic(), PATIENCE).isEmpty()) {
+        readBack(consumer, isEnough);
+      }
+    } finally {
+      KafkaSettings.closeNow(consumer);
+    }
+  }
+
+  /** If the last read wanted records that are deleted, the stamp of the oldest that is left. */
+  public OptionalLong trimmedAtMs() {
+    return trimmedAtMs;
+  }
+
+  private void readBack(
+      Consumer<byte[], byte[]> consumer, Predicate<ConsumerRecord<byte[], byte[]>> isEnough) {
+    List<TopicPartition> only = List.of(partition);
+    consumer.assign(only);
+    end = end < 0 ? consumer.endOffsets(only, PATIENCE).get(partition) : end;
+    long start = consumer.beginningOffsets(only, PATIENCE).get(partition);
+    trimmedAtMs = OptionalLong.empty();
+    Stretches read = new Stretches(consumer, isEnough);
+    long to = end;
+    for (int length = FIRST_STRETCH; to > start; length = Math.min(LONGEST_STRETCH, 4 * length)) {
+      long from = Math.max(start, to - length);
+      read.between(from, to);
+      if (read.hasEnough || read.oldestMs < sinceMs - SKEW_MS) {
+        return;
+      }
+      to = from;
+    }
+    if (start > 0 && read.oldestMs != Long.MAX_VALUE) {
+      trimmedAtMs = OptionalLong.of(read.oldestMs);
+    }
+  }
+
+  private final class Stretches {
+    private final Consumer<byte[], byte[]> consumer;
+    private final Predicate<ConsumerRecord<byte[], byte[]>> isEnough;
+    private boolean hasEnough;
+    private long oldestMs = Long.MAX_VALUE;
+
+    Stretches(
+        Consumer<byte[], byte[]> consumer, Predicate<ConsumerRecord<byte[], byte[]>> isEnough) {
+      this.consumer = consumer;
+      this.isEnough = isEnough;
+    }
+
+    void between(long from, long to) {
+      consumer.seek(partition, from);
+      long progressNs = System.nanoTime();
+      for (long reached = from; reached < to; ) {
+        for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(10))) {
+          if (record.offset() < to) {
+            hasEnough |= isEnough.test(record);
+            oldestMs = Math.min(oldestMs, record.timestamp());
+          }
+        }
+        long position = consumer.position(partition, PATIENCE);
+        if (position > reached) {
+          reached = position;
+          progressNs = System.nanoTime();
+        } else if (System.nanoTime() - progressNs > PATIENCE.toNanos()) {
+          throw new TimeoutException("Cannot read " + partition + " at offset " + reached);
+        }
+      }
+    }
+  }
+}

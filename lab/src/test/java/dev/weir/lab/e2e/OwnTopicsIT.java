@@ -1,0 +1,165 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A job's own topics lose their tails, are damaged, or come to belong to another job. */
+class OwnTopicsIT {
+
+  private static final String WITH_A_COMPOSED_QUERY =
+      """
+      topic: impressions
+      fields:
+        region: {type: text}
+      queries:
+        plain:
+          sql: SELECT region, COUNT(*) AS n FROM impressions GROUP BY TUMBLE(INTERVAL '2' SECOND), region
+        busy:
+          sql: >
+            SELECT region, COUNT(*) AS n FROM impressions
+            GROUP BY TUMBLE(INTERVAL '2' SECOND), region HAVING COUNT(*) > 0
+      """;
+  private static final int BATCH_HEADER_BYTES = 61;
+
+  private Site site;
+  private Admin admin;
+  private TopicNames topics;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws Exception {
+    site = new Site(folder, "30s", WITH_A_COMPOSED_QUERY);
+    admin = site.kafka().admin();
+    topics = site.topics();
+    site.createInput(1, "LogAppendTime");
+  }
+
+  @AfterEach
+  void close() {
+    admin.close();
+    site.close();
+  }
+
+  @Test
+  void noWindowComesTwiceAfterLedgersLoseTheirTailsAndABatchIsDamaged() throws Exception {
+    ChildProcess node = site.startNode("--roles", "reader,merger");
+    awaitBothQueriesPast(0);
+    List<ConsumerRecord<byte[], byte[]>> ledger = read(topics.ledger());
+    List<ConsumerRecord<byte[], byte[]>> composerLedger = read(topics.composerLedger());
+    awaitBothQueriesPast(System.currentTimeMillis());
+    node.stop(Site.PATIENCE);
+
+    rollBack(topics.ledger(), ledger);
+    rollBack(topics.composerLedger(), composerLedger);
+    damageFirstBatch(topics.ledger());
+    site.startNode("--roles", "reader,merger");
+    awaitBothQueriesPast(System.currentTimeMillis());
+
+    assertThat(windows().map(window -> window.query() + window.windowStart()))
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aNodeStopsOnceItsNamespaceHasAnotherJobAndNoJobTakesTheNamesOfALaterVersion()
+      throws Exception {
+    ChildProcess node = site.startNode("--roles", "reader");
+    JobManifest first =
+        await()
+            .atMost(Site.PATIENCE)
+            .until(() -> JobManifest.read(site.kafka(), topics).orElse(null), it -> it != null);
+
+    Path beside = site.write("beside.yaml", site.jobText().stripTrailing() + ".v2\n");
+    ChildProcess refused =
+        site.start("run", "--job", beside, "--http-port", 0, "--data-dir", beside + ".data");
+    assertThat(refused.awaitExit(Site.PATIENCE)).isEqualTo(1);
+    assertThat(refused.output()).contains("a later version");
+
+    var other = new JobManifest(first.jobFile(), 0, first.seed() + 1, 1, first.inputId());
+    try (var producer = site.kafka().producer(Map.of())) {
+      var record = other.toRecord(JobFile.parse(first.jobFile()));
+      long offset = KafkaFutures.await(producer.send(record)).offset();
+      var before = RecordsToDelete.beforeOffset(offset);
+      admin.deleteRecords(Map.of(new TopicPartition(topics.job(), 0), before)).all().get();
+    }
+    assertThat(node.awaitExit(Site.PATIENCE)).isNotZero();
+    assertThat(node.output()).contains("was deleted while this node ran it");
+  }
+
+  private Stream<RawResultRecord> windows() {
+    return site.results(topics.results()).stream().filter(record -> !record.isRow());
+  }
+
+  private void awaitBothQueriesPast(long timeMs) {
+    site.awaitWindows(
+        any ->
+            !any.isEmpty()
+                && windows()
+                        .filter(window -> window.windowStart() > timeMs)
+                        .map(RawResultRecord::query)
+                        .distinct()
+                        .count()
+                    == 2);
+  }
+
+  private List<ConsumerRecord<byte[], byte[]>> read(String topic) {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    TopicPartition first = new TopicPartition(topic, 0);
+    try (var consumer = site.kafka().consumer(Map.of("fetch.max.wait.ms", 10))) {
+      consumer.assign(List.of(first));
+      long end = consumer.endOffsets(List.of(first)).get(first);
+      while (consumer.position(first) < end) {
+        consumer.poll(Duration.ofMillis(100)).forEach(records::add);
+      }
+    }
+    return records;
+  }
+
+  /** Leaves a topic with only these records, each in a batch of its own. */
+  private void rollBack(String topic, List<ConsumerRecord<byte[], byte[]>> kept) throws Exception {
+    admin.deleteTopics(List.of(topic)).all().get();
+    admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    var settings = Map.of("linger.ms", 0, "compression.type", "lz4", "enable.idempotence", false);
+    try (var producer = site.kafka().producer(settings)) {
+      for (var record : kept) {
+        producer.send(new ProducerRecord<>(topic, 0, record.key(), record.value())).get();
+      }
+    }
+  }
+
+  private static void damageFirstBatch(String topic) throws IOException {
+    Path logs;
+    try (Stream<Path> all =
+        Files.find(SharedKafka.folder(), 4, (path, any) -> path.endsWith(topic + "-0"))) {
+      logs = all.findFirst().orElseThrow();
+    }
+    try (var file = new RandomAccessFile(logs.resolve("0".repeat(20) + ".log").toFile(), "rw")) {
+      file.seek(BATCH_HEADER_BYTES);
+      file.write(0);
+    }
+  }
+}
