@@ -51,6 +51,9 @@ public final class MergerReplica {
    */
   private static final long HELD_UP_MS = 1500;
 
+  /** A transaction that fails after this long may have been too large for the link or the quota. */
+  private static final long SLOW_FAILURE_MS = 2500;
+
   private static final long WATCH_MS = 20;
   private static final long IDLE_MS = 500;
 
@@ -140,7 +143,7 @@ public final class MergerReplica {
       case CLAIMING -> reply.value().ifPresent(this::claimWasSaved);
       case WRITING -> reply.value().ifPresent(this::commitOrAbort);
       case COMMITTING -> reply.value().ifPresent(done -> committed());
-      case ABORTING -> reply.value().ifPresent(done -> become(LEADER));
+      case ABORTING -> reply.value().ifPresent(done -> aborted());
     }
   }
 
@@ -215,6 +218,7 @@ public final class MergerReplica {
     }
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
     merger.inputHas(partitions.getAsInt());
+    merger.rewind(nowMs).ifPresent(log::followPartials);
     for (LeaderWindowOffsets.Request request : merger.edgesWanted(nowMs)) {
       merger.hear(request.windowMs(), log.edges(request));
     }
@@ -340,6 +344,11 @@ public final class MergerReplica {
     return state == ABORTING && rewrite.isPresent();
   }
 
+  private void aborted() {
+    transaction = null;
+    become(LEADER);
+  }
+
   private void committed() {
     commitNoEarlierThanMs = 0;
     observer.published(transaction.draft().result(), transaction.decision());
@@ -359,6 +368,9 @@ public final class MergerReplica {
 
   private void backOff() {
     if (state.leads()) {
+      if (transaction != null && log.nowMs() - transaction.beganMs() > SLOW_FAILURE_MS) {
+        merger.couldNotWrite(transaction.draft());
+      }
       unconfirmed = state == COMMITTING ? transaction : unconfirmed;
       transaction = null;
       rewrite = Optional.empty();

@@ -34,6 +34,13 @@ final class IncrementalWindowSums {
     return new WindowSums(compiled, groupCache, room);
   }
 
+  /** The sums of some partials, in less than the usual room. */
+  WindowSums squeezed(List<Partial> chosen, int lessRoom) {
+    WindowSums all = new WindowSums(compiled, groupCache, lessRoom);
+    chosen.forEach(all::add);
+    return all;
+  }
+
   /** Takes a window's partials so far. Readers begin the next window while this one still waits. */
   void offer(long ofWindowMs, List<Partial> partials) {
     if (sums == null || ofWindowMs > windowMs + compiled.job().windowLengthMs()) {

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
@@ -59,6 +60,9 @@ public final class Merger {
    */
   private static final int OLD_WINDOWS_COUNTED = 16;
 
+  /** A result of this size fails for some other reason than its size. */
+  private static final int MOST_ROWS_NEVER_HALVED = 10_000;
+
   // How long a standby waits for a leader that is alive but stuck. A dead leader is detected
   // sooner, by its missing heartbeats.
   private static final long STANDBY_WAIT_MS = 1000;
@@ -83,6 +87,7 @@ public final class Merger {
   private final IncrementalWindowSums running;
   private final long startedMs;
   private final NavigableMap<Long, PendingWindow> pending = new TreeMap<>();
+  private final AwaitedPartials awaited = new AwaitedPartials();
 
   private PublicationLedger ledger;
   private int partitions;
@@ -148,7 +153,19 @@ public final class Merger {
   public void accept(Partial partial, long offset, long nowMs) {
     nextOffset = offset + 1;
     long windowMs = partial.windowMs();
-    if (ledger.has(windowMs) || isOverfull(windowMs)) {
+    if (settings.waitsForAll()) {
+      awaited.saw(partial);
+      if (awaited.isReadAgain(offset)) {
+        wasInterrupted(nowMs);
+      }
+    }
+    if (ledger.has(windowMs)) {
+      return;
+    }
+    if (isOverfull(windowMs)) {
+      if (settings.waitsForAll()) {
+        awaited.dropped(windowMs, offset);
+      }
       return;
     }
     if (windowMs > replacedMs) {
@@ -164,9 +181,21 @@ public final class Merger {
     }
   }
 
+  /** The offset from which the host must now feed it the partials again, if it dropped any. */
+  public OptionalLong rewind(long nowMs) {
+    long oldest = ledger.settledBeforeMs();
+    OptionalLong from = awaited.rewindFor(oldest, nextOffset);
+    if (from.isPresent()) {
+      nextOffset = from.getAsLong();
+      wasInterrupted(nowMs);
+    }
+    return from;
+  }
+
   /**
-   * Whether memory is so full that a partial must be dropped, which makes its offsets missing. The
-   * oldest window may use 50% more, so that it can always be published.
+   * Whether memory is so full that a partial must be dropped, which makes its offsets missing
+   * unless it {@linkplain #rewind reads it again}. The oldest window may use 50% more, so that it
+   * can always be published.
    */
   private boolean isOverfull(long windowMs) {
     return bytesHeld > settings.maxBytes() * (windowMs == ledger.settledBeforeMs() ? 3 : 2) / 2
@@ -211,7 +240,11 @@ public final class Merger {
     long heardMs = window.isClosed(partitions) ? Math.max(window.heardMs, resumedMs) : progressMs;
     long quietMs = readToMs - Math.max(heardMs, schedule.cutoffMs(oldest));
     boolean isCounted = nowMs >= window.askedMs + LATE_EDGES_WAIT_MS;
-    boolean givesUp = (quietMs > PATIENCE_MS && isCounted) || isFull();
+    boolean isQuiet = quietMs > PATIENCE_MS && isCounted;
+    boolean givesUp =
+        settings.waitsForAll()
+            ? isQuiet && awaited.haveReadersPassed(oldest, partitions)
+            : isQuiet || isFull();
     return givesUp && schedule.isLate(oldest, nowMs)
         ? Optional.of(markDue(oldest, nowMs))
         : Optional.empty();
@@ -304,10 +337,27 @@ public final class Merger {
       if (windowMs <= replacedMs) {
         used.replaceAll(MergeDecision.Used::asLossy);
       }
-      WindowSums sums = running.take(windowMs, window.cover().partials());
+      List<Partial> chosen = window.cover().partials();
+      WindowSums sums =
+          window.lessRoom > 0
+              ? running.squeezed(chosen, window.lessRoom)
+              : running.take(windowMs, chosen);
       window.draft = draft(windowMs, sums, used, window.isFinished(partitions));
     }
     return window.draft;
+  }
+
+  /**
+   * Tells it that writing a draft took long and then failed. Once may be a broker's fault. After
+   * that a large result is halved each time, or it might hold up the shard for ever.
+   */
+  public void couldNotWrite(Draft draft) {
+    PendingWindow window = pending.get(draft.result().windowMs());
+    int rows = draft.result().answers().stream().mapToInt(answer -> answer.rows().size()).sum();
+    if (window != null && ++window.slowFailures > 1 && rows > MOST_ROWS_NEVER_HALVED) {
+      window.lessRoom = Math.max(1, Math.min(draft.sums().room(), draft.sums().roomNeeded()) / 2);
+      window.draft = null;
+    }
   }
 
   /**
@@ -351,7 +401,7 @@ public final class Merger {
             "",
             used,
             ids,
-            settings.room(),
+            sums.room(),
             priorEvidence,
             sums.past(),
             List.of()),
@@ -420,7 +470,7 @@ public final class Merger {
 
   /** The ledger to commit together with a window's result. */
   public PublicationLedger ledgerWith(long windowMs) {
-    long resume = nextOffset;
+    long resume = Math.min(nextOffset, awaited.firstDropped());
     for (var entry : pending.entrySet()) {
       if (entry.getKey() != windowMs) {
         resume = Math.min(resume, entry.getValue().firstOffset);
@@ -449,6 +499,7 @@ public final class Merger {
     }
     ledger = committed;
     ledgerMovedMs = nowMs;
+    awaited.settle(committed);
     for (long windowMs : List.copyOf(pending.keySet())) {
       if (committed.has(windowMs)) {
         PendingWindow window = pending.remove(windowMs);

@@ -48,6 +48,12 @@ final class PendingWindow {
 
   Merger.Draft draft;
 
+  /** How often writing its result has failed after a long time. */
+  int slowFailures;
+
+  /** The room that its sums get since then; 0 for the usual. */
+  int lessRoom;
+
   // The extents of its published neighbours, where the ledger does not have them. Empty if unknown.
   List<PartitionWindowOffsets> predecessor = List.of();
   List<PartitionWindowOffsets> successor = List.of();

@@ -25,9 +25,6 @@ import java.util.OptionalLong;
  */
 public final class WindowSums {
 
-  /** A row, with the result that it may become, takes about a quarter of a stratum's memory. */
-  private static final int ROWS_PER_ROOM = 4;
-
   private static final int SEVERAL_EVENTS = 3;
 
   private final CompiledJob compiled;
@@ -39,13 +36,12 @@ public final class WindowSums {
       new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, double[]> runLengths = new IdentityHashMap<>();
   private final StratumSums overflow;
-  private final int room;
+  private final WindowRoom room;
   private final List<Partial> partials = new ArrayList<>();
   private final IdentityHashMap<StratumSums, PastStratumRates.Rate> pastRates =
       new IdentityHashMap<>();
   private EventCounts counts = EventCounts.NONE;
   private long invalidHere;
-  private long roomUsed;
   private long rowsHeld;
   private Capacity rowCapacity;
 
@@ -62,7 +58,7 @@ public final class WindowSums {
    *
    * @param partitions how many the input has
    * @param room how many strata it may hold; the rest overflow. It bounds their rows too, and a
-   *     long name takes the room of several.
+   *     long name or many rows take the room of several.
    */
   public WindowSums(CompiledJob compiled, PartialSelection selection, int partitions, int room) {
     this(compiled, selection.partials(), selection.used(partitions), PastStratumRates.NONE, room);
@@ -86,7 +82,7 @@ public final class WindowSums {
     this.groupCache = groupCache;
     rowCapacity = new Capacity(compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum());
     overflow = new StratumSums(compiled, StratumToGroupCache.overflow(), -1, Capacity.LEAST);
-    this.room = room;
+    this.room = new WindowRoom(compiled, room);
   }
 
   /** Adds one more partial, which must not overlap any other. */
@@ -110,7 +106,7 @@ public final class WindowSums {
     past = known.neededBy(coverage);
     for (PastStratumRates.Rate rate : past.strata()) {
       StratumSums sums = strata.get(rate.stratum());
-      if (sums != null || roomUsed < room) {
+      if (sums != null || !room.isFull()) {
         pastRates.put(sums != null ? sums : enter(rate.stratum()), rate);
       }
     }
@@ -130,7 +126,7 @@ public final class WindowSums {
   }
 
   private boolean hasTooManyRows() {
-    return rowsHeld > (long) ROWS_PER_ROOM * room;
+    return room.isExceededBy(rowsHeld);
   }
 
   private StratumSums admit(Stratum stratum, WireReader cell) {
@@ -144,7 +140,7 @@ public final class WindowSums {
     var sums =
         new StratumSums(compiled, groupCache.memberFor(stratum), strata.all().size(), rowCapacity);
     strata.add(sums);
-    roomUsed += groupCache.roomFor(sums.member());
+    room.enter(sums.member(), groupCache.roomFor(sums.member()));
     return sums;
   }
 
@@ -153,12 +149,12 @@ public final class WindowSums {
    * one-off keys in the first partition would leave none for the real groups in all the others.
    */
   private boolean hasRoomFor(WireReader cell) {
-    if (roomUsed < room - room / 4) {
+    if (!room.isInLastQuarter()) {
       return true;
     }
     RatioEstimator count = new RatioEstimator();
     count.add(cell.ahead());
-    return roomUsed < room && count.size() >= SEVERAL_EVENTS;
+    return !room.isFull() && count.size() >= SEVERAL_EVENTS;
   }
 
   private void halveReservoirs() {
@@ -242,6 +238,14 @@ public final class WindowSums {
       samples = new SampledBlockLayout(partials);
     }
     return samples;
+  }
+
+  int room() {
+    return room.units();
+  }
+
+  int roomNeeded() {
+    return room.neededWith(rowsHeld);
   }
 
   /** In the order in which they were added. */

@@ -146,6 +146,35 @@ class MergerTest {
   }
 
   @Test
+  void aMergerThatWaitsForAllWaitsForAsLongAsReadersAreAway() {
+    merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 0, 5, true, false);
+    assertThat(due(window(100) + 5000)).isEmpty();
+
+    send(1, 1, 10, 15, true, false);
+    assertThat(due(window(100) + 5000)).as("once they have passed the gap").contains(window(0));
+  }
+
+  @Test
+  void aMergerThatWaitsForAllReadsAgainThePartialsThatItHadNoMemoryFor() {
+    merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
+    IntStream.range(0, 200).forEach(n -> send(n, 0, 10L * n, 10L * n + 10, true, true));
+    assertThat(due(window(300) + 5000)).isEmpty();
+    IntStream.range(0, 200).forEach(n -> send(n, 1, 10L * n, 10L * n + 10, true, true));
+
+    for (int n = 0; n < 200; n++) {
+      int from = (int) merger.rewind(window(300)).orElse(topic.size());
+      IntStream.range(from, topic.size()).forEach(i -> merger.accept(topic.get(i), i, window(300)));
+      assertThat(merger.bytesHeld()).isLessThan(MAX_BYTES * 2);
+      assertThat(merger.ledgerWith(window(n)).resumeOffset())
+          .isLessThanOrEqualTo(n == 199 ? 400 : n + 1);
+      assertThat(sum(n)).isEqualTo(Bound.exact(2 * Toy.sum(10L * n, 10L * n + 10)));
+      publish(window(n));
+    }
+  }
+
+  @Test
   void aMergerThatHasJustStartedGivesItsReadersTime() {
     merger = merger(false, PublicationLedger.startingAt(window(0)), window(1));
 

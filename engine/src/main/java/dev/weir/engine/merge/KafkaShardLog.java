@@ -247,6 +247,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public void render(Result result, MergeDecision decision) {
     if (rendered == null || !rendered.decision().equals(decision)) {
+      rendered = null; // The heap has no room for two.
       int shards = context.manifest().shards();
       Job job = context.compiled().job();
       long windowMs = decision.windowMs();

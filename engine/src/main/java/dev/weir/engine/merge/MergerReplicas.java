@@ -2,6 +2,7 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.WindowRoom;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import java.util.List;
@@ -11,12 +12,6 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** A node's merger role: two threads for each shard of which it has a replica. For any thread. */
 public final class MergerReplicas implements AutoCloseable {
-
-  /**
-   * The heap that a merger needs for one stratum: its sums, its share of a group, a row, that row's
-   * JSON, and its plan.
-   */
-  private static final int HEAP_BYTES_PER_STRATUM = 3000;
 
   private static final int MOST_ROOM = 200_000;
 
@@ -59,7 +54,7 @@ public final class MergerReplicas implements AutoCloseable {
 
   /** How many strata a merger may hold in so much of the heap. */
   public static int roomIn(long heapBytes) {
-    return (int) Math.min(MOST_ROOM, heapBytes / HEAP_BYTES_PER_STRATUM);
+    return (int) Math.min(MOST_ROOM, heapBytes / WindowRoom.BYTES_PER_UNIT);
   }
 
   private Running start(Merger.Settings settings, List<String> nodes) {

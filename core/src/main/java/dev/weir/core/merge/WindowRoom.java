@@ -1,0 +1,96 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.GroupKey;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * How much of its room a window's sums have used. The unit is an ordinary stratum. One of a job
+ * with many sums or queries takes more, since each query in which it begins a group gets a row. It
+ * depends only on the job and on the order of the strata, so replay repeats it.
+ */
+public final class WindowRoom {
+
+  /** The heap for one unit: a stratum's sums, a row or two, their JSON, and its plan. */
+  public static final int BYTES_PER_UNIT = 3000;
+
+  private static final int STRATUM_BYTES = 400;
+  private static final int TERM_BYTES = 130;
+  private static final int ROW_BYTES = 450;
+  private static final int MEASURE_BYTES = 130;
+
+  /** A breakdown's row, with the result that it may become, takes about a quarter of a unit. */
+  private static final int BREAKDOWN_ROWS_PER_UNIT = 4;
+
+  private final int units;
+  private final int stratumBytes;
+  private final int[] rowBytes;
+  private final double unitsPerBreakdownRow;
+
+  /** By query. Empty if no stratum of this job can take more than a unit. */
+  private final List<Set<GroupKey>> groups = new ArrayList<>();
+
+  private long usedBytes;
+
+  WindowRoom(CompiledJob compiled, int units) {
+    this.units = units;
+    stratumBytes = STRATUM_BYTES + TERM_BYTES * compiled.terms().size();
+    rowBytes = new int[compiled.outputs().size()];
+    long mostBytes = stratumBytes;
+    long[] bytesByDivision = new long[compiled.divisions().size()];
+    long widestDivision = 0;
+    for (int query = 0; query < rowBytes.length; query++) {
+      CompiledJob.Output output = compiled.outputs().get(query);
+      rowBytes[query] = ROW_BYTES + MEASURE_BYTES * output.query().measures().size();
+      mostBytes += rowBytes[query];
+      if (output.breakdown()) {
+        int division = output.sources().get(0).division();
+        bytesByDivision[division] += rowBytes[query];
+        widestDivision = Math.max(widestDivision, bytesByDivision[division]);
+      }
+    }
+    while (mostBytes > BYTES_PER_UNIT && groups.size() < rowBytes.length) {
+      groups.add(new HashSet<>());
+    }
+    // Only half is charged, since the rows of several strata most often become one of the result.
+    unitsPerBreakdownRow =
+        Math.max(1.0 / BREAKDOWN_ROWS_PER_UNIT, (double) widestDivision / 2 / BYTES_PER_UNIT);
+  }
+
+  /** Charges for a new stratum, whose name alone makes it count as so many. */
+  void enter(StratumToGroupCache.Member member, int unitsForName) {
+    long bytes = stratumBytes;
+    for (int query = 0; query < groups.size(); query++) {
+      bytes += groups.get(query).add(member.key(query)) ? rowBytes[query] : 0;
+    }
+    usedBytes += Math.max(bytes, BYTES_PER_UNIT) + (unitsForName - 1L) * BYTES_PER_UNIT;
+  }
+
+  boolean isFull() {
+    return used() >= units;
+  }
+
+  boolean isInLastQuarter() {
+    return used() >= units - units / 4;
+  }
+
+  boolean isExceededBy(long breakdownRows) {
+    return (double) breakdownRows * unitsPerBreakdownRow > units;
+  }
+
+  /** The least room that holds its strata, and so many rows of breakdowns. */
+  int neededWith(long breakdownRows) {
+    return (int) Math.max(used(), (long) ((double) breakdownRows * unitsPerBreakdownRow));
+  }
+
+  int units() {
+    return units;
+  }
+
+  private long used() {
+    return usedBytes / BYTES_PER_UNIT;
+  }
+}

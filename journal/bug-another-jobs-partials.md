@@ -1,0 +1,25 @@
+# Another job's partials
+
+PUBLISH-3.
+
+**How it showed.** Exact, unflagged sums were wrong, windows were absent, or mergers crashed at each start. Either a job
+`j.v2` ran beside a job `j` that was then changed (`publish/namespace_of_next_version`), or a node outlived its deleted job
+(`node_of_deleted_job`, `node_of_deleted_job_crashes`).
+
+**The cause.** Only a topic's name said whose its records were, and a running node never asked again what the job was.
+
+**The fix.**
+
+- Partials, heartbeats, plans, rescue records, ledgers, panes and recount reports carry a hash of their version's
+  manifest (`JobIdHeader`), and readers of those topics pass over any other.
+- A node exits when the job topic defines another job. It looks every 10 s, and whenever a ledger, pane or result is not
+  its own job's, so a merger of the old job stops before it publishes.
+- A new job cannot be named `j.v2` beside `j`, and `j` cannot be changed while a job has that name. To refuse all such
+  names would have stopped jobs that work.
+
+**What it costs.** About 30 bytes a record. Until the old node exits it may hold partitions, whose windows are flagged.
+
+**What is left.** A record without the header is believed, so that a job can be upgraded one node at a time. A forgotten
+node of an older build can still do the harm.
+
+**Tests.** `ShardConsumerTest`, `JobHistoryTest` and `OwnTopicsIT`.
