@@ -8,6 +8,7 @@ import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.JsonRecords;
@@ -233,6 +234,49 @@ class ChangedJobTest {
       assertThat(old.next().name()).isEqualTo("window");
       assertThat(old.next().data().get("error").asText()).isEqualTo("job_changed");
     }
+  }
+
+  @Test
+  void aReplacedQueryIsNotOverWhileItsFirstWindowIsOwed() throws Exception {
+    Log.Draft first = window(0, 1);
+    Log.Draft second = window(1, 1);
+    String id;
+    try (var stream = served.subscribe("")) {
+      id = stream.next().id();
+    }
+    replaceFrom(2);
+    served.add(window(2, 1).commit());
+    assertThat(served.get(PACING + "stream", "Last-Event-ID", id).error()).isEqualTo("410 too_old");
+
+    served.add(second.commit());
+    try (var old = served.subscribe("job_version=1", "Last-Event-ID", id)) {
+      assertThat(old.next().data().get("window_start").asLong()).isEqualTo(START + WINDOW);
+      assertThat(store.isOver(Log.PACING)).isFalse();
+      served.add(first.commit());
+      assertThat(old.next().data().get("window_start").asLong()).isEqualTo(START);
+      assertThat(old.next().data().get("error").asText()).isEqualTo("job_changed");
+    }
+  }
+
+  @Test
+  void aReplacedQuerysTotalsOutliveItsRowsAlsoOnAGatewayThatStartsLater() throws Exception {
+    served.add(window(0, 5).commit());
+    replaceFrom(1);
+    served.add(window(1, 7).commit(), window(800, 7).commit());
+    assertThat(total(TOTALS + "&job_version=1", "spend")).isEqualTo(json(exact(5)));
+
+    DaySumsSnapshot saved = store.snapshot();
+    store.clear();
+    store.restore(saved);
+    store.loaded(saved.results(), START + 800 * WINDOW);
+    assertThat(total(TOTALS + "&job_version=1", "spend")).isEqualTo(json(exact(5)));
+  }
+
+  private void replaceFrom(int nth) {
+    log.change(
+        store,
+        nth,
+        file -> file.replace("FROM impressions", "FROM impressions WHERE region = 'east'"));
   }
 
   @Test

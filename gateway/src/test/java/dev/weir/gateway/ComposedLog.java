@@ -24,9 +24,8 @@ import java.util.Map;
 /** Stands in for the results topic of a job of two shards, all of whose queries are composed. */
 final class ComposedLog {
 
-  static final Job JOB =
-      JobFile.parse(
-          """
+  static final String FILE =
+      """
           topic: sales
           lateness: 20s
           fields:
@@ -51,7 +50,9 @@ final class ComposedLog {
                         FROM TABLE(TUMBLE(TABLE sales, DESCRIPTOR(log_time), INTERVAL '10' SECOND))
                         GROUP BY window_start, window_end, shop, item))
                 WHERE place <= 1
-          """);
+          """;
+
+  static final Job JOB = JobFile.parse(FILE);
 
   /** The job began early enough to owe every window that ends after {@link Log#START}. */
   final ResultStore store = new ResultStore(JOB, 2, START - 50_000, Long.MAX_VALUE);

@@ -7,10 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.store.ShardResult;
+import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -159,5 +161,22 @@ class ComposedResultsTest {
 
     assertThat(served.get("/api/cluster", bearer(Map.of())).text())
         .contains("Results are overdue", "The next window of by_sale_time");
+  }
+
+  @Test
+  void aTopNThatRanksOtherGroupsTogetherIsANewQuery() {
+    ComposedLog own = new ComposedLog();
+    own.store.addJobVersion(
+        2, JobFile.parse(ComposedLog.FILE.replace("<= 1", "<= 2")), START + 60_000);
+    own.store.addJobVersion(
+        3,
+        JobFile.parse(ComposedLog.FILE.replace("window_end, shop ORDER", "window_end ORDER")),
+        START + 120_000);
+
+    assertThat(List.of(2, 3))
+        .map(version -> own.store.job(version).orElseThrow().queries().get(2))
+        .map(own.store::beganWithAChange)
+        .as("so that a token for one shop cannot reach it through an earlier version")
+        .containsExactly(false, true);
   }
 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assumptions.abort;
 
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
+import dev.weir.gateway.store.ResultStore;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -104,6 +105,24 @@ class DashboardIT {
         () ->
             assertThat(Files.readAllLines(downloads.resolve("pacing.csv")))
                 .hasSize(1 + 4 * (Scene.WINDOWS + 1)));
+  }
+
+  @Test
+  void anIdThatNoDoubleCanHoldIsShownAsItIs() {
+    Log log = new Log(1);
+    ResultStore store = log.store(Long.MAX_VALUE);
+    log.change(
+        store,
+        1,
+        file -> file.replace("campaign_id: {type: text}", "campaign_id: {type: integer}"));
+    served
+        .serve(store, Duration.ofMinutes(1))
+        .add(log.window(1, 0).row("1234567890123456789", "east", 777_000_000).commit());
+
+    browser.get(served.gateway.url());
+
+    see("h1", "1234567890123456789");
+    see(".headline", "777");
   }
 
   @Test

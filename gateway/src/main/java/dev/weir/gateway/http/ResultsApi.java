@@ -52,7 +52,7 @@ final class ResultsApi {
   ChunkedBody latest(Query query) {
     boolean csv = wantsCsv();
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
-    WindowResult window = latestWindow(query);
+    WindowResult window = store.latest(query).orElseThrow(ResultsApi::noResultsYet);
     return csv
         ? CsvFormat.windows(List.of(window), selection.of(window.query()))
         : JsonFormat.window(new ChunkedBody(ChunkedBody.JSON), window, selection);
@@ -300,7 +300,7 @@ final class ResultsApi {
   private RequestedWindowRange resolve(RequestedWindowRange.Asked asked, Query query) {
     return asked.within(
         store.firstPositionMs(query),
-        latestWindow(query).endMs(),
+        store.latestEndMs(query).orElseThrow(ResultsApi::noResultsYet),
         timeMs -> store.scheduleAt(query, timeMs));
   }
 
@@ -308,12 +308,8 @@ final class ResultsApi {
     return store.windowsIn(query, range.fromMs(), range.toMs());
   }
 
-  private WindowResult latestWindow(Query query) {
-    return store
-        .latest(query)
-        .orElseThrow(
-            () ->
-                new ApiError(
-                    404, "no_results_yet", "No window has closed yet. Ask again after the first."));
+  private static ApiError noResultsYet() {
+    return new ApiError(
+        404, "no_results_yet", "No window has closed yet. Ask again after the first.");
   }
 }

@@ -5,8 +5,8 @@ import dev.weir.gateway.store.ResultsCursor;
 import java.util.regex.Pattern;
 
 /**
- * The id of a Server-Sent Event, which encodes a cursor. It also names the job, since offsets mean
- * nothing in another job's topic.
+ * The id of a Server-Sent Event, which encodes a cursor. It also names the job and its results
+ * topic, since offsets mean nothing in another.
  */
 final class SseEventId {
 
@@ -24,7 +24,11 @@ final class SseEventId {
       throw ApiError.badRequest("Last-Event-ID is not an event id." + advice);
     }
     if (!id.startsWith(prefix(store))) {
-      throw new ApiError(410, "too_old", "Last-Event-ID comes from another job." + advice);
+      throw new ApiError(
+          410,
+          "too_old",
+          "Last-Event-ID comes from another job, or from a results topic that was made again."
+              + advice);
     }
     try {
       return ResultsCursor.parse(id.substring(prefix(store).length()), store.shards());
@@ -34,6 +38,8 @@ final class SseEventId {
   }
 
   private static String prefix(ResultStore store) {
-    return Long.toString(store.firstWindowMs(), Character.MAX_RADIX) + ":";
+    return Long.toString(store.firstWindowMs(), Character.MAX_RADIX)
+        + Integer.toUnsignedString(store.resultsTopicId().hashCode(), Character.MAX_RADIX)
+        + ":";
   }
 }

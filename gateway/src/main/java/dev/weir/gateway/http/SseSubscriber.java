@@ -28,6 +28,7 @@ final class SseSubscriber {
   private final SseThread streamThread;
   private final Callback afterWrite;
   private final int jobVersionAtStart;
+  private final String topicIdAtStart;
 
   private final Optional<Dashboard> dashboard;
 
@@ -55,6 +56,7 @@ final class SseSubscriber {
     this.store = store;
     this.selection = selection;
     jobVersionAtStart = store.jobVersion();
+    topicIdAtStart = store.resultsTopicId();
     this.channel = channel;
     this.streamThread = streamThread;
     // A subscriber goes to the back of its thread's queue after each chunk, so that large ones take
@@ -88,6 +90,14 @@ final class SseSubscriber {
     long nowMs = System.currentTimeMillis();
     if (nowMs >= selection.access().expiresMs()) {
       end(new ApiError(401, "unauthorized", "Your token has expired. Resume with a new one."));
+      return;
+    }
+    if (!store.resultsTopicId().equals(topicIdAtStart)) {
+      end(
+          new ApiError(
+              410,
+              "too_old",
+              "The results topic was made again. Subscribe without Last-Event-ID."));
       return;
     }
     // Looked at first, so that the query's last window is sure to be sent before the end.

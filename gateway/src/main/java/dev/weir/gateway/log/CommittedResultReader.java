@@ -8,11 +8,11 @@ import dev.weir.kafka.log.FetchedBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,10 +32,9 @@ final class CommittedResultReader {
 
   private final Consumer<List<ShardResult>> onCommit;
 
-  /** For each shard, its open transactions by producer. */
-  private final List<Map<Long, ShardResultParser>> open = new ArrayList<>();
+  private final List<PartitionTransactions> shards = new ArrayList<>();
 
-  private final long[] wholeAfter;
+  private final long[] starts;
   private long warnAtMs;
 
   CommittedResultReader(
@@ -47,8 +46,8 @@ final class CommittedResultReader {
     this.recounts = recounts;
 
     this.onCommit = onCommit;
-    wholeAfter = Arrays.stream(starts).map(start -> start - 1).toArray();
-    Arrays.stream(starts).forEach(start -> open.add(new HashMap<>()));
+    this.starts = starts.clone();
+    Arrays.stream(starts).forEach(start -> shards.add(new PartitionTransactions(!recounts)));
   }
 
   void take(FetchedBatch batch, int shard) {
@@ -57,11 +56,11 @@ final class CommittedResultReader {
 
   void take(FetchedBatch batch, int shard, LongPredicate wanted) {
     if (batch.isMarker()) {
-      ShardResultParser parser = open.get(shard).remove(batch.producerId());
-      if (parser != null && !batch.isAbortMarker()) {
-        wholeAfter[shard] = Math.max(wholeAfter[shard], parser.lastTornOffset());
-        onCommit.accept(parser.commit(batch.timestampMs()));
-      }
+      PartitionTransactions open = shards.get(shard);
+      onCommit.accept(
+          batch.isAbortMarker()
+              ? open.abort(batch.producerId())
+              : open.commit(batch.producerId(), batch.timestampMs()));
     } else if (!batch.isTransactional()) {
       warn(batch.baseOffset(), shard, "was written outside a transaction, so not by Weir");
     } else if (batch.events() > 0) {
@@ -71,9 +70,13 @@ final class CommittedResultReader {
 
   private void read(FetchedBatch batch, int shard, LongPredicate wanted) {
     ShardResultParser parser =
-        open.get(shard)
-            .computeIfAbsent(
-                batch.producerId(), id -> readers.parserFor(batch, recounts, shard).orElse(null));
+        shards
+            .get(shard)
+            .parserOf(
+                batch.producerId(),
+                batch.baseOffset(),
+                () -> readers.parserFor(batch, recounts, shard))
+            .orElse(null);
     if (parser == null) {
       warn(batch.baseOffset(), shard, "names no version of the job");
       return;
@@ -105,7 +108,17 @@ final class CommittedResultReader {
 
   /** Whether every record read from a shard has been given out in a result, or dropped. */
   boolean isIdle(int shard) {
-    return open.get(shard).values().stream().allMatch(ShardResultParser::isIdle);
+    return shards.get(shard).isIdle();
+  }
+
+  /** Whether a committed result is waiting for an earlier one. */
+  boolean holdsAny() {
+    return shards.stream().anyMatch(PartitionTransactions::holdsAny);
+  }
+
+  /** The cursor up to which every result has been given out, of all before some positions. */
+  ResultsCursor settledBefore(long[] positions) {
+    return cursor(s -> Math.min(positions[s], shards.get(s).firstUnsettledOffset()) - 1);
   }
 
   /**
@@ -113,6 +126,10 @@ final class CommittedResultReader {
    * an earlier one.
    */
   ResultsCursor wholeAfter() {
-    return new ResultsCursor(wholeAfter);
+    return cursor(shard -> Math.max(starts[shard] - 1, shards.get(shard).lastTornOffset()));
+  }
+
+  private ResultsCursor cursor(IntToLongFunction offsetOfShard) {
+    return new ResultsCursor(IntStream.range(0, starts.length).mapToLong(offsetOfShard).toArray());
   }
 }

@@ -53,6 +53,7 @@ final class RecountFollower implements RetryingThread.Work {
   // Kept from one attempt to the next.
   private long[] positions;
   private CommittedResultReader resultReader;
+  private long reachedEndMs;
 
   RecountFollower(
       KafkaSettings kafka,
@@ -89,18 +90,39 @@ final class RecountFollower implements RetryingThread.Work {
     try (TopicTailer tail = new TopicTailer(kafka, topic, positions, resultReader::take)) {
       while (true) {
         RetryingThread.stopIfClosed();
+        store.recountsSettled(resultReader.settledBefore(firstWaitingOffsets()));
         long[] before = positions.clone();
         tail.poll(shard -> waiting.get(shard).isEmpty(), TopicTailer.WAIT_MS);
         for (List<Seen> window = next(tail); !window.isEmpty(); window = next(tail)) {
           add(window.stream().map(Seen::recount).toArray(ShardResult[]::new), window.get(0).atMs);
           window.forEach(seen -> waiting.get(seen.recount.shard()).remove());
         }
-        if (tail.completeAsOfMs() > 0) {
+        if (reachedEndMs == 0 && tail.completeAsOfMs() > 0) {
+          reachedEndMs = TopicTailer.nowMs();
+        }
+        if (hasAddedThePast()) {
           store.expectRecounts(false);
           Thread.sleep(Arrays.equals(before, positions) ? IDLE_MS : 0);
         }
       }
     }
+  }
+
+  /** Whether the store has every recount that the topic had when it was first read to its end. */
+  private boolean hasAddedThePast() {
+    return reachedEndMs > 0
+        && waiting.stream().flatMap(Queue::stream).allMatch(seen -> seen.atMs > reachedEndMs);
+  }
+
+  /** For each shard, where the first recount begins that is still to be read or added. */
+  private long[] firstWaitingOffsets() {
+    long[] offsets = positions.clone();
+    for (int shard = 0; shard < offsets.length; shard++) {
+      for (Seen seen : waiting.get(shard)) {
+        offsets[shard] = Math.min(offsets[shard], seen.recount.location().firstOffset());
+      }
+    }
+    return offsets;
   }
 
   private void queue(ShardResult recount) {

@@ -53,7 +53,11 @@ final class ResultAndStatusFollower implements AutoCloseable {
   private final List<RetryingThread> others = new CopyOnWriteArrayList<>();
 
   private volatile RetryingThread recounts;
-  private volatile long completeAsOfMs;
+
+  // The last times at which the store had every committed result, and at which the gateway had
+  // read to the end of a log whose leaders still led.
+  private volatile long addedAsOfMs;
+  private volatile long currentAsOfMs;
 
   // Owned by the thread, and kept from one attempt to the next.
   private SnapshotTopic sums;
@@ -62,6 +66,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   private CommittedResultReader resultReader;
   private long[] positions;
   private long lastWindowAtMs;
+  private boolean hasCaughtUp;
 
   /** Where following began, the time for which that was found, and whether anything is older. */
   private static final class Start {
@@ -103,6 +108,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   }
 
   void start() {
+    store.follow(origin.resultsId());
     store.expectRecounts(true);
     store.readOldRowsFrom(new KafkaEvictedRowReader(kafka, store.shards(), readers));
     following.start();
@@ -110,7 +116,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
 
   /** Whether the store was lately seen to hold the end of the results topic. */
   boolean current() {
-    return completeAsOfMs > 0 && TopicTailer.nowMs() - completeAsOfMs < STALE_MS;
+    return currentAsOfMs > 0 && TopicTailer.nowMs() - currentAsOfMs < STALE_MS;
   }
 
   /** Whether results or recounts were to be read at an offset that their topic does not have. */
@@ -141,12 +147,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
       while (true) {
         RetryingThread.stopIfClosed();
         results.poll(shard -> true, TopicTailer.WAIT_MS);
-        if (results.completeAsOfMs() > completeAsOfMs) {
-          if (completeAsOfMs == 0) {
-            caughtUp();
-          }
-          completeAsOfMs = results.completeAsOfMs();
-        }
+        noteProgress(results);
         pollStatuses(statuses);
         readers.catchUp();
         if (TopicTailer.nowMs() - lastWindowAtMs > DELIVERY_MS) {
@@ -154,6 +155,19 @@ final class ResultAndStatusFollower implements AutoCloseable {
         }
       }
     }
+  }
+
+  private void noteProgress(TopicTailer results) {
+    store.resultsSettled(resultReader.settledBefore(positions));
+    long completeAsOfMs = results.completeAsOfMs();
+    if (completeAsOfMs > 0 && !hasCaughtUp) {
+      caughtUp();
+      hasCaughtUp = true;
+    }
+    if (!resultReader.holdsAny()) {
+      addedAsOfMs = Math.max(addedAsOfMs, completeAsOfMs);
+    }
+    currentAsOfMs = Math.max(currentAsOfMs, Math.min(completeAsOfMs, results.confirmLeaders()));
   }
 
   private static void pollStatuses(TopicTailer statuses) {
@@ -200,8 +214,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
           "weir-rebuild",
           new HistoryBackfill(kafka, store, readers, rebuildCpus, start.offsets, start.timeMs));
     }
-    recounts =
-        run("weir-recounts", new RecountFollower(kafka, store, readers, () -> completeAsOfMs));
+    recounts = run("weir-recounts", new RecountFollower(kafka, store, readers, () -> addedAsOfMs));
     run("weir-saver", new SnapshotSaver(store, sums));
   }
 

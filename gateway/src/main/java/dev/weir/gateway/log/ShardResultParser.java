@@ -190,6 +190,13 @@ public final class ShardResultParser {
     return results;
   }
 
+  /** Whether it has an uncommitted result of the same query as another, at an earlier offset. */
+  boolean precedes(ShardResult other) {
+    return uncommitted.stream()
+        .filter(own -> own.summary.query().equals(other.summary().query()))
+        .anyMatch(own -> own.location.lastOffset() < other.offset());
+  }
+
   /** Whether every record read so far has been given out in a result. */
   boolean isIdle() {
     return uncommitted.isEmpty() && rowsByQuery.isEmpty();

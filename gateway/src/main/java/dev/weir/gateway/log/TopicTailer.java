@@ -50,8 +50,16 @@ final class TopicTailer implements AutoCloseable {
   private final long[] positions;
   private final long[] atEndMs;
   private final Set<Node> asking = new HashSet<>();
-  private final Set<Node> consulted = new HashSet<>();
-  private final Set<Node> heard = new HashSet<>();
+
+  // When each replica was last asked who leads, and when it was asked for its last answer.
+  private final Map<Node, Long> consultedMs = new HashMap<>();
+  private final Map<Node, Long> heardMs = new HashMap<>();
+
+  /**
+   * When each partition last grew, which it does only if its in-sync replicas follow its leader.
+   */
+  private final long[] grewMs;
+
   private long firstLeaderMs;
   private long retryMs;
   private long doubtedMs;
@@ -64,6 +72,7 @@ final class TopicTailer implements AutoCloseable {
     this.onBatch = onBatch;
     this.positions = positions;
     this.atEndMs = new long[positions.length];
+    this.grewMs = new long[positions.length];
   }
 
   /** Above 0, and steady whatever is done to this machine's clock. */
@@ -101,16 +110,33 @@ final class TopicTailer implements AutoCloseable {
    */
   private boolean isConfirmed(BrokerClient.Leader leader, long nowMs) {
     firstLeaderMs = firstLeaderMs == 0 ? nowMs : firstLeaderMs;
-    if (nowMs - firstLeaderMs > CONFIRMATION_MS) {
-      return true;
+    return nowMs - firstLeaderMs > CONFIRMATION_MS || confirm(leader, nowMs) > 0;
+  }
+
+  /**
+   * The last time at which every partition's leader is known to have led. One that is cut off from
+   * its cluster goes on answering with no new records, so it is not believed on its own word.
+   */
+  long confirmLeaders() {
+    long nowMs = nowMs();
+    long oldestMs = nowMs;
+    for (int partition = 0; partition < positions.length; partition++) {
+      long confirmedMs = brokers.leaderOf(partition).map(its -> confirm(its, nowMs)).orElse(0L);
+      oldestMs = Math.min(oldestMs, Math.max(confirmedMs, grewMs[partition]));
     }
+    return oldestMs;
+  }
+
+  /** Asks the other replicas now and then, and says when one last knew of no newer leader. */
+  private long confirm(BrokerClient.Leader leader, long nowMs) {
     List<Node> others = leader.inSync().stream().filter(n -> !n.equals(leader.node())).toList();
     for (Node other : others) {
-      if (consulted.add(other)) {
-        brokers.consult(other, () -> heard.add(other));
+      if (nowMs - consultedMs.getOrDefault(other, -CHECK_LEADERS_MS) >= CHECK_LEADERS_MS) {
+        consultedMs.put(other, nowMs);
+        brokers.consult(other, () -> heardMs.put(other, nowMs));
       }
     }
-    return others.isEmpty() || others.stream().anyMatch(heard::contains);
+    return others.stream().mapToLong(other -> heardMs.getOrDefault(other, 0L)).max().orElse(nowMs);
   }
 
   private void ask(Node broker, List<Want> wants, long nowMs) {
@@ -146,6 +172,9 @@ final class TopicTailer implements AutoCloseable {
     if (fetched
         .endsInCorruption()) { // A result that loses rows is left out, and counts as missing.
       positions[partition] = fetched.resumeOffset(want.offset());
+    }
+    if (positions[partition] > want.offset()) {
+      grewMs[partition] = atEndMs[partition];
     }
     if (positions[partition] >= fetched.visibleEnd()) {
       atEndMs[partition] = askedAtMs;

@@ -102,6 +102,21 @@ final class DaySums {
     return periods(fromMs, toMs).stream().flatMap(p -> p.windows(fromMs, toMs).stream()).toList();
   }
 
+  /** The end of the newest window that every shard has published. */
+  Optional<Long> newestEndMs() {
+    for (QuarterHourSums period : byStart.descendingMap().values()) {
+      Optional<Long> endMs =
+          period.windows(0, Long.MAX_VALUE).stream()
+              .filter(window -> window.size() == shards)
+              .map(window -> window.get(0).positionMs() + windowMs)
+              .max(Long::compare);
+      if (endMs.isPresent()) {
+        return endMs;
+      }
+    }
+    return Optional.empty();
+  }
+
   private Collection<QuarterHourSums> periods(long fromMs, long toMs) {
     return fromMs == toMs
         ? List.of()

@@ -1,11 +1,14 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * One query through consecutive versions of the job, for as long as it keeps its groups and its
@@ -43,9 +46,18 @@ final class QueryAcrossVersions {
             && last.meaning().groups().equals(next.meaning().groups())
             && last.query().isInEventTime() == next.query().isInEventTime()
             && last.query().isSelective() == next.query().isSelective()
+            && rankedWithin(last.query()).equals(rankedWithin(next.query()))
             && (before.windows().equals(after.windows())
                 || !(before.overlaps() || after.overlaps()));
     return continues && versions.add(next);
+  }
+
+  /** The positions of the fields that a top-N is partitioned by, which decide who may read it. */
+  private static Optional<Set<Integer>> rankedWithin(Query query) {
+    List<Integer> groupBy = query.stated().groupBy();
+    return query
+        .ranking()
+        .map(top -> top.partitionBy().stream().map(groupBy::indexOf).collect(Collectors.toSet()));
   }
 
   private QueryResultHistory last() {
@@ -88,25 +100,36 @@ final class QueryAcrossVersions {
         .reduce((older, newer) -> newer);
   }
 
-  /** Whether the query was removed or replaced, and all its windows have come. */
+  /** Whether a version of the job removes or replaces the query. */
+  boolean hasAnEnd() {
+    return last().endPositionMs() < Long.MAX_VALUE;
+  }
+
+  /** The end of the newest complete window in the sums. */
+  Optional<Long> summedToMs() {
+    return versions.stream()
+        .flatMap(each -> each.periods().newestEndMs().stream())
+        .max(Long::compare);
+  }
+
+  /** Whether the query was removed or replaced, and all its windows have come or been given up. */
   boolean isOver() {
-    return latest().filter(window -> window.endMs() >= last().endPositionMs()).isPresent()
-        && !lacksAWindow();
+    long endMs = last().endPositionMs();
+    return versions.stream().allMatch(QueryResultHistory::isLongOver)
+        || (latest().map(WindowResult::endMs).orElse(firstPositionMs()) >= endMs
+            && !lacksAWindow(endMs));
   }
 
   /**
-   * Whether a window is absent that is newer than the oldest one held, and than any that was
-   * forgotten. After an outage, windows are published out of order.
+   * Whether any window is absent that is newer than all that were forgotten. After an outage,
+   * windows are published out of order, so even the first may come last.
    */
-  private boolean lacksAWindow() {
-    long fromMs = Long.MAX_VALUE;
-    for (QueryResultHistory version : versions) {
-      fromMs = Math.min(fromMs, version.oldestPositionMs());
-    }
+  private boolean lacksAWindow(long endMs) {
+    long fromMs = Math.max(firstPositionMs(), endMs - RetentionHorizons.ofTotalsMs(last().job()));
     for (QueryResultHistory version : versions) {
       fromMs = Math.max(fromMs, version.resultsFromMs());
     }
-    return held(fromMs).size() < windowsIn(fromMs, last().endPositionMs());
+    return counts(scheduleAt(fromMs).roundUp(fromMs), endMs).missing() > 0;
   }
 
   long windowsIn(long fromMs, long toMs) {
@@ -197,11 +220,14 @@ final class QueryAcrossVersions {
   /**
    * Throws if a subscriber at a cursor has yet to get windows of a query that this one replaced.
    */
-  void requirePastReplaced(ResultsCursor cursor, int shards) {
+  void requirePastReplaced(ResultsCursor cursor, int shards, boolean rebuilding) {
     for (QueryAcrossVersions old = replaced; old != null; old = old.replaced) {
       old.requireResumable(cursor);
       // After an outage its last windows may be published later than this one's first.
-      boolean isOwedMore = old.latest().isPresent() && !old.isOver();
+      boolean isOwedMore = !old.isOver();
+      if (isOwedMore && rebuilding) {
+        throw StoreLoadProgress.stillRebuilding();
+      }
       if (isOwedMore || old.after(cursor, shards) != null) {
         throw new UnanswerableException(
             UnanswerableException.Why.FORGOTTEN,

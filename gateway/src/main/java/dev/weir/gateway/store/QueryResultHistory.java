@@ -38,6 +38,7 @@ final class QueryResultHistory {
   private final DaySums periods;
   private final List<ShardResult> notRolledUp = new ArrayList<>();
   private WindowResult latest;
+  private boolean longOver;
   private long newestCommitMs;
   private long resultBytes;
 
@@ -113,7 +114,8 @@ final class QueryResultHistory {
 
   /** An earlier version gets no more results, and so must be told when its own have grown old. */
   void forgetIfLongOver(long nowMs) {
-    if (latest != null && nowMs - horizonMs > Math.max(endPositionMs, newestCommitMs)) {
+    longOver = nowMs - horizonMs > Math.max(endPositionMs, newestCommitMs);
+    if (latest != null && longOver) {
       byOffset.stream()
           .flatMap(results -> results.values().stream())
           .toList()
@@ -123,6 +125,11 @@ final class QueryResultHistory {
     if (nowMs - RetentionHorizons.ofTotalsMs(job) - QuarterHourSums.LENGTH_MS > endPositionMs) {
       periods().clear();
     }
+  }
+
+  /** Whether it ended, and last had a result, longer ago than rows are kept. */
+  boolean isLongOver() {
+    return longOver;
   }
 
   /** Where the recount of a result is, or else the result itself. */
@@ -268,11 +275,6 @@ final class QueryResultHistory {
     return byWindow.subMap(fromMs, toMs).values().stream()
         .flatMap(parts -> whole(parts).stream())
         .toList();
-  }
-
-  /** The position of the oldest result that is held, or {@link Long#MAX_VALUE} if none is. */
-  long oldestPositionMs() {
-    return byWindow.isEmpty() ? Long.MAX_VALUE : byWindow.firstKey();
   }
 
   /** No result from this position on has been forgotten. */

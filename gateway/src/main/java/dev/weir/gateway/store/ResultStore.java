@@ -34,6 +34,7 @@ public final class ResultStore {
   private final RecountRate recountRate = new RecountRate();
   private final QueryHistoryCatalog catalog;
   private final StoreLoadProgress progress;
+  private volatile String resultsTopicId = "";
   private RowCache cache;
   private long version;
   private long recounts;
@@ -273,7 +274,27 @@ public final class ResultStore {
   public synchronized DaySumsSnapshot snapshot() {
     List<ShardQuarterHourSums> all =
         catalog.all().stream().flatMap(history -> history.periods().all()).toList();
-    return new DaySumsSnapshot(progress.head(), progress.recounted(), all);
+    return progress.snapshotOf(all);
+  }
+
+  /** Notes that every result up to a cursor has been added, and that later ones may have gaps. */
+  public synchronized void resultsSettled(ResultsCursor upTo) {
+    progress.resultsSettled(upTo);
+  }
+
+  /** The same for recounts. */
+  public synchronized void recountsSettled(ResultsCursor upTo) {
+    progress.recountsSettled(upTo);
+  }
+
+  /** Notes the id of the results topic, before any of its results is added. */
+  public void follow(String topicId) {
+    resultsTopicId = topicId;
+  }
+
+  /** The topic to which its cursors refer. */
+  public String resultsTopicId() {
+    return resultsTopicId;
   }
 
   /** Begins from a snapshot, before anything else is added. */
@@ -361,6 +382,14 @@ public final class ResultStore {
     return latest;
   }
 
+  /** Where that window ends. The sums still know this when a replaced query's rows are gone. */
+  public synchronized Optional<Long> latestEndMs(Query query) {
+    QueryAcrossVersions lineage = catalog.lineage(query);
+    return lineage.hasAnEnd() && summed()
+        ? lineage.summedToMs()
+        : latest(query).map(WindowResult::endMs);
+  }
+
   /** The complete windows that start in a range, oldest first. */
   public synchronized List<WindowResult> windows(Query query, long fromMs, long toMs) {
     progress.requireResultsFrom(fromMs);
@@ -436,8 +465,9 @@ public final class ResultStore {
   }
 
   private void requireWithinHorizon(Query query, long fromMs) {
+    QueryAcrossVersions lineage = catalog.lineage(query);
     long oldestMs =
-        catalog.lineage(query).latest().map(WindowResult::endMs).orElse(0L) - horizonMs();
+        lineage.latest().map(WindowResult::endMs).or(lineage::summedToMs).orElse(0L) - horizonMs();
     if (fromMs < oldestMs) {
       throw new UnanswerableException(
           UnanswerableException.Why.FORGOTTEN,
@@ -456,7 +486,7 @@ public final class ResultStore {
       throw rebuilding() ? StoreLoadProgress.stillRebuilding() : QueryResultHistory.cannotResume();
     }
     catalog.lineage(query).requireResumable(cursor);
-    catalog.lineage(query).requirePastReplaced(cursor, shards);
+    catalog.lineage(query).requirePastReplaced(cursor, shards, rebuilding());
   }
 
   /** Whether a cursor comes from a gateway that has read further than this one. */

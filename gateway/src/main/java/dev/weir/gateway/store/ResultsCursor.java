@@ -47,6 +47,13 @@ public final class ResultsCursor {
     return with(shard, Math.max(offsets[shard], offset));
   }
 
+  /** This cursor, moved back in each shard in which it is past another. */
+  ResultsCursor atMost(ResultsCursor other) {
+    ResultsCursor moved = new ResultsCursor(offsets);
+    Arrays.setAll(moved.offsets, shard -> Math.min(offsets[shard], other.offsets[shard]));
+    return moved;
+  }
+
   boolean covers(ShardResult result) {
     return result.offset() <= offsets[result.shard()];
   }

@@ -1,5 +1,7 @@
 package dev.weir.gateway.store;
 
+import java.util.List;
+
 /**
  * Which parts of the results and recounts topics a {@link ResultStore} has been given, and so which
  * questions it can answer. A new gateway follows the results forward from the present, while it
@@ -20,6 +22,9 @@ final class StoreLoadProgress {
   private ResultsCursor restored;
   private ResultsCursor recounted;
 
+  // Past these, something may be added after what follows it in the log. Null if nothing is.
+  private ResultsCursor resultsSettled;
+  private ResultsCursor recountsSettled;
   private boolean summed;
   private boolean expectingRecounts;
 
@@ -34,6 +39,8 @@ final class StoreLoadProgress {
     head = tail;
     recounted = tail;
     restored = null;
+    resultsSettled = null;
+    recountsSettled = null;
     loadedFromMs = Long.MAX_VALUE;
     summed = false;
   }
@@ -61,6 +68,14 @@ final class StoreLoadProgress {
     summed = fromMs == 0 || (restored != null && restored.covers(after));
   }
 
+  void resultsSettled(ResultsCursor upTo) {
+    resultsSettled = upTo;
+  }
+
+  void recountsSettled(ResultsCursor upTo) {
+    recountsSettled = upTo;
+  }
+
   void expectRecounts(boolean expecting) {
     expectingRecounts = expecting;
   }
@@ -73,8 +88,12 @@ final class StoreLoadProgress {
     return head;
   }
 
-  ResultsCursor recounted() {
-    return recounted;
+  /** Gives sums the cursors from which another store can go on and miss nothing. */
+  DaySumsSnapshot snapshotOf(List<ShardQuarterHourSums> sums) {
+    return new DaySumsSnapshot(
+        resultsSettled == null ? head : head.atMost(resultsSettled),
+        recountsSettled == null ? recounted : recounted.atMost(recountsSettled),
+        sums);
   }
 
   /** The cursor up to which the sums hold every result. */

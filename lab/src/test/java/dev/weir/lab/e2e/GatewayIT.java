@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Producer;
@@ -158,6 +159,11 @@ class GatewayIT {
         merger.commitTransaction();
       }
       assertThat(awaitLatestSpend(gateway)).isEqualTo(3);
+      String oldId;
+      try (var lines = subscribe(gateway, "").body()) {
+        oldId =
+            lines.filter(line -> line.startsWith("id: ")).findFirst().orElseThrow().substring(4);
+      }
 
       admin.deleteTopics(List.of("again.results")).all().get();
       var anew = List.of(new NewTopic("again.results", 1, (short) 1));
@@ -172,6 +178,9 @@ class GatewayIT {
       }
 
       awaitAnswer(gateway.port(), "latest", all -> all.path("window_start").asLong() == WINDOW_MS);
+      var resumed = subscribe(gateway, oldId);
+      resumed.body().close();
+      assertThat(resumed.statusCode()).as("since its offsets are of the old topic").isEqualTo(410);
     }
   }
 
@@ -187,6 +196,29 @@ class GatewayIT {
       own.brokers().get(0).process().signal("CONT");
 
       awaitAnswer(gateway.port(), "latest", hasError("no_results_yet"));
+    }
+  }
+
+  @Test
+  void saysThatItIsBehindWhileNoOtherReplicaVouchesForTheLeader() throws Exception {
+    try (LocalKafka own = LocalKafka.in(folder).brokers(2).heap("256m").start()) {
+      List<Integer> ids = own.brokers().stream().map(broker -> broker.id()).toList();
+      try (Admin admin = own.settings().admin()) {
+        var topics =
+            Stream.of("alone.results", "alone.status")
+                .map(name -> new NewTopic(name, Map.of(0, ids)));
+        admin.createTopics(topics.toList()).all().get();
+      }
+      try (Gateway gateway = follow(own.settings(), jobIn("alone"), 0)) {
+        awaitAnswer(gateway.port(), "latest", hasError("no_results_yet"));
+
+        // The leader goes on answering, as one does that is cut off and has been replaced.
+        own.broker(ids.get(1)).process().signal("STOP");
+        awaitAnswer(gateway.port(), "latest", hasError("catching_up"));
+        own.broker(ids.get(1)).process().signal("CONT");
+
+        awaitAnswer(gateway.port(), "latest", hasError("no_results_yet"));
+      }
     }
   }
 
@@ -268,14 +300,14 @@ class GatewayIT {
     return spend;
   }
 
-  private static String row(long spend) {
+  static String row(long spend) {
     return """
         {"kind":"row","query":"pacing","group":{"campaign_id":"c1","region":"eu"},
          "measures":{"spend":{"estimate":%d,"low":%<d,"high":%<d}}}"""
         .formatted(spend);
   }
 
-  private static String window(long startMs, int shard) {
+  static String window(long startMs, int shard) {
     return """
         {"kind":"window","query":"pacing","window_start":%d,"window_end":%d,"shard":%d,"rows":1,
          "unlisted":{"spend":{"high":0}},"reasons":[]}"""
@@ -283,7 +315,7 @@ class GatewayIT {
   }
 
   /** Each record gets a batch of its own. */
-  private static Producer<byte[], byte[]> transactional(KafkaSettings kafka, String id) {
+  static Producer<byte[], byte[]> transactional(KafkaSettings kafka, String id) {
     var producer =
         kafka.producer(
             Map.of("transactional.id", id, "batch.size", 0, "request.timeout.ms", 30_000));
@@ -311,6 +343,10 @@ class GatewayIT {
       results.configs(Map.of("message.timestamp.type", timestampType));
       admin.createTopics(List.of(results, new NewTopic(topics.status(), 1, (short) 1))).all().get();
     }
+    return jobIn(namespace);
+  }
+
+  static Job jobIn(String namespace) {
     return JobFile.parse(JobFile.defaultText() + "\nnamespace: " + namespace + "\n");
   }
 
@@ -340,6 +376,12 @@ class GatewayIT {
 
   static JsonNode awaitAnswer(int port, String question, Predicate<JsonNode> expected) {
     return await().atMost(Site.PATIENCE).until(() -> ask(port, question), expected);
+  }
+
+  static HttpResponse<Stream<String>> subscribe(Gateway gateway, String lastId) throws Exception {
+    URI uri = URI.create(gateway.url() + "/api/queries/pacing/stream");
+    var request = HttpRequest.newBuilder(uri).header("Last-Event-ID", lastId).build();
+    return HTTP.send(request, HttpResponse.BodyHandlers.ofLines());
   }
 
   static JsonNode ask(int port, String question) throws Exception {

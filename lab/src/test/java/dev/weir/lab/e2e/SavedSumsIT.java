@@ -41,7 +41,7 @@ class SavedSumsIT {
 
   @Test
   void aNewGatewayIsRightWhateverOthersHaveLeftInTheSumsTopic() throws Exception {
-    createTopics();
+    createTopics(kafka, topics);
     try (var results = new SyntheticResults(kafka, topics.results(), SHARDS, 1);
         var recounts = new SyntheticResults(kafka, topics.recounts(), SHARDS, 1)) {
       try (Gateway one = start();
@@ -158,7 +158,7 @@ class SavedSumsIT {
     return GatewayIT.follow(kafka, job, firstMs, SHARDS);
   }
 
-  private void createTopics() throws Exception {
+  static void createTopics(KafkaSettings kafka, TopicNames topics) throws Exception {
     try (Admin admin = kafka.admin()) {
       var stamped = Map.of("message.timestamp.type", "LogAppendTime");
       List<String> names =

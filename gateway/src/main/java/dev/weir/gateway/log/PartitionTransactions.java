@@ -1,0 +1,98 @@
+package dev.weir.gateway.log;
+
+import dev.weir.gateway.store.ShardResult;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+
+/**
+ * The open transactions of one partition. Mergers of two versions of a job, the composer and
+ * recounters write side by side, so transactions may end in another order than they began. A cursor
+ * is an offset, and the rule for all of them is that it never passes what is still undecided.
+ *
+ * <p>A stream's cursor is for one query, so a result waits only for an earlier one of its own
+ * query. That of saved sums is for all queries, and stops at {@link #firstUnsettledOffset}.
+ */
+final class PartitionTransactions {
+  private record Open(ShardResultParser parser, long firstOffset) {}
+
+  private final boolean streamed;
+  private final Map<Long, Open> byProducer = new HashMap<>();
+
+  /** Committed, but behind an undecided result of the same query. */
+  private final List<ShardResult> held = new ArrayList<>();
+
+  private long lastTornOffset = -1;
+
+  /** Only results that are {@code streamed} are held back. */
+  PartitionTransactions(boolean streamed) {
+    this.streamed = streamed;
+  }
+
+  /** The parser of a producer's transaction. If it has none, one begins at the offset. */
+  Optional<ShardResultParser> parserOf(
+      long producerId, long offset, Supplier<Optional<ShardResultParser>> parsers) {
+    Open open =
+        byProducer.computeIfAbsent(
+            producerId, id -> parsers.get().map(parser -> new Open(parser, offset)).orElse(null));
+    return Optional.ofNullable(open).map(Open::parser);
+  }
+
+  /** Returns the results that may now be used. */
+  List<ShardResult> commit(long producerId, long committedMs) {
+    Open ended = byProducer.remove(producerId);
+    if (ended != null) {
+      lastTornOffset = Math.max(lastTornOffset, ended.parser.lastTornOffset());
+      held.addAll(ended.parser.commit(committedMs));
+    }
+    return release();
+  }
+
+  /** Returns the results that were waiting for it. */
+  List<ShardResult> abort(long producerId) {
+    byProducer.remove(producerId);
+    return release();
+  }
+
+  private List<ShardResult> release() {
+    List<ShardResult> free =
+        held.stream()
+            .filter(result -> !mustWait(result))
+            .sorted(Comparator.comparingLong(ShardResult::offset))
+            .toList();
+    held.removeIf(result -> !mustWait(result));
+    return free;
+  }
+
+  private boolean mustWait(ShardResult result) {
+    return streamed && byProducer.values().stream().anyMatch(open -> open.parser.precedes(result));
+  }
+
+  boolean holdsAny() {
+    return !held.isEmpty();
+  }
+
+  /** Whether every record has been given out in a result, or dropped. */
+  boolean isIdle() {
+    return byProducer.values().stream().allMatch(open -> open.parser.isIdle());
+  }
+
+  /** Where to read from to get all that has yet to be given out, or the largest long. */
+  long firstUnsettledOffset() {
+    return LongStream.concat(
+            byProducer.values().stream().mapToLong(Open::firstOffset),
+            held.stream().mapToLong(result -> result.location().firstOffset()))
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** The offset of the last result left out because reading began among its rows, or -1. */
+  long lastTornOffset() {
+    return lastTornOffset;
+  }
+}
