@@ -105,12 +105,7 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
    * the batch there is {@linkplain dev.weir.core.sample.EventBatch#isSound sound}.
    */
   public boolean mayTrustUnseen(long windowMs) {
-    return !wasUnfitSince(windowMs) && clock.nowMs() - lookedMs < STALE_MS;
-  }
-
-  /** Whether the settings were wrong at any look since a window began. For any thread. */
-  public boolean wasUnfitSince(long windowMs) {
-    return windowMs <= unfitUntilMs;
+    return windowMs > unfitUntilMs && clock.nowMs() - lookedMs < STALE_MS;
   }
 
   /** Whether the settings were right at the last look. For any thread. */

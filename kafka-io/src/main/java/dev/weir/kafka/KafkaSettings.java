@@ -3,7 +3,6 @@ package dev.weir.kafka;
 import dev.weir.core.job.SetupException;
 import java.io.IOException;
 import java.io.Reader;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,7 +24,6 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 
 /**
  * How to reach Kafka, and the one place where clients are made. Settings apply in this order:
@@ -158,12 +156,6 @@ public final class KafkaSettings {
   public KafkaConsumer<byte[], byte[]> consumer(Map<String, ?> required) {
     return new KafkaConsumer<>(
         ofConsumer(required), new ByteArrayDeserializer(), new ByteArrayDeserializer());
-  }
-
-  /** The same, with keys and values left where they are in the consumer's own buffers. */
-  public KafkaConsumer<ByteBuffer, ByteBuffer> bufferConsumer(Map<String, ?> required) {
-    return new KafkaConsumer<>(
-        ofConsumer(required), new ByteBufferDeserializer(), new ByteBufferDeserializer());
   }
 
   private Map<String, Object> ofConsumer(Map<String, ?> required) {

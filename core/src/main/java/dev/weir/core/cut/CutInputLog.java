@@ -90,6 +90,7 @@ public final class CutInputLog implements InputLog {
       Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
     List<Want> placeable = wants.stream().filter(this::mayBePlaced).toList();
     log.fetch(
+        connection,
         placeable,
         answers -> {
           Map<Integer, Fetched<?>> placed = new HashMap<>();
@@ -147,9 +148,14 @@ public final class CutInputLog implements InputLog {
     for (EventBatch batch : fetched.batches()) {
       while (at < Math.min(batch.nextOffset(), open.end())) {
         Stretch stretch = cuts.stretchOf(at);
-        EventBatch part = BatchSlice.of(batch, at, Math.min(stretch.to(), open.end()));
-        placed.add(
-            new ArrivalTimedBatch(part, arrivalMs(at, stretch, open), isSound(part, stretch)));
+        long to = Math.min(stretch.to(), open.end());
+        boolean isGap = at < batch.baseOffset();
+        EventBatch part =
+            isGap
+                ? new EmptyBatch(at, Math.min(to, batch.baseOffset()), EventBatch.UNKNOWN_EPOCH)
+                : BatchSlice.of(batch, at, to);
+        boolean isSound = !isGap && isSound(part, stretch);
+        placed.add(new ArrivalTimedBatch(part, arrivalMs(at, stretch, open), isSound));
         at = part.nextOffset();
         epoch = part.leaderEpoch();
       }
@@ -175,10 +181,8 @@ public final class CutInputLog implements InputLog {
     return stretch.windowMs() + (long) (share * (double) (endMs - stretch.windowMs()));
   }
 
-  private boolean isSound(EventBatch part, Stretch stretch) {
-    return !stretch.isLost()
-        && part.leaderEpoch() <= stretch.leaderEpoch()
-        && (part.events() > 0 || !log.mayBeCompacted(stretch.windowMs()));
+  private static boolean isSound(EventBatch part, Stretch stretch) {
+    return part.isSound() && !stretch.isLost() && part.leaderEpoch() <= stretch.leaderEpoch();
   }
 
   @Override
@@ -235,7 +239,7 @@ public final class CutInputLog implements InputLog {
 
   @Override
   public void logEnds(int broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
-    log.fetch(List.of(), none -> handler.accept(Map.of()));
+    log.fetch(new Connection(broker, 0), List.of(), none -> handler.accept(Map.of()));
   }
 
   @Override
@@ -258,14 +262,15 @@ public final class CutInputLog implements InputLog {
 
   @Override
   public void fetchSettled(int broker, Want want, Consumer<List<? extends EventBatch>> handler) {
-    log.fetch(List.of(), none -> handler.accept(List.of()));
+    log.fetch(new Connection(broker, 0), List.of(), none -> handler.accept(List.of()));
   }
 
-  // An ordinary consumer finds new leaders by itself.
-
+  /** Only proofs by a clock ask for this. A fetch that fails starts its own refresh. */
   @Override
   public void refresh() {}
 
   @Override
-  public void doubt(int broker) {}
+  public void doubt(int broker) {
+    log.doubt(broker);
+  }
 }

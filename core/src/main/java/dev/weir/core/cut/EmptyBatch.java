@@ -2,7 +2,7 @@ package dev.weir.core.cut;
 
 import dev.weir.core.sample.EventBatch;
 
-/** Offsets that hold no events, such as transaction markers and aborted records. */
+/** Offsets that hold no events, such as those that compaction has removed. */
 public record EmptyBatch(long baseOffset, long nextOffset, int leaderEpoch) implements EventBatch {
   /** It has no time until a {@link CutInputLog} places it. */
   @Override

@@ -1,6 +1,7 @@
 package dev.weir.core.cut;
 
 import dev.weir.core.fetch.InputLog;
+import dev.weir.core.fetch.InputLog.Connection;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Want;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.OptionalInt;
 import java.util.function.Consumer;
 
 /**
- * The input as an ordinary consumer sees it: committed records at offsets, and no time. Handlers
+ * The input as batches at offsets, with no time that could place them in a window. Handlers
  * are called as those of an {@link InputLog} are.
  */
 public interface UntimedInputLog {
@@ -32,17 +33,17 @@ public interface UntimedInputLog {
   /** See {@link InputLog#mayTrustUnseen}. */
   boolean mayTrustUnseen(long windowMs);
 
-  /** Whether compaction may have removed records of a window. */
-  boolean mayBeCompacted(long windowMs);
+  /** See {@link InputLog#doubt}. */
+  default void doubt(int broker) {}
 
   /** See {@link InputLog#isOriginal}. */
   boolean isOriginal(String topicId);
 
   /**
-   * Fetches batches that adjoin each other and the offset that was asked for. Offsets at which a
-   * consumer sees no record are batches without events. The list of wants may be empty.
+   * Fetches committed batches. Compaction may have left gaps between them, and one that it has
+   * thinned is not sound. The list of wants may be empty.
    */
-  void fetch(List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler);
+  void fetch(Connection connection, List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler);
 
   void extents(List<Integer> partitions, Consumer<Map<Integer, Extent>> handler);
 }

@@ -364,7 +364,9 @@ final class FetchScheduler {
       if (!cursorGroup.take(cursor, batch, nowMs)) {
         return false;
       }
-      if (batch.nextOffset() - attendedAt >= EVENTS_AT_A_TIME) {
+      // A few very long events can take as long as many ordinary ones.
+      if (batch.nextOffset() - attendedAt >= EVENTS_AT_A_TIME
+          || log.nowMs() - nowMs >= Reader.TICK_MS) {
         attendedAt = batch.nextOffset();
         meanwhile.run();
         nowMs = log.nowMs();

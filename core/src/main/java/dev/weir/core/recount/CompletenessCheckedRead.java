@@ -54,6 +54,9 @@ public final class CompletenessCheckedRead {
   private long position = PartitionWindowOffsets.UNKNOWN_START;
   private boolean startIsProven;
 
+  /** Whether it began at a recorded cut, so that no batch which it meets is from before the range. */
+  private boolean startIsRecorded;
+
   /** The range's first offset, once it has been reached. */
   private long start = PartitionWindowOffsets.UNKNOWN_START;
 
@@ -111,13 +114,13 @@ public final class CompletenessCheckedRead {
   /** Gives it the offset that is recorded as the range's first. */
   public void locatedExactly(long offset) {
     position = offset;
-    startIsProven = true;
+    startIsProven = startIsRecorded = true;
   }
 
   /** Takes the next batch of the log. */
   public void take(EventBatch batch) {
     boolean follows = batch.isSound() && batch.baseOffset() <= position;
-    if (!follows && (hasStarted() || isAtKnownEnd())) {
+    if (!follows && (hasStarted() || startIsRecorded || isAtKnownEnd())) {
       cannotGoOn(UnrecountableReason.INPUT_LOST);
     } else if (!batch.isSound() || (!hasStarted() && batch.timestampMs() < range.fromMs())) {
       startIsProven = batch.isSound();

@@ -35,6 +35,13 @@ public record BatchSlice(EventBatch whole, long baseOffset, long nextOffset) imp
     return whole.leaderEpoch();
   }
 
+  /** Its share of the whole batch's. */
+  @Override
+  public int bytes() {
+    long offsets = Math.max(1, whole.nextOffset() - whole.baseOffset());
+    return (int) (whole.bytes() * (nextOffset - baseOffset) / offsets);
+  }
+
   /**
    * Returns the whole batch's view, positioned just before the slice. It does not stop at the
    * slice's end.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.fetch.InputFeed;
+import dev.weir.core.fetch.InputLog.Connection;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Want;
@@ -15,12 +16,15 @@ import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
+import dev.weir.core.recount.CompletenessCheckedRead;
+import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -40,12 +44,12 @@ class CutInputLogTest {
               Toy.scanning(Toy.COMPILED),
               false,
               (output, checkpoints) -> partials.add(output.partials().get(0)),
-              new SplittableRandom(1)::nextLong));
+              new SplittableRandom(1)::nextLong,
+              batch -> (log.nowMs += log.scanMs) > 0));
+  private final CutInputLog cutLog =
+      new CutInputLog(log, new CutSchedule(window(0), timeMs -> WINDOW_MS));
   private final InputFeed feed =
-      new InputFeed(
-          reader,
-          new CutInputLog(log, new CutSchedule(window(0), timeMs -> WINDOW_MS)),
-          (partition, from, to, why) -> losses.add(why));
+      new InputFeed(reader, cutLog, (partition, from, to, why) -> losses.add(why));
 
   private double busyShare = 0.01;
 
@@ -113,6 +117,29 @@ class CutInputLogTest {
   }
 
   @Test
+  void offsetsThatCompactionRemovedAreALossAndLeaveNoExactRecount() {
+    log.end = log.compactedUntil = 50;
+    runUntil(window(1), 1);
+    log.cuts = log.cuts.plus(read(1, log.end));
+    runUntil(window(1) + 200, 1);
+
+    assertThat(used(0).lossy()).isTrue();
+    assertThat(recountObstacle()).contains(UnrecountableReason.INPUT_LOST);
+  }
+
+  @Test
+  void theClockIsHeededAfterEachBatchOfAFewLongEvents() {
+    log.end = 100;
+    log.batchOffsets = 1;
+    log.scanMs = 600;
+    for (int step = 0; step < 10 && reader.stats().opened() == 0; step++) {
+      runUntil(log.nowMs + STEP_MS, 0);
+    }
+
+    assertThat(reader.stats().opened()).isBetween(1L, 2L);
+  }
+
+  @Test
   void skippingOverAChangeOfLeaderLosesNothing() {
     log.mostFetched = 20;
     busyShare = 1;
@@ -151,6 +178,22 @@ class CutInputLogTest {
     }
   }
 
+  /** Of the first window, whose result is taken to have begun after what was compacted. */
+  private Optional<UnrecountableReason> recountObstacle() {
+    var known = new PartitionWindowOffsets(log.compactedUntil, log.cuts.of(0).lastOffset(), true);
+    var range = new CompletenessCheckedRead.Range(0, window(0), window(1), WINDOW_MS, w -> known);
+    CompletenessCheckedRead read = new CompletenessCheckedRead(range, (windowMs, batch) -> {});
+    read.locatedExactly(0);
+    log.mostFetched = Integer.MAX_VALUE;
+    cutLog.fetch(
+        new Connection(0, 0),
+        List.of(new Want(0, 0, 0, Optional.empty())),
+        answers ->
+            answers.get(0).batches().stream().takeWhile(b -> !read.isDone()).forEach(read::take));
+    log.answers.get(log.answers.size() - 1).run();
+    return read.obstacle();
+  }
+
   private MergeDecision.Used used(int window) {
     return PartialSelection.of(
             partials.stream().filter(partial -> partial.windowMs() == window(window)).toList())
@@ -169,6 +212,12 @@ class CutInputLogTest {
     long start;
     long end;
     long mostFetched = 1000;
+    long batchOffsets = Integer.MAX_VALUE;
+    long compactedUntil;
+
+    /** How long the reader takes over each batch. */
+    long scanMs;
+
     long fetchedOffsets;
     int epoch;
     long firstEpochEnd = Long.MAX_VALUE;
@@ -185,7 +234,7 @@ class CutInputLogTest {
     }
 
     @Override
-    public void fetch(List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler) {
+    public void fetch(Connection connection, List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler) {
       Map<Integer, Fetched<?>> fetched = new HashMap<>();
       wants.forEach(want -> fetched.put(0, answer(want)));
       answers.add(() -> handler.accept(fetched));
@@ -203,8 +252,11 @@ class CutInputLogTest {
       boolean isFirst = from < firstEpochEnd;
       long to = Math.min(from + mostFetched, isFirst ? Math.min(firstEpochEnd, end) : end);
       fetchedOffsets += to - from;
-      EventBatch batch = Toy.blockOfEpoch(from, to, isFirst ? 0 : 1);
-      return new Fetched<>(Outcome.READ, List.of(batch), end, -1);
+      List<EventBatch> batches = new ArrayList<>();
+      for (long at = Math.max(from, compactedUntil); at < to; at += batchOffsets) {
+        batches.add(Toy.blockOfEpoch(at, Math.min(to, at + batchOffsets), isFirst ? 0 : 1));
+      }
+      return new Fetched<>(Outcome.READ, batches, end, -1);
     }
 
     @Override
@@ -230,11 +282,6 @@ class CutInputLogTest {
     @Override
     public boolean mayTrustUnseen(long windowMs) {
       return true;
-    }
-
-    @Override
-    public boolean mayBeCompacted(long windowMs) {
-      return false;
     }
 
     @Override

@@ -66,7 +66,7 @@ public final class ArrivalWindowInput implements InputSource {
 
   @Override
   public InputConnection connect() {
-    return new ConsumerConnection(setup, offsets, cuts);
+    return new ArrivalConnection(setup, offsets, cuts);
   }
 
   @Override

@@ -9,7 +9,6 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.Admin;
@@ -80,11 +79,6 @@ final class InputOffsetLookups {
   /** From now on, no earlier leader is believed about where the partition ends. */
   void heardOfLeader(String topicId, int partition, int leaderEpoch) {
     leaderEpochs.merge(new Partition(topicId, partition), leaderEpoch, Math::max);
-  }
-
-  OptionalInt leaderOf(int partition) {
-    Integer leader = description.leaders().get(partition);
-    return leader == null ? OptionalInt.empty() : OptionalInt.of(leader);
   }
 
   /** Asks for an offset in each partition. A partition's answer may fail, or take a second. */

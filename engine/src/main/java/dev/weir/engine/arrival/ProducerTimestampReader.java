@@ -2,38 +2,35 @@ package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.BlockingBatchFetcher;
+import dev.weir.kafka.log.FetchedBatch;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 
-/** Reads the producers' timestamps of a few records at a time, and blocks until it has. */
+/**
+ * Reads the producers' timestamps of a few records at a time, and blocks until it has. Aborted
+ * records count too: they show the time as well as any, and a large abort takes long to pass.
+ */
 public final class ProducerTimestampReader implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  /** Markers have no producer's timestamp, so reading goes on past them, but only so far. */
+  private static final int MOST_READS = 100;
+
+  private final KafkaSettings kafka;
   private final String topic;
+  private final BlockingBatchFetcher fetcher;
 
   public ProducerTimestampReader(KafkaSettings kafka, String topic) {
+    this.kafka = kafka;
     this.topic = topic;
-    consumer =
-        kafka.consumer(
-            Map.of(
-                "isolation.level",
-                "read_committed",
-                "max.partition.fetch.bytes",
-                16 << 10,
-                "max.poll.records",
-                BoundaryOffsetSearch.NEIGHBOURS,
-                "fetch.min.bytes",
-                1,
-                "fetch.max.wait.ms",
-                0));
+    fetcher = new BlockingBatchFetcher(kafka, topic);
   }
 
   /**
@@ -41,42 +38,50 @@ public final class ProducerTimestampReader implements AutoCloseable {
    * partition whose oldest records claim to be from before {@code sinceMs} is not believed.
    */
   public OptionalLong oldestMs(long sinceMs) {
-    List<TopicPartition> partitions =
-        consumer.partitionsFor(topic).stream()
-            .map(each -> new TopicPartition(topic, each.partition()))
-            .toList();
-    Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
-    Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
-    return partitions.stream()
-        .map(each -> read(each.partition(), starts.get(each), ends.get(each)))
-        .mapToLong(BoundaryOffsetSearch::typicalMs)
-        .filter(timeMs -> timeMs >= sinceMs && timeMs != Long.MAX_VALUE)
-        .min();
+    try (var consumer = kafka.consumer(Map.of())) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(each -> new TopicPartition(topic, each.partition()))
+              .toList();
+      Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
+      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+      return partitions.stream()
+          .map(each -> read(each.partition(), starts.get(each), ends.get(each)))
+          .mapToLong(BoundaryOffsetSearch::typicalMs)
+          .filter(timeMs -> timeMs >= sinceMs && timeMs != Long.MAX_VALUE)
+          .min();
+    }
   }
 
   /** The next few records of the offsets [from, end). */
-  List<Stamp> read(int number, long from, long end) {
-    TopicPartition partition = new TopicPartition(topic, number);
-    consumer.assign(List.of(partition));
-    consumer.seek(partition, from);
+  List<Stamp> read(int partition, long from, long end) {
     List<Stamp> stamps = new ArrayList<>();
-    long giveUpNs = System.nanoTime() + PATIENCE.toNanos();
-    while (stamps.size() < BoundaryOffsetSearch.NEIGHBOURS
-        && consumer.position(partition, PATIENCE) < end) {
-      if (System.nanoTime() > giveUpNs) {
-        throw new TimeoutException("Cannot read " + partition + " at offset " + from);
-      }
-      for (var record : consumer.poll(Duration.ofMillis(20))) {
-        if (record.offset() < end && stamps.size() < BoundaryOffsetSearch.NEIGHBOURS) {
-          stamps.add(new Stamp(record.offset(), record.timestamp()));
-        }
-      }
+    long at = from;
+    for (int reads = 0; reads < MOST_READS && at < end && !isEnough(stamps); reads++) {
+      long start = at;
+      long to = Math.min(end, start + BoundaryOffsetSearch.NEIGHBOURS);
+      at = fetcher.read(partition, start, to, PATIENCE, batch -> add(batch, start, end, stamps));
     }
     return stamps;
   }
 
+  private static void add(FetchedBatch batch, long from, long end, List<Stamp> stamps) {
+    if (batch.isMarker()) {
+      return;
+    }
+    for (EventBatch.Events at = batch.open().until(end); !isEnough(stamps) && at.next(); ) {
+      if (at.offset() >= from) {
+        stamps.add(new Stamp(at.offset(), at.timestampMs()));
+      }
+    }
+  }
+
+  private static boolean isEnough(List<Stamp> stamps) {
+    return stamps.size() >= BoundaryOffsetSearch.NEIGHBOURS;
+  }
+
   @Override
   public void close() {
-    KafkaSettings.closeNow(consumer);
+    fetcher.close();
   }
 }

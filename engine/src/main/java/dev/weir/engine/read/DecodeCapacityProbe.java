@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,6 +49,9 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
    * stratum.
    */
   private static final int PASSES = 3;
+
+  /** A small fetch can unpack to many gigabytes. */
+  private static final long LONGEST_DECODING_NS = 5_000_000_000L;
 
   /** The figure is the median of this many measurements. */
   private static final int MEASUREMENTS = 5;
@@ -167,9 +171,15 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
     BatchScanner scanner = new BatchScanner(setup);
     scanner.begin(0, MOST_STRATA, new LatestSamplePlans(compiled, 1));
     long leastNs = Long.MAX_VALUE;
+    long giveUpNs = System.nanoTime() + LONGEST_DECODING_NS;
     for (int pass = 0; pass < PASSES; pass++) {
       long beforeNs = cpuNs();
-      sample.forEach(batch -> scanner.read(0, batch, true));
+      for (EventBatch batch : sample) {
+        scanner.read(0, batch, true);
+        if (System.nanoTime() > giveUpNs) {
+          throw new TimeoutException("The latest events take too long to decode");
+        }
+      }
       leastNs = Math.min(leastNs, cpuNs() - beforeNs);
     }
     return leastNs;

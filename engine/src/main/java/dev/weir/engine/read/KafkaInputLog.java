@@ -2,7 +2,7 @@ package dev.weir.engine.read;
 
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.engine.InputConnection;
+import dev.weir.engine.BrokerInputConnection;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.LogClock;
 import dev.weir.kafka.log.BrokerClient;
@@ -18,12 +18,11 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.Node;
 
 /** An input topic that brokers stamp, read as whole batches on Kafka's own network client. */
-final class KafkaInputLog implements InputLog, InputConnection {
+final class KafkaInputLog extends BrokerInputConnection implements InputLog {
 
   /** Searches have a connection to themselves, so that they never wait behind a large fetch. */
   private static final int SEARCH_CONNECTION = 7;
 
-  private final BrokerClient brokers;
   private final LogClock clock;
   private final InputSettingsWatcher input;
   private final Fetcher fetcher;
@@ -36,7 +35,7 @@ final class KafkaInputLog implements InputLog, InputConnection {
   private final Map<Integer, Node> addresses = new HashMap<>();
 
   KafkaInputLog(BrokerClient brokers, LogClock clock, InputSettingsWatcher input) {
-    this.brokers = brokers;
+    super(brokers);
     this.clock = clock;
     this.input = input;
     fetcher = new Fetcher(brokers);
@@ -49,31 +48,6 @@ final class KafkaInputLog implements InputLog, InputConnection {
   @Override
   public InputLog log() {
     return this;
-  }
-
-  @Override
-  public void exchange(long timeoutMs) {
-    brokers.exchange(timeoutMs);
-  }
-
-  @Override
-  public void recycle() {
-    brokers.recycle();
-  }
-
-  @Override
-  public void beUnhurried(boolean unhurried) {
-    brokers.beUnhurried(unhurried);
-  }
-
-  @Override
-  public void wakeUp() {
-    brokers.wakeUp();
-  }
-
-  @Override
-  public void close() {
-    brokers.close();
   }
 
   @Override

@@ -25,6 +25,10 @@ import org.apache.kafka.common.errors.TimeoutException;
 final class RecountInputReader implements AutoCloseable {
 
   private static final int EVENTS_AT_A_TIME = 2000;
+
+  /** A few very long events can take as long as many ordinary ones. */
+  private static final long LONGEST_STEP_NS = 50_000_000;
+
   private static final long RETRY_MS = 50;
 
   private final InputConnection input;
@@ -80,11 +84,15 @@ final class RecountInputReader implements AutoCloseable {
   }
 
   private void deliver() {
+    long untilNs = System.nanoTime() + LONGEST_STEP_NS;
     for (long until = read.position() + EVENTS_AT_A_TIME;
         read.position() < until && !read.isDone() && !fetched.isEmpty(); ) {
       EventBatch batch = fetched.remove();
       lastEpoch = batch.leaderEpoch();
       read.take(batch);
+      if (System.nanoTime() > untilNs) {
+        return;
+      }
     }
   }
 

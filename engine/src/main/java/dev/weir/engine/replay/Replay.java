@@ -12,7 +12,6 @@ import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.SamplingRecord;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
-import dev.weir.engine.arrival.ConsumerRangeReader;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.LedgerReader;
 import dev.weir.engine.merge.ResultJson;
@@ -200,15 +199,16 @@ public final class Replay implements AutoCloseable {
   }
 
   private RangeReader openReader() {
-    String topic = compiled.job().topic();
-    if (manifest.byArrival()) {
-      ConsumerRangeReader reader = new ConsumerRangeReader(kafka, topic);
-      return new RangeReader(
-          (p, from, to, each) -> reader.read(p, from, to, PATIENCE, each), reader::close);
-    }
-    BlockingBatchFetcher fetcher = new BlockingBatchFetcher(kafka, topic);
+    BlockingBatchFetcher fetcher = new BlockingBatchFetcher(kafka, compiled.job().topic());
     return new RangeReader(
-        (p, from, to, each) -> fetcher.read(p, from, to, PATIENCE, each::accept), fetcher::close);
+        (p, from, to, each) ->
+            fetcher.read(
+                p,
+                from,
+                to,
+                PATIENCE,
+                batch -> each.accept(manifest.byArrival() ? batch.untimed() : batch)),
+        fetcher::close);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.TimeoutException;
 
@@ -37,9 +38,10 @@ public final class BlockingBatchFetcher implements AutoCloseable {
    * Hands over each batch that has an offset in [from, to), markers and aborted batches included.
    *
    * @param patience how long to go on without progress
+   * @return the offset at which later batches begin
    * @throws OffsetOutOfRangeException if the log no longer holds them
    */
-  public void read(
+  public long read(
       int partition, long from, long to, Duration patience, Consumer<FetchedBatch> each) {
     position = from;
     asking = false;
@@ -53,6 +55,9 @@ public final class BlockingBatchFetcher implements AutoCloseable {
         ask(partition, leader.get(), to, each);
       }
       brokers.poll(50);
+      if (Thread.currentThread().isInterrupted()) {
+        throw new InterruptException("Interrupted while reading " + where(partition));
+      }
       // Only metadata that was fetched during this call can show that the partition does not exist.
       if (leader.isEmpty() && brokers.updates() > updates && lacks(partition)) {
         throw new OffsetOutOfRangeException("The topic no longer has " + where(partition));
@@ -66,6 +71,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
         brokers.poll(10);
       }
     }
+    return position;
   }
 
   /** A topic that was created again may have fewer partitions. */
@@ -96,8 +102,11 @@ public final class BlockingBatchFetcher implements AutoCloseable {
           for (FetchedBatch batch : fetched == null ? List.<FetchedBatch>of() : fetched.batches()) {
             if (batch.baseOffset() < to) {
               each.accept(batch);
+              position = batch.nextOffset();
+            } else {
+              position = batch.baseOffset();
+              break;
             }
-            position = batch.nextOffset();
             bytesSeen += batch.bytes();
             offsetsSeen += (double) (batch.nextOffset() - batch.baseOffset());
           }

@@ -20,13 +20,29 @@ public final class FetchedBatch implements EventBatch {
   private final ByteBuffer records;
   private final boolean visible;
   private final RecordIterator iterator;
+  private final boolean needsBrokersStamp;
 
   FetchedBatch(
       DefaultRecordBatch header, ByteBuffer records, boolean visible, RecordIterator iterator) {
+    this(header, records, visible, iterator, true);
+  }
+
+  private FetchedBatch(
+      DefaultRecordBatch header,
+      ByteBuffer records,
+      boolean visible,
+      RecordIterator iterator,
+      boolean needsBrokersStamp) {
     this.header = header;
     this.records = records;
     this.visible = visible;
     this.iterator = iterator;
+    this.needsBrokersStamp = needsBrokersStamp;
+  }
+
+  /** The same batch for windows by arrival, where it can be sound whoever stamped it. */
+  public FetchedBatch untimed() {
+    return new FetchedBatch(header, records, visible, iterator, false);
   }
 
   /**
@@ -72,7 +88,7 @@ public final class FetchedBatch implements EventBatch {
 
   @Override
   public boolean isSound() {
-    return header.timestampType() == TimestampType.LOG_APPEND_TIME
+    return (!needsBrokersStamp || header.timestampType() == TimestampType.LOG_APPEND_TIME)
         && (isMarker() || header.countOrNull() == nextOffset() - baseOffset());
   }
 
@@ -89,6 +105,7 @@ public final class FetchedBatch implements EventBatch {
 
   public boolean isAbortMarker() {
     return isMarker()
+        && header.countOrNull() > 0 // Compaction can leave a marker empty.
         && ControlRecordType.parse(header.iterator().next().key()) == ControlRecordType.ABORT;
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.kafka.log;
 
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import net.jpountz.lz4.LZ4Factory;
@@ -48,13 +49,16 @@ final class Lz4Decompressor implements RecordIterator.Source {
   }
 
   @Override
-  public int read(byte[] into, int at) {
+  public int read(byte[] into, int at) throws IOException {
     int header = ended ? 0 : frame.getInt(position);
     if (header == 0) {
       ended = true;
       return -1;
     }
     int length = header & ~STORED;
+    if (length > blockBytes) {
+      throw new IOException("An LZ4 block is longer than its frame allows");
+    }
     int start = position + Integer.BYTES;
     position = start + length + checksumBytes;
     if ((header & STORED) != 0) {

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
@@ -15,6 +16,11 @@ import org.apache.kafka.common.utils.internals.BufferSupplier;
  *
  * <p>It decompresses a piece at a time, just ahead of the walk. That keeps the bytes in the core's
  * own cache, and keeps memory bounded however well a hostile batch compresses.
+ *
+ * <p>A broker checks little of what is inside a batch, so no length or offset there is believed.
+ * The walk always gives as many events as the batch's header counts. From the first record that is
+ * malformed, or that begins beyond what a batch may unpack to, they have no key and no value, and
+ * so are invalid. That depends on the batch's bytes alone, so replay and recounts see the same.
  */
 final class RecordIterator implements EventBatch.Events {
 
@@ -32,10 +38,20 @@ final class RecordIterator implements EventBatch.Events {
   /** A longer record is not held in memory. It keeps its key, and its value counts as invalid. */
   static final int LONGEST_RECORD = 16 << 20;
 
+  /** What a batch may unpack to. It bounds the time for which one batch can hold a thread. */
+  static final int MOST_UNPACKED_BYTES = 128 << 20;
+
+  /** A topic may allow very large batches. Those may unpack to this many times their length. */
+  private static final long MOST_EXPANSION = 64;
+
+  /** Keeps every position within an int. */
+  private static final int MOST_UNPACKED_BYTES_OF_ANY = 1 << 30;
+
   static final int PIECE_BYTES = 64 << 10;
 
   private static final int USUAL_BUFFER_BYTES = 4 * PIECE_BYTES;
   private static final int LONGEST_VARINT = 5;
+  private static final int LONGEST_VARLONG = 10;
 
   /** Some clients declare LZ4 blocks of 4 MB in every batch, however small it is. */
   private static final int LONGEST_KEPT_BUFFER = 8 << 20;
@@ -43,16 +59,28 @@ final class RecordIterator implements EventBatch.Events {
   private final BufferSupplier supplier = BufferSupplier.create();
   private byte[] buffer = new byte[USUAL_BUFFER_BYTES];
   private ZstdDecompressor zstd;
+
+  /** Null once it has no more to give. */
   private Source source;
+
+  private DefaultRecordBatch header;
   private long baseOffset;
   private long endOffset;
-  private long timestampMs;
+
+  /** Whether compaction has removed records, so that only their own offsets can place the rest. */
+  private boolean isThinned;
+
   private int recordsLeft;
+
+  /** How many more bytes may be unpacked. It is not positive once the rest is given up. */
+  private int allowance;
+
   private int position;
   private int limit;
   private int nextRecord;
 
   private long offset;
+  private int timestampStart;
   private int keyStart;
   private int keyLength;
   private int valueStart;
@@ -63,12 +91,20 @@ final class RecordIterator implements EventBatch.Events {
       buffer = new byte[USUAL_BUFFER_BYTES];
     }
     closeSource();
-    source = sourceOf(batch, records);
-    timestampMs = batch.maxTimestamp();
+    header = batch;
     baseOffset = batch.baseOffset();
+    offset = baseOffset - 1;
     endOffset = Long.MAX_VALUE;
-    recordsLeft = batch.countOrNull();
+    recordsLeft = Math.max(0, batch.countOrNull());
+    isThinned = recordsLeft != batch.nextOffset() - baseOffset;
+    long allowed = Math.max(MOST_UNPACKED_BYTES, MOST_EXPANSION * batch.sizeInBytes());
+    allowance = (int) Math.min(allowed, MOST_UNPACKED_BYTES_OF_ANY);
     position = limit = nextRecord = 0;
+    try {
+      source = sourceOf(batch, records);
+    } catch (RuntimeException malformed) {
+      allowance = 0;
+    }
     return this;
   }
 
@@ -107,27 +143,47 @@ final class RecordIterator implements EventBatch.Events {
       return false;
     }
     recordsLeft--;
+    offset++;
+    if (allowance <= 0 || !readRecord()) {
+      allowance = keyStart = keyLength = valueStart = valueLength = 0;
+      timestampStart = -1;
+    }
+    return offset < endOffset;
+  }
+
+  /** False if the record is malformed. */
+  private boolean readRecord() {
     position = nextRecord;
     if (limit - position < LONGEST_VARINT) {
       fill(LONGEST_VARINT);
     }
     int length = varint();
-    if (limit - position < length) {
-      fill(Math.min(length, LONGEST_RECORD));
+    if (length <= 0 || position > limit) {
+      return false;
     }
+    int held = Math.min(length, LONGEST_RECORD);
+    if (limit - position < held && !fill(held)) {
+      return false;
+    }
+    int end = position + held;
+    allowance -= length;
     nextRecord = position + length;
-    offset = baseOffset + offsetDelta();
+    timestampStart = position + 1;
+    int offsetDelta = offsetDelta();
+    offset = isThinned ? baseOffset + offsetDelta : offset;
     keyLength = Math.max(0, varint());
     keyStart = position;
     if (length > LONGEST_RECORD) {
       keyLength = keyLength > LONGEST_RECORD / 2 ? 0 : keyLength;
       valueStart = valueLength = 0;
-    } else {
-      position += keyLength;
-      valueLength = Math.max(0, varint());
-      valueStart = position;
+      return true;
+    } else if (keyLength > end - position) {
+      return false;
     }
-    return offset < endOffset;
+    position += keyLength;
+    valueLength = Math.max(0, varint());
+    valueStart = position;
+    return valueLength <= end - position;
   }
 
   /**
@@ -143,26 +199,32 @@ final class RecordIterator implements EventBatch.Events {
   @Override
   public int keysAhead(int[] starts, int[] lengths) {
     int found = 0;
-    int most = Math.min(starts.length, recordsLeft);
+    int most = allowance > 0 ? Math.min(starts.length, recordsLeft) : 0;
     for (int record = nextRecord; found < most && limit - record >= LONGEST_VARINT; found++) {
       position = record;
       int length = varint();
-      if (limit - position < length) {
+      if (length <= 0 || limit - position < length) {
         break;
       }
       record = position + length;
       offsetDelta();
       lengths[found] = Math.max(0, varint());
       starts[found] = position;
+      if (lengths[found] > record - position) {
+        break;
+      }
     }
     return found;
   }
 
-  /** Reads from a record's length up to its key's. */
+  /**
+   * Reads from a record's length up to its key's. In a malformed record that may run past the
+   * limit, but not past the buffer's padding.
+   */
   private int offsetDelta() {
     position++; // Attributes, unused.
-    while (buffer[position++] < 0) {
-      // The producer's timestamp; the log's own is in the batch.
+    for (int left = LONGEST_VARLONG; buffer[position++] < 0 && left > 1; left--) {
+      // The producer's timestamp, which is read only on request.
     }
     return varint();
   }
@@ -171,20 +233,24 @@ final class RecordIterator implements EventBatch.Events {
   private int varint() {
     int next = buffer[position++];
     int raw = next & 0x7F;
-    for (int shift = 7; next < 0; shift += 7) {
+    for (int shift = 7; next < 0 && shift < Integer.SIZE; shift += 7) {
       next = buffer[position++];
       raw |= (next & 0x7F) << shift;
     }
     return (raw >>> 1) ^ -(raw & 1);
   }
 
-  /** Makes this many bytes readable from the position on, or as many as the batch has left. */
-  private void fill(int bytes) {
+  /**
+   * Makes this many bytes readable from the position on, or as many as the batch has left.
+   *
+   * @return whether it had them all
+   */
+  private boolean fill(int bytes) {
     while (position > limit) { // The rest of a record that was too long.
       position -= limit;
       limit = 0;
       if (!readPiece()) {
-        throw new IllegalStateException("A batch with a good checksum ends inside a record");
+        position = 0;
       }
     }
     System.arraycopy(buffer, position, buffer, 0, limit - position);
@@ -193,20 +259,30 @@ final class RecordIterator implements EventBatch.Events {
     while (limit < bytes && readPiece()) {
       // Reading is all there is to do.
     }
+    return limit >= bytes;
   }
 
+  /** False at the end of the batch, or of what can be decompressed of it. */
   private boolean readPiece() {
+    if (source == null) {
+      return false;
+    }
     int needed = limit + source.pieceBytes() + Decoder.PADDING;
     if (needed > buffer.length) {
       buffer = Arrays.copyOf(buffer, Math.max(needed, buffer.length * 3 / 2));
     }
+    int read;
     try {
-      int read = source.read(buffer, limit);
-      limit += Math.max(0, read);
-      return read >= 0;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      read = source.read(buffer, limit);
+    } catch (IOException | RuntimeException malformed) {
+      read = -1;
     }
+    if (read < 0) {
+      closeSource();
+      return false;
+    }
+    limit += read;
+    return true;
   }
 
   private void closeSource() {
@@ -225,10 +301,17 @@ final class RecordIterator implements EventBatch.Events {
     return offset;
   }
 
-  /** Only batches that a broker stamped are scanned here, and their records share its stamp. */
   @Override
   public long timestampMs() {
-    return timestampMs;
+    if (timestampStart < 0 || header.timestampType() == TimestampType.LOG_APPEND_TIME) {
+      return header.maxTimestamp();
+    }
+    long raw = 0;
+    for (int i = 0, next = -1; next < 0 && i < LONGEST_VARLONG; i++) {
+      next = buffer[timestampStart + i];
+      raw |= (next & 0x7FL) << (7 * i);
+    }
+    return header.baseTimestamp() + ((raw >>> 1) ^ -(raw & 1));
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.EventBatch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4FrameOutputStream;
 import net.jpountz.lz4.LZ4FrameOutputStream.BLOCKSIZE;
@@ -33,6 +35,8 @@ import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.ByteBufferOutputStream;
+import org.apache.kafka.common.utils.internals.ByteUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,6 +55,12 @@ class FetcherTest {
   private static final int CRC_AT = 17;
   private static final int ATTRIBUTES_AT = 21;
   private static final int RECORDS_AT = DefaultRecordBatch.RECORD_BATCH_OVERHEAD;
+
+  private static final int FUZZ_TRIALS = Integer.getInteger("weir.fuzz", 1000);
+
+  private static final ByteBuffer KEY = ByteBuffer.wrap(new byte[] {'k'});
+  private static final ByteBuffer NONE = ByteBuffer.allocate(0);
+  private static final int RECORD_BYTES = 8;
 
   private record Seen(long offset, ByteBuffer key, ByteBuffer value) {}
 
@@ -111,13 +121,12 @@ class FetcherTest {
             .get(0);
 
     ByteBuffer whole = ByteBuffer.wrap(key);
-    ByteBuffer none = ByteBuffer.allocate(0);
     assertThat(walk(batch))
         .containsExactly(
             new Seen(0, whole, whole),
-            new Seen(1, whole, none),
+            new Seen(1, whole, NONE),
             new Seen(2, whole, whole),
-            new Seen(3, whole, none));
+            new Seen(3, whole, NONE));
     assertThat(iterator.buffer().length).isLessThan(2 * RecordIterator.LONGEST_RECORD);
   }
 
@@ -140,6 +149,85 @@ class FetcherTest {
 
     assertThat(at.next()).isTrue();
     assertThat(at.timestampMs()).isEqualTo(77);
+  }
+
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void aRecordThatNoBrokerStampedHasItsProducersTimestamp(CompressionType codec) {
+    SimpleRecord[] records = awkward(300);
+    List<Long> stamps = new ArrayList<>();
+
+    var log = List.of(MemoryRecords.withRecords(Compression.of(codec).build(), records));
+    for (EventBatch.Events at = fetch(log).batches().get(0).open(); at.next(); ) {
+      stamps.add(at.timestampMs());
+    }
+
+    assertThat(stamps).isEqualTo(Arrays.stream(records).map(SimpleRecord::timestamp).toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {Integer.MIN_VALUE, -1, 0, 3, 1_000_000, 2_000_000_000, Integer.MAX_VALUE})
+  void aFalseRecordLengthMakesTheRestOfItsBatchInvalid(int length) {
+    ByteBuffer body = ByteBuffer.allocate(100);
+    body.put(record(0, RECORD_BYTES)).put(record(1, length)).put(record(2, RECORD_BYTES));
+
+    assertThat(walk(forged(3, CompressionType.GZIP, body.flip())))
+        .containsExactly(new Seen(0, KEY, KEY), new Seen(1, NONE, NONE), new Seen(2, NONE, NONE));
+  }
+
+  @Test
+  void aRecordIsAtItsPlaceInTheBatchWhateverOffsetItClaims() {
+    ByteBuffer body = ByteBuffer.allocate(100);
+    body.put(record(50, RECORD_BYTES)).put(record(-7, RECORD_BYTES));
+
+    assertThat(walk(forged(2, CompressionType.NONE, body.flip())))
+        .containsExactly(new Seen(0, KEY, KEY), new Seen(1, KEY, KEY));
+  }
+
+  @Test
+  void recordsBeyondWhatABatchMayUnpackToAreInvalid() {
+    int valueBytes = 15 << 20;
+    SimpleRecord[] records = new SimpleRecord[12];
+    Arrays.fill(records, new SimpleRecord(new byte[valueBytes]));
+    var log = List.of(MemoryRecords.withRecords(Compression.zstd().build(), records));
+    List<Integer> lengths = new ArrayList<>();
+
+    for (EventBatch.Events at = fetch(log).batches().get(0).open(); at.next(); ) {
+      lengths.add(at.valueLength());
+    }
+
+    assertThat(lengths.subList(0, 9)).containsOnly(valueBytes);
+    assertThat(lengths.subList(9, lengths.size())).containsExactly(0, 0, 0);
+  }
+
+  /** Snappy's own stream believes its lengths, but a broker has decompressed it with the same. */
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void aBatchOfAnyBytesGivesOneEventForEachOffsetAndTheSameOnesEachTime(CompressionType codec) {
+    for (int trial = 0; trial < FUZZ_TRIALS; trial++) {
+      int count = 1 + random.nextInt(random.nextInt(50) == 0 ? 400 : 2);
+      ByteBuffer plain = MemoryRecords.withRecords(Compression.NONE, awkward(count)).buffer();
+      boolean damagesFrame = codec != CompressionType.SNAPPY && random.nextBoolean();
+      ByteBuffer body = plain.slice(RECORDS_AT, plain.limit() - RECORDS_AT);
+      ByteBuffer packed =
+          damagesFrame ? damaged(packed(codec, body)) : packed(codec, damaged(body));
+      int claimed = count + random.nextInt(2);
+      FetchedBatch batch = batchOf(claimed, codec, packed);
+
+      List<Seen> seen = walk(batch);
+      int[] starts = new int[8];
+      int[] lengths = new int[8];
+      for (EventBatch.Events at = batch.open(); at.next(); at.timestampMs()) {
+        for (int k = at.keysAhead(starts, lengths) - 1; k >= 0; k--) {
+          copy(at.buffer(), starts[k], lengths[k]);
+        }
+      }
+      count(fetch(List.of(transactional(0, 1))).batches().get(0)); // Leaves other bytes behind.
+
+      assertThat(seen.stream().map(Seen::offset).toList())
+          .isEqualTo(LongStream.range(0, claimed).boxed().toList());
+      assertThat(walk(batch)).isEqualTo(seen);
+    }
   }
 
   @Test
@@ -305,9 +393,57 @@ class FetcherTest {
             FLG.Bits.CONTENT_CHECKSUM)) {
       frame.write(batch, RECORDS_AT, length);
     }
-    ByteBuffer bytes = ByteBuffer.wrap(out.toByteArray());
+    return sealed(ByteBuffer.wrap(out.toByteArray()), CompressionType.LZ4);
+  }
+
+  /** A record whose key and value are {@link #KEY}, and that claims this offset and length. */
+  private static ByteBuffer record(int offsetDelta, int length) {
+    ByteBuffer record = ByteBuffer.allocate(20);
+    ByteUtils.writeVarint(length, record);
+    ByteUtils.writeVarint(offsetDelta, record.putShort((short) 0));
+    return record.put(new byte[] {2, 'k', 2, 'k', 0}).flip();
+  }
+
+  /** Overwrites a few runs of bytes, mostly near the start, and may cut the end off. */
+  private ByteBuffer damaged(ByteBuffer original) {
+    byte[] bytes = Utils.toArray(original);
+    for (int runs = 1 + random.nextInt(3); runs > 0; runs--) {
+      int at = random.nextInt(random.nextBoolean() ? Math.min(16, bytes.length) : bytes.length);
+      int to = Math.min(bytes.length, at + 1 + random.nextInt(random.nextBoolean() ? 1 : 60));
+      Arrays.fill(bytes, at, to, (byte) random.nextInt());
+    }
+    return ByteBuffer.wrap(
+        bytes, 0, random.nextInt(4) == 0 ? random.nextInt(bytes.length) : bytes.length);
+  }
+
+  private static ByteBuffer packed(CompressionType codec, ByteBuffer body) {
+    ByteBufferOutputStream packed = new ByteBufferOutputStream(100);
+    try (var out = Compression.of(codec).build().wrapForOutput(packed, (byte) 2)) {
+      out.write(Utils.toArray(body));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return packed.buffer().flip();
+  }
+
+  private FetchedBatch forged(int count, CompressionType codec, ByteBuffer body) {
+    return batchOf(count, codec, packed(codec, body));
+  }
+
+  /** A batch with a good checksum around any bytes. */
+  private FetchedBatch batchOf(int count, CompressionType codec, ByteBuffer packed) {
+    SimpleRecord[] records = new SimpleRecord[count];
+    Arrays.fill(records, new SimpleRecord(new byte[0]));
+    ByteBuffer header = MemoryRecords.withRecords(Compression.NONE, records).buffer();
+    ByteBuffer bytes = ByteBuffer.allocate(RECORDS_AT + packed.remaining());
+    bytes.put(header.limit(RECORDS_AT)).put(packed).flip();
+    return fetch(List.of(sealed(bytes, codec))).batches().get(0);
+  }
+
+  /** Makes a batch's header agree with the bytes that follow it. */
+  private static MemoryRecords sealed(ByteBuffer bytes, CompressionType codec) {
     bytes.putInt(LENGTH_AT, bytes.limit() - LENGTH_AT - Integer.BYTES);
-    bytes.putShort(ATTRIBUTES_AT, CompressionType.LZ4.id);
+    bytes.putShort(ATTRIBUTES_AT, codec.id);
     CRC32C crc = new CRC32C();
     crc.update(bytes.duplicate().position(ATTRIBUTES_AT));
     return MemoryRecords.readableRecords(bytes.putInt(CRC_AT, (int) crc.getValue()));

@@ -1,0 +1,153 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.CutInputLog;
+import dev.weir.core.cut.UntimedInputLog;
+import dev.weir.core.fetch.InputLog;
+import dev.weir.core.fetch.InputLog.Connection;
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.engine.BrokerInputConnection;
+import dev.weir.engine.InputSourceContext;
+import dev.weir.kafka.log.BrokerClient;
+import dev.weir.kafka.log.FetchedBatch;
+import dev.weir.kafka.log.Fetcher;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.InterruptException;
+
+/**
+ * One thread's connection to a topic with windows by arrival. It fetches whole batches, as for a
+ * topic that brokers stamp, and asks the node's admin client for offsets.
+ */
+final class ArrivalConnection extends BrokerInputConnection implements UntimedInputLog {
+
+  private final InputSourceContext setup;
+  private final InputOffsetLookups offsets;
+  private final CutsTopic cuts;
+  private final CutInputLog log;
+  private final Fetcher fetcher;
+
+  /** Every broker that has been named as a leader. */
+  private final Map<Integer, Node> addresses = new HashMap<>();
+
+  /** Answers that no fetch brings. There is at most one for each open request. */
+  private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
+
+  ArrivalConnection(InputSourceContext setup, InputOffsetLookups offsets, CutsTopic cuts) {
+    super(new BrokerClient(setup.kafka(), offsets.topic()));
+    this.setup = setup;
+    this.offsets = offsets;
+    this.cuts = cuts;
+    fetcher = new Fetcher(brokers);
+    log = new CutInputLog(this, cuts.schedule());
+  }
+
+  @Override
+  public InputLog log() {
+    return log;
+  }
+
+  @Override
+  public void exchange(long timeoutMs) {
+    super.exchange(answers.isEmpty() ? timeoutMs : 0);
+    for (Runnable answer = answers.poll(); answer != null; answer = answers.poll()) {
+      answer.run();
+    }
+    if (timeoutMs > 0 && Thread.currentThread().isInterrupted()) {
+      throw new InterruptException("Interrupted while reading " + offsets.topic());
+    }
+  }
+
+  @Override
+  public long nowMs() {
+    return setup.clock().nowMs();
+  }
+
+  @Override
+  public AcceptedCuts cuts() {
+    return cuts.accepted();
+  }
+
+  @Override
+  public OptionalInt leaderOf(int partition) {
+    Optional<Node> node = leaderInCutTopic(partition).map(BrokerClient.Leader::node);
+    node.ifPresent(leader -> addresses.put(leader.id(), leader));
+    return node.isPresent() ? OptionalInt.of(node.get().id()) : OptionalInt.empty();
+  }
+
+  /** A topic that has been created again is not read until the cuts are of it too. */
+  private Optional<BrokerClient.Leader> leaderInCutTopic(int partition) {
+    Optional<BrokerClient.Leader> leader =
+        brokers.leaderOf(partition).filter(found -> found.topicId().equals(cuts().topicId()));
+    if (leader.isEmpty()) {
+      brokers.refresh();
+    }
+    return leader;
+  }
+
+  @Override
+  public void doubt(int broker) {
+    brokers.doubt(addresses.get(broker));
+  }
+
+  @Override
+  public boolean mayTrustUnseen(long windowMs) {
+    return setup.settings().mayTrustUnseen(windowMs);
+  }
+
+  @Override
+  public boolean isOriginal(String topicId) {
+    return setup.settings().isOriginal(topicId);
+  }
+
+  @Override
+  public void fetch(
+      Connection connection, List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler) {
+    List<Want> current = new ArrayList<>();
+    for (Want want : wants) {
+      // The epoch that the cuts know may be an old one, which the leader would refuse.
+      leaderInCutTopic(want.partition()).ifPresent(leader -> current.add(want.in(leader.epoch())));
+    }
+    if (current.isEmpty()) {
+      answers.add(() -> handler.accept(Map.of()));
+      return;
+    }
+    fetcher.fetch(
+        BrokerClient.connection(addresses.get(connection.broker()), connection.number()),
+        current,
+        found -> {
+          Map<Integer, Fetched<?>> untimed = new HashMap<>();
+          found.forEach((partition, fetched) -> untimed.put(partition, untimed(fetched)));
+          handler.accept(untimed);
+        });
+  }
+
+  private static Fetched<FetchedBatch> untimed(Fetched<FetchedBatch> fetched) {
+    return new Fetched<>(
+        fetched.outcome(),
+        fetched.batches().stream().map(FetchedBatch::untimed).toList(),
+        fetched.visibleEnd(),
+        fetched.corruptUntil());
+  }
+
+  @Override
+  public void extents(List<Integer> partitions, Consumer<Map<Integer, Extent>> handler) {
+    var unused =
+        offsets
+            .extents(partitions)
+            .thenAccept(
+                found -> {
+                  answers.add(() -> handler.accept(found));
+                  wakeUp();
+                });
+  }
+}
