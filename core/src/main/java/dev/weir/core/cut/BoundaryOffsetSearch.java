@@ -41,7 +41,7 @@ public final class BoundaryOffsetSearch {
    * @param hint what the broker's search found, or null if no record is stamped so late
    */
   public Stamp find(long from, long boundaryMs, Stamp hint) {
-    Stamp none = new Stamp(Math.max(from, end), Long.MAX_VALUE);
+    Stamp none = none(from);
     if (hint == null || hint.offset() >= end || from >= end) {
       return none;
     }
@@ -62,6 +62,17 @@ public final class BoundaryOffsetSearch {
       }
     }
     return found;
+  }
+
+  /** The same for when the records cannot be read. */
+  public Stamp byHintAlone(long from, Stamp hint) {
+    return hint == null || hint.offset() >= end
+        ? none(from)
+        : new Stamp(Math.max(from, hint.offset()), hint.timestampMs());
+  }
+
+  private Stamp none(long from) {
+    return new Stamp(Math.max(from, end), Long.MAX_VALUE);
   }
 
   /** The first record that is stamped so late, and that the one after it does not contradict. */

@@ -84,6 +84,11 @@ public final class CutInputLog implements InputLog {
   }
 
   @Override
+  public boolean isRecordedAsLost(int partition, long fromMs, long toMs) {
+    return log.cuts().of(partition).hasLossIn(fromMs, toMs);
+  }
+
+  @Override
   public void fetch(
       Connection connection,
       List<Want> wants,

@@ -116,7 +116,8 @@ public final class PartitionCuts {
     return get(0);
   }
 
-  int lastLeaderEpoch() {
+  /** No record before the last cut is of a later epoch. */
+  public int lastLeaderEpoch() {
     return isEmpty() ? EventBatch.UNKNOWN_EPOCH : last.leaderEpoch();
   }
 
@@ -159,6 +160,16 @@ public final class PartitionCuts {
   /** Whether the last cut found that records, or cuts before it, had been lost. */
   boolean endsInLoss() {
     return !isEmpty() && last.followsLoss();
+  }
+
+  /** Whether a loss was found at the end of any window that lies between two boundaries. */
+  boolean hasLossIn(long fromMs, long toMs) {
+    for (int i = firstWhere(entry -> entry.untilMs() > fromMs); i < size(); i++) {
+      if (get(i).followsLoss() || get(i).untilMs() >= toMs) {
+        return get(i).followsLoss();
+      }
+    }
+    return false;
   }
 
   private int size() {

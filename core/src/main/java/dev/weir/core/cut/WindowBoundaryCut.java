@@ -28,7 +28,7 @@ public record WindowBoundaryCut(
    *
    * @param offset its last stable offset, so an open transaction belongs to a later window
    * @param leaderEpoch no record before the offset is of a later epoch; negative if it is unknown
-   * @param truncated whether the log ended before its last cut, and so has lost records
+   * @param truncated whether the log has lost records that lay before its last cut
    */
   public record End(int partition, long offset, int leaderEpoch, boolean truncated) {}
 }

@@ -147,6 +147,14 @@ public interface InputLog {
     return OptionalLong.empty();
   }
 
+  /**
+   * Whether the cuts say that a partition lost records in some of these windows. A window may then
+   * have no offsets and still have had events.
+   */
+  default boolean isRecordedAsLost(int partition, long fromMs, long toMs) {
+    return false;
+  }
+
   /** Fetches committed batches without waiting for any, and fills the response in order. */
   void fetch(
       Connection connection,

@@ -37,6 +37,7 @@ public final class PartitionCursor {
 
   private long windowMs;
   private long untilMs = Long.MAX_VALUE;
+  private long heldAtMs = Long.MAX_VALUE;
   private long position;
   private CircularSample circularSample;
   private Checkpoint reported;
@@ -262,7 +263,9 @@ public final class PartitionCursor {
       lossyUntilMs = Math.min(lossyUntilMs, batch.timestampMs());
     }
     while (batch.timestampMs() >= windowEndMs() && !isDone()) {
-      if (windowMs > nowMs + MOST_AHEAD_MS) {
+      if (isHeld()) {
+        return false;
+      } else if (windowMs > nowMs + MOST_AHEAD_MS) {
         parkedUntilMs = nowMs + windowLengthMs;
         return false;
       }
@@ -415,7 +418,8 @@ public final class PartitionCursor {
    * throughout.
    */
   public void provenEnd(long offset, long clockMs) {
-    while (position == offset && circularSample == null && windowEndMs() <= clockMs && !isDone()) {
+    boolean isProven = position == offset && circularSample == null;
+    while (isProven && windowEndMs() <= clockMs && !isDone() && !isHeld()) {
       close();
     }
   }
@@ -520,6 +524,15 @@ public final class PartitionCursor {
     untilMs = windowStartMs;
   }
 
+  /** Makes it wait at the start of a window, until it is told of a later one. */
+  void holdAt(long windowStartMs) {
+    heldAtMs = windowStartMs;
+  }
+
+  private boolean isHeld() {
+    return windowMs >= heldAtMs;
+  }
+
   long stopsAtMs() {
     return untilMs;
   }
@@ -536,6 +549,6 @@ public final class PartitionCursor {
   }
 
   boolean isParked(long nowMs) {
-    return nowMs < parkedUntilMs;
+    return nowMs < parkedUntilMs || isHeld();
   }
 }

@@ -82,7 +82,10 @@ public final class Reader {
   /** Late windows get a short round this often, even when no time is spare. */
   private static final long LATE_TRICKLE_MS = 400;
 
-  /** Late cursors stay this close to the oldest unpublished window, to spare mergers' memory. */
+  /**
+   * Cursors that work off a backlog stay this close to the oldest unpublished window, to spare
+   * their own memory and the mergers'.
+   */
   private static final int LATE_WINDOWS_AHEAD = 30;
 
   /**
@@ -111,6 +114,10 @@ public final class Reader {
   private final CursorGroup rescue;
 
   private long settledBeforeMs;
+
+  /** The oldest window that it was given, which stands for the mergers' progress until they tell. */
+  private long firstOwedMs = Long.MAX_VALUE;
+
   private boolean sharesCoreWithPublisher;
   private long tickedMs;
   private long beginMs;
@@ -163,6 +170,7 @@ public final class Reader {
     live.runAwaitingDrain();
     release(List.of(partition));
     rereadAtMs = 0;
+    firstOwedMs = Math.min(firstOwedMs, checkpoint.owedFromMs());
     live.add(liveCursor(partition, checkpoint));
     if (checkpoint.owedFromMs() < checkpoint.windowMs()) {
       PartitionCursor behind = cursor(partition, checkpoint.owed());
@@ -276,6 +284,7 @@ public final class Reader {
    * own part of a window before it rescues another's, and that before it begins the next window.
    */
   public void schedule(long nowMs) {
+    holdBacklog();
     double roundMs = (double) schedule.roundMs();
     long rescuedMs =
         rescue.cursors().stream()
@@ -299,12 +308,16 @@ public final class Reader {
     boolean isSpare = live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
     boolean isLatesTurn =
         rescuedMs == Long.MAX_VALUE && (isSpare || nowMs - late.deliveredMs() > LATE_TRICKLE_MS);
-    long limitMs =
-        settledBeforeMs == 0
-            ? Long.MAX_VALUE
-            : settledBeforeMs + LATE_WINDOWS_AHEAD * schedule.windowLengthMs();
-    late.choose(c -> isLatesTurn && c.windowMs() < limitMs, roundMs / (isSpare ? 2 : 4), nowMs);
+    late.choose(c -> isLatesTurn, roundMs / (isSpare ? 2 : 4), nowMs);
     allowForLateWindow(nowMs);
+  }
+
+  /** One batch or one proof can close any number of empty windows, so each cursor has the limit. */
+  private void holdBacklog() {
+    long oldestMs = settledBeforeMs == 0 ? firstOwedMs : settledBeforeMs;
+    for (PartitionCursor cursor : (setup.keepsOrder() ? live : late).cursors()) {
+      cursor.holdAt(oldestMs + LATE_WINDOWS_AHEAD * schedule.windowLengthMs());
+    }
   }
 
   /**

@@ -76,6 +76,18 @@ class AcceptedCutsTest {
   }
 
   @Test
+  void aLossIsRememberedEvenIfTheLogGrewBackToTheSameOffset() {
+    WindowBoundaryCut regrown =
+        Cuts.of(2, false, "topic", 1, List.of(new WindowBoundaryCut.End(0, 10, 1, true)));
+    PartitionCuts cuts = table(read(0, 0), read(1, 10), regrown, read(3, 10), read(4, 12)).of(0);
+
+    assertThat(cuts.hasLossIn(window(0), window(1))).isFalse();
+    assertThat(cuts.hasLossIn(window(1), window(2))).isTrue();
+    assertThat(cuts.hasLossIn(window(0), window(4))).isTrue();
+    assertThat(cuts.hasLossIn(window(2), window(4))).isFalse();
+  }
+
+  @Test
   void aCutThatIsMissingFromTheTopicIsALoss() {
     assertThat(table(read(0, 0), read(2, 20)).lossMs()).isEqualTo(window(2));
   }

@@ -73,6 +73,16 @@ class BoundaryOffsetSearchTest {
     assertThat(find(3000, 20_000)).isEqualTo(new Stamp(10_000, Long.MAX_VALUE));
   }
 
+  @Test
+  void withoutTheRecordsTheBrokersAnswerIsKeptBetweenTheLastCutAndTheEnd() {
+    BoundaryOffsetSearch search = new BoundaryOffsetSearch(this::read, 100);
+
+    assertThat(search.byHintAlone(10, new Stamp(50, 7))).isEqualTo(new Stamp(50, 7));
+    assertThat(search.byHintAlone(60, new Stamp(50, 7)).offset()).isEqualTo(60);
+    assertThat(search.byHintAlone(10, new Stamp(900, 7)).offset()).isEqualTo(100);
+    assertThat(search.byHintAlone(10, null).offset()).isEqualTo(100);
+  }
+
   private Stamp find(long from, long boundaryMs) {
     Stamp hint =
         stamps(0, stampsMs.length).stream()

@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReaderTest {
 
@@ -36,6 +38,7 @@ class ReaderTest {
   private final List<Checkpoint> checkpoints = new ArrayList<>();
   private final List<Integer> partialsAtCheckpoint = new ArrayList<>();
   private long spanIds;
+  private boolean keepsOrder;
   private long nowMs = window(0);
   private Reader reader = reader(Toy.COMPILED, Checkpoint.startOf(window(0)));
 
@@ -98,6 +101,31 @@ class ReaderTest {
     assertExact(1, 5, 5);
     assertExact(2, 5, 5);
     assertThat(cover(3).isFinished(1)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false,false", "false,true", "true,false", "true,true"})
+  void aLongRunOfEmptyWindowsIsClosedOnlyAsFastAsMergersPublish(boolean exact, boolean byProof) {
+    keepsOrder = exact;
+    reader = reader(Toy.COMPILED, Checkpoint.startOf(window(0)));
+    nowMs = window(5000);
+    reader.tick(nowMs, 0);
+    PartitionCursor cursor = ready(exact ? LIVE : LATE, nowMs).get(0);
+    cursor.located(0, 0, nowMs);
+
+    for (int published : new int[] {0, 20}) {
+      long settledMs = published == 0 ? 0 : window(published);
+      reader.follow(new LatestSamplePlans(Toy.COMPILED, 1), settledMs);
+      reader.schedule(nowMs);
+      if (byProof) {
+        cursor.provenEnd(0, nowMs);
+      } else {
+        read(cursor, block(0, 5, nowMs));
+      }
+
+      assertThat(cursor.windowMs()).isEqualTo(window(published + 30));
+      assertThat(ready(exact ? LIVE : LATE, nowMs)).isEmpty();
+    }
   }
 
   @Test
@@ -515,7 +543,7 @@ class ReaderTest {
           }
         };
     Reader made =
-        new Reader(new Reader.Setup(Toy.scanning(compiled), false, outbox, () -> ++spanIds));
+        new Reader(new Reader.Setup(Toy.scanning(compiled), keepsOrder, outbox, () -> ++spanIds));
     made.assign(0, from);
     return made;
   }

@@ -2,14 +2,13 @@ package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.CutSchedule;
-import dev.weir.core.cut.PartitionCuts;
 import dev.weir.core.cut.WindowBoundaryCut;
-import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.InputOffsetLookups.Description;
 import dev.weir.kafka.log.CurrentLeaderEpochPoller;
+import dev.weir.kafka.log.EpochEndLookups;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +39,8 @@ final class BoundaryCutter implements WorkerThread.Task {
   private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
   private final CurrentLeaderEpochPoller leaders;
+  private final EpochEndLookups epochEnds;
+  private final TruncationCheck truncation;
 
   private long boundaryMs;
 
@@ -49,6 +50,8 @@ final class BoundaryCutter implements WorkerThread.Task {
     this.offsets = offsets;
     this.cuts = cuts;
     leaders = new CurrentLeaderEpochPoller(setup.kafka(), offsets.topic(), offsets::heardOfLeader);
+    epochEnds = new EpochEndLookups(leaders.brokers());
+    truncation = new TruncationCheck(epochEnds::endOf);
     schedule = cuts.schedule();
     boundaryMs = schedule.boundaryBy(clock.nowMs());
   }
@@ -93,6 +96,7 @@ final class BoundaryCutter implements WorkerThread.Task {
             .toList();
     Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked =
         offsets.ask(uncut, OffsetSpec.latest());
+    epochEnds.clear();
     while (!asked.isEmpty()) {
       long gatheredMs = clock.nowMs() + GATHER_MS;
       while (clock.nowMs() < gatheredMs && !asked.values().stream().allMatch(f -> f.isDone())) {
@@ -110,32 +114,23 @@ final class BoundaryCutter implements WorkerThread.Task {
                 new WindowBoundaryCut(
                     afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends));
       }
+      leaders.brokers().poll(1);
     }
   }
 
-  private static List<WindowBoundaryCut.End> takeAnswers(
+  /** A partition stays among those asked until its end has come and has been checked. */
+  private List<WindowBoundaryCut.End> takeAnswers(
       Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked, AcceptedCuts accepted) {
     List<WindowBoundaryCut.End> ends = new ArrayList<>();
-    for (int partition : List.copyOf(asked.keySet())) {
-      if (asked.get(partition).isDone()) {
-        var answer = asked.remove(partition);
-        if (!answer.isCompletedExceptionally()) {
-          ends.add(endOf(partition, answer.join(), accepted.of(partition)));
-        }
-      }
-    }
+    asked.forEach(
+        (partition, answer) -> {
+          if (answer.isDone() && !answer.isCompletedExceptionally()) {
+            truncation.endOf(partition, answer.join(), accepted.of(partition)).ifPresent(ends::add);
+          }
+        });
+    ends.forEach(end -> asked.remove(end.partition()));
+    asked.values().removeIf(CompletableFuture::isCompletedExceptionally);
     return ends;
-  }
-
-  /**
-   * A partition's entry in a cut, from an end offset that was asked for after the cuts {@code
-   * before} were known.
-   */
-  static WindowBoundaryCut.End endOf(
-      int partition, ListOffsetsResultInfo latest, PartitionCuts before) {
-    int epoch = latest.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH);
-    return new WindowBoundaryCut.End(
-        partition, latest.offset(), epoch, latest.offset() < before.lastOffset());
   }
 
   @Override

@@ -12,8 +12,12 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.InputOffsetLookups.Description;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.BrokerClient;
+import dev.weir.kafka.log.EpochEndLookups;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -24,6 +28,8 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +43,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private static final long LOOK_MS = 100;
   private static final int CUTS_AT_A_TIME = 500;
   private static final long PROPAGATION_MS = 1000;
+  private static final Duration CHECK_PATIENCE = Duration.ofSeconds(5);
+  private static final long CHECK_POLL_MS = 10;
 
   /** A partition that is being cut: its extent now, and how far its cuts have got. */
   private final class Behind {
@@ -57,12 +65,35 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
           new Stamp(end.truncated() ? end.offset() : accepted.of(end.partition()).lastOffset(), -1);
     }
 
-    void search(ListOffsetsResultInfo found) {
-      Stamp hint = found.offset() < 0 ? null : new Stamp(found.offset(), found.timestamp());
-      at =
-          new BoundaryOffsetSearch(
-                  o -> probe().read(end.partition(), o, end.offset()), end.offset())
-              .find(Math.max(start, at.offset()), nextMs, hint);
+    /**
+     * Moves to its next boundary. A record that cannot be read must not stop the cuts for good, so
+     * the broker's search and the records' own timestamps each stand in for the other.
+     *
+     * @param found what the broker's search gave, or null if that failed
+     * @return false if the leader is away
+     */
+    boolean search(ListOffsetsResultInfo found) {
+      int partition = end.partition();
+      if (found == null && !answers(partition)) {
+        return false;
+      }
+      long from = Math.max(start, at.offset());
+      Stamp hint =
+          found == null
+              ? new Stamp(from, Long.MAX_VALUE)
+              : found.offset() < 0 ? null : new Stamp(found.offset(), found.timestamp());
+      var search =
+          new BoundaryOffsetSearch(o -> probe().read(partition, o, end.offset()), end.offset());
+      try {
+        at = search.find(from, nextMs, hint);
+      } catch (TimeoutException | OffsetOutOfRangeException e) {
+        if (!answers(partition)) {
+          return false;
+        }
+        LOG.warn("A boundary is cut without a look at the records: {}", e.getMessage());
+        at = search.byHintAlone(from, found == null ? null : hint);
+      }
+      return true;
     }
 
     /**
@@ -173,21 +204,32 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     if (!partitions.isEmpty()) {
       history.refresh(); // The panes may have changed their length while this node was away.
       var ends = list(partitions, OffsetSpec.latest());
-      list(List.copyOf(ends.keySet()), OffsetSpec.earliest())
-          .forEach(
-              (p, start) ->
-                  behind.add(
-                      new Behind(
-                          BoundaryCutter.endOf(p, ends.get(p), accepted.of(p)),
-                          start.offset(),
-                          accepted)));
+      var checked = checked(ends, accepted);
+      list(List.copyOf(checked.keySet()), OffsetSpec.earliest())
+          .forEach((p, start) -> behind.add(new Behind(checked.get(p), start.offset(), accepted)));
     }
     return behind;
   }
 
+  /** The entries of those partitions whose leaders could be asked about truncation in time. */
+  private Map<Integer, WindowBoundaryCut.End> checked(
+      Map<Integer, ListOffsetsResultInfo> ends, AcceptedCuts accepted) {
+    Map<Integer, WindowBoundaryCut.End> checked = new HashMap<>();
+    long giveUpNs = System.nanoTime() + CHECK_PATIENCE.toNanos();
+    try (BrokerClient brokers = new BrokerClient(kafka, offsets.topic())) {
+      TruncationCheck truncation = new TruncationCheck(new EpochEndLookups(brokers)::endOf);
+      while (checked.size() < ends.size() && System.nanoTime() < giveUpNs) {
+        ends.forEach(
+            (p, end) -> truncation.endOf(p, end, accepted.of(p)).ifPresent(e -> checked.put(p, e)));
+        brokers.poll(checked.size() < ends.size() ? CHECK_POLL_MS : 0);
+      }
+    }
+    return checked;
+  }
+
   /**
    * The cut for the oldest missed boundary and for any later ones with the same offsets. Null if
-   * none is left, or if a leader did not answer.
+   * none is left. A partition whose leader is away is dropped, and holds up no other.
    */
   private WindowBoundaryCut nextCut(Description topic, List<Behind> behind, long lastMs) {
     long nextMs = behind.stream().mapToLong(each -> each.nextMs).min().orElse(Long.MAX_VALUE);
@@ -200,10 +242,10 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         list(
             moving.stream().map(each -> each.end.partition()).toList(),
             OffsetSpec.forTimestamp(nextMs));
-    if (found.size() < moving.size()) {
-      return null;
+    if (behind.removeIf(
+        each -> moving.contains(each) && !each.search(found.get(each.end.partition())))) {
+      return nextCut(topic, behind, lastMs);
     }
-    moving.forEach(each -> each.search(found.get(each.end.partition())));
     long untilMs = lastMs;
     for (Behind each : due) {
       untilMs = Math.min(untilMs, each.isFirstCut ? nextMs : each.at.timestampMs());
@@ -218,6 +260,10 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         topic.topicId(),
         topic.partitions(),
         due.stream().map(each -> each.cut(boundaryMs)).toList());
+  }
+
+  private boolean answers(int partition) {
+    return !list(List.of(partition), OffsetSpec.latest()).isEmpty();
   }
 
   private Map<Integer, ListOffsetsResultInfo> list(List<Integer> partitions, OffsetSpec spec) {

@@ -111,7 +111,10 @@ final class RecountInputReader implements AutoCloseable {
   }
 
   private void beginAt(Place place) {
-    if (place.isRecorded()) {
+    CompletenessCheckedRead.Range range = read.range();
+    if (log.isRecordedAsLost(range.partition(), range.fromMs(), range.toMs())) {
+      read.fail(UnrecountableReason.INPUT_LOST);
+    } else if (place.isRecorded()) {
       read.locatedExactly(place.offset());
     } else {
       read.located(place.offset(), place.logStart(), log.isOriginal(topicId));

@@ -48,7 +48,13 @@ public final class BrokerClient implements AutoCloseable {
   /** About what a socket will buffer, so that the next response can arrive during a scan. */
   static final int FETCH_BYTES = 4 << 20;
 
-  private static final int REQUEST_TIMEOUT_MS = 5000;
+  /**
+   * A connection is closed if it owes an answer and brings no byte for this long. To limit the
+   * whole answer so would have a large one asked for again and again over a slow link.
+   */
+  private static final int SILENCE_TIMEOUT_MS = 5000;
+
+  private static final int REQUEST_TIMEOUT_MS = 300_000;
   private static final long DOUBT_BACKOFF_MS = 150;
   private static final int MOST_IN_FLIGHT = 10;
   private static final int SYSTEM_DEFAULT = -1;
@@ -63,6 +69,9 @@ public final class BrokerClient implements AutoCloseable {
   private record Call(
       AbstractRequest.Builder<?> request, Consumer<Optional<AbstractResponse>> handler) {}
 
+  /** How much of its next answer a connection had brought, and since when. */
+  private record Heard(int bytes, long sinceMs) {}
+
   private final String topic;
   private final Time time = Time.SYSTEM;
   private final Metrics metrics = new Metrics();
@@ -72,6 +81,7 @@ public final class BrokerClient implements AutoCloseable {
   private final NetworkClient client;
   private final Map<Node, ArrayDeque<Call>> waiting = new HashMap<>();
   private final Map<Integer, Call> inFlight = new HashMap<>();
+  private final Map<String, Heard> owing = new HashMap<>();
   private final Set<String> topics = new LinkedHashSet<>();
   private final Map<TopicPartition, Optional<Leader>> leaders = new HashMap<>();
   private final List<ByteBuffer> received = new ArrayList<>();
@@ -311,6 +321,7 @@ public final class BrokerClient implements AutoCloseable {
     for (ClientResponse response :
         client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds())) {
       Call call = inFlight.remove(response.requestHeader().correlationId());
+      owing.replace(response.destination(), new Heard(0, time.hiResClockMs()));
       if (!response.hasResponse()) {
         refresh();
       }
@@ -320,6 +331,21 @@ public final class BrokerClient implements AutoCloseable {
     }
     selector.completedReceives().forEach(receive -> received.add(receive.payload()));
     selector.clearCompletedReceives();
+    closeSilentConnections();
+  }
+
+  /** The next poll fails their requests. */
+  private void closeSilentConnections() {
+    owing.keySet().removeIf(id -> !client.hasInFlightRequests(id));
+    long nowMs = time.hiResClockMs();
+    for (Map.Entry<String, Heard> connection : owing.entrySet()) {
+      int bytes = selector.unfinishedBytes(connection.getKey());
+      if (bytes != connection.getValue().bytes()) {
+        connection.setValue(new Heard(bytes, nowMs));
+      } else if (nowMs - connection.getValue().sinceMs() > SILENCE_TIMEOUT_MS) {
+        client.disconnect(connection.getKey());
+      }
+    }
   }
 
   /** Says whether responses may take a little longer, if that saves CPU. */
@@ -346,6 +372,7 @@ public final class BrokerClient implements AutoCloseable {
             client.newClientRequest(
                 broker.idString(), call.request(), nowMs, true, REQUEST_TIMEOUT_MS, null);
         inFlight.put(request.correlationId(), call);
+        owing.putIfAbsent(broker.idString(), new Heard(0, time.hiResClockMs()));
         client.send(request, nowMs);
         if (calls.isEmpty()) {
           waiting.remove(broker);

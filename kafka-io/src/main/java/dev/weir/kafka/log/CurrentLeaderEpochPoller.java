@@ -34,6 +34,11 @@ public final class CurrentLeaderEpochPoller implements AutoCloseable {
     this.listener = listener;
   }
 
+  /** Its connections to the replicas, which are kept open. They are served during a watch. */
+  public BrokerClient brokers() {
+    return brokers;
+  }
+
   /** Asks once, and returns after the given time. A later call hears the slower answers. */
   public void watch(long forMs) {
     long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(forMs);

@@ -38,6 +38,7 @@ public final class Fetcher {
   private final String topicName;
   private final IsolationLevel isolation;
   private final RecordIterator iterator = new RecordIterator();
+  private final Map<Node, FetchSizeLimit> limits = new HashMap<>();
 
   public Fetcher(BrokerClient brokers) {
     this(brokers, IsolationLevel.READ_COMMITTED);
@@ -69,7 +70,24 @@ public final class Fetcher {
       List<Want> wants,
       int waitMs,
       Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
-    fetch(broker, wants, waitMs, BrokerClient.FETCH_BYTES, handler);
+    FetchSizeLimit limit = limits.computeIfAbsent(broker, b -> new FetchSizeLimit());
+    long askedNs = System.nanoTime();
+    fetch(
+        broker,
+        wants,
+        waitMs,
+        limit.bytes(),
+        answers -> {
+          limit.took((System.nanoTime() - askedNs) / 1_000_000 - waitMs, bytesOf(answers));
+          handler.accept(answers);
+        });
+  }
+
+  private static long bytesOf(Map<Integer, Fetched<FetchedBatch>> answers) {
+    return answers.values().stream()
+        .flatMap(fetched -> fetched.batches().stream())
+        .mapToLong(FetchedBatch::bytes)
+        .sum();
   }
 
   /**

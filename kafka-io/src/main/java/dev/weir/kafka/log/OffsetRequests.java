@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.DescribeProducersRequestData;
@@ -191,6 +192,7 @@ public final class OffsetRequests {
     epochEnds(
         broker,
         questions,
+        Question::leaderEpoch,
         ends -> {
           ends.entrySet()
               .removeIf(
@@ -199,15 +201,22 @@ public final class OffsetRequests {
         });
   }
 
-  private void epochEnds(
-      Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+  /**
+   * Asks a leader for the offset after its last record of an epoch, or of any before that. Another
+   * replica gives {@link InputLog#FOLLOWER}.
+   */
+  public void epochEnds(
+      Node broker,
+      List<Question> questions,
+      ToIntFunction<Question> epochOf,
+      Consumer<Map<Integer, Long>> handler) {
     List<OffsetForLeaderPartition> partitions = new ArrayList<>();
     for (Question question : questions) {
       partitions.add(
           new OffsetForLeaderPartition()
               .setPartition(question.partition())
               .setCurrentLeaderEpoch(question.leaderEpoch())
-              .setLeaderEpoch(question.leaderEpoch()));
+              .setLeaderEpoch(epochOf.applyAsInt(question)));
     }
     OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
     topics.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(partitions));

@@ -76,10 +76,19 @@ final class WholeResponseSelector extends Selector {
   private long unfinishedBytes() {
     long bytes = 0;
     for (KafkaChannel channel : channels()) {
-      NetworkReceive receive = channel.currentReceive();
-      bytes += receive == null ? 0 : receive.bytesRead();
+      bytes += unfinishedBytes(channel);
     }
     return bytes;
+  }
+
+  /** How much a connection has brought of a response that is not yet whole. */
+  int unfinishedBytes(String id) {
+    return unfinishedBytes(channel(id));
+  }
+
+  private static int unfinishedBytes(KafkaChannel channel) {
+    NetworkReceive receive = channel == null ? null : channel.currentReceive();
+    return receive == null ? 0 : receive.bytesRead();
   }
 
   /** Whether the last poll produced anything for the client, which another poll would discard. */

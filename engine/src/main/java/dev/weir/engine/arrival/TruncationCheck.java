@@ -1,0 +1,40 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.PartitionCuts;
+import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.core.sample.EventBatch;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+
+/**
+ * Judges whether a log still leads up to its last cut. Its end alone cannot show that, since a log
+ * that has lost its tail soon grows again. The new records then lie before the cut, in windows that
+ * have been read already.
+ */
+record TruncationCheck(EpochEnds epochEnds) {
+
+  /** See {@link dev.weir.kafka.log.EpochEndLookups#endOf}. */
+  interface EpochEnds {
+    OptionalLong endOf(int partition, int earlierEpoch, int leaderEpoch);
+  }
+
+  /**
+   * A partition's entry in a cut, from an end offset that was asked for after the cuts {@code
+   * before} were known. It is empty until a new leader has answered.
+   */
+  Optional<WindowBoundaryCut.End> endOf(
+      int partition, ListOffsetsResultInfo latest, PartitionCuts before) {
+    int epoch = latest.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH);
+    int cutEpoch = before.lastLeaderEpoch();
+    boolean truncated = latest.offset() < before.lastOffset();
+    if (!truncated && before.lastOffset() > 0 && cutEpoch >= 0 && epoch > cutEpoch) {
+      OptionalLong keptTo = epochEnds.endOf(partition, cutEpoch, epoch);
+      if (keptTo.isEmpty()) {
+        return Optional.empty();
+      }
+      truncated = keptTo.getAsLong() < before.lastOffset();
+    }
+    return Optional.of(new WindowBoundaryCut.End(partition, latest.offset(), epoch, truncated));
+  }
+}
