@@ -34,9 +34,6 @@ public final class CutInputLog implements InputLog {
 
   private final Map<Integer, Sighting> sightings = new HashMap<>();
 
-  /** By partition, the epoch of the leader that last gave its end. */
-  private final Map<Integer, Integer> answeringEpochs = new HashMap<>();
-
   public CutInputLog(UntimedInputLog log, CutSchedule schedule) {
     this.log = log;
     this.schedule = schedule;
@@ -47,25 +44,30 @@ public final class CutInputLog implements InputLog {
     return log.nowMs();
   }
 
-  /**
-   * The leader's epoch is the latest that has been heard of. A reader assumes that no offset which
-   * it skips has a later epoch, and its next fetch has the broker check that. The last cut's epoch
-   * would not do, since a newer leader may have written those offsets.
-   */
+  /** A topic that has been created again is not read until the cuts are of it too. */
   @Override
   public Optional<Leader> leaderOf(int partition) {
     AcceptedCuts accepted = log.cuts();
-    PartitionCuts cuts = accepted.of(partition);
-    if (cuts.isEmpty()) {
+    Optional<Leader> leader = log.leaderOf(partition);
+    if (accepted.of(partition).isEmpty()) {
+      return Optional.empty();
+    } else if (leader.isPresent() && !leader.get().topicId().equals(accepted.topicId())) {
+      log.refresh();
       return Optional.empty();
     }
-    int epoch =
-        Math.max(
-            cuts.lastLeaderEpoch(),
-            answeringEpochs.getOrDefault(partition, EventBatch.UNKNOWN_EPOCH));
-    return log.leaderOf(partition).stream()
-        .mapToObj(id -> new Leader(id, epoch, List.of(id), accepted.topicId()))
-        .findAny();
+    return leader;
+  }
+
+  /**
+   * Whether a question was asked in an epoch that is known to be over. It then gets no answer, as
+   * from a broker, since a reader takes all that it hears to be of the epoch that it named.
+   */
+  private boolean isOutdated(int broker, int askedEpoch, int knownEpoch) {
+    if (askedEpoch < knownEpoch) {
+      log.refresh();
+      log.doubt(broker);
+    }
+    return askedEpoch < knownEpoch;
   }
 
   @Override
@@ -104,7 +106,10 @@ public final class CutInputLog implements InputLog {
             if (fetched == null && !placeable.contains(want)) {
               fetched = new Fetched<>(Outcome.READ, List.of(), want.offset(), -1);
             }
-            if (fetched != null && !log.cuts().of(want.partition()).isEmpty()) {
+            PartitionCuts cuts = log.cuts().of(want.partition());
+            if (fetched != null
+                && !cuts.isEmpty()
+                && !isOutdated(connection.broker(), want.leaderEpoch(), cuts.lastLeaderEpoch())) {
               placed.put(
                   want.partition(),
                   fetched.outcome() == Outcome.READ ? place(want, fetched) : fetched);
@@ -207,10 +212,10 @@ public final class CutInputLog implements InputLog {
     log.extents(
         questions.stream().map(Question::partition).toList(),
         extents -> {
-          extents.forEach((partition, told) -> answeringEpochs.put(partition, told.leaderEpoch()));
           Map<Integer, Place> places = new HashMap<>();
           for (Question question : questions) {
             Optional.ofNullable(extents.get(question.partition()))
+                .filter(extent -> !isOutdated(broker, question.leaderEpoch(), extent.leaderEpoch()))
                 .flatMap(extent -> place(question, accepted.of(question.partition()), extent))
                 .ifPresent(place -> places.put(question.partition(), place));
           }
@@ -270,9 +275,10 @@ public final class CutInputLog implements InputLog {
     log.fetch(new Connection(broker, 0), List.of(), none -> handler.accept(List.of()));
   }
 
-  /** Only proofs by a clock ask for this. A fetch that fails starts its own refresh. */
   @Override
-  public void refresh() {}
+  public void refresh() {
+    log.refresh();
+  }
 
   @Override
   public void doubt(int broker) {

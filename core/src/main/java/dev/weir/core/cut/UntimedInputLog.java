@@ -3,10 +3,11 @@ package dev.weir.core.cut;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Connection;
 import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Leader;
 import dev.weir.core.fetch.InputLog.Want;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -27,8 +28,11 @@ public interface UntimedInputLog {
   /** The cuts that have been recorded so far. */
   AcceptedCuts cuts();
 
-  /** The broker that leads a partition, if any does. */
-  OptionalInt leaderOf(int partition);
+  /** See {@link InputLog#leaderOf}. */
+  Optional<Leader> leaderOf(int partition);
+
+  /** See {@link InputLog#refresh}. */
+  default void refresh() {}
 
   /** See {@link InputLog#mayTrustUnseen}. */
   boolean mayTrustUnseen(long windowMs);

@@ -71,11 +71,6 @@ public interface InputLog {
       this(partition, leaderEpoch, offset, Optional.of(lastEpoch).filter(epoch -> epoch >= 0));
     }
 
-    /** The same, of the leader in another epoch. */
-    public Want in(int epoch) {
-      return new Want(partition, epoch, offset, lastEpoch, mostBytes);
-    }
-
     public Want upTo(int bytes) {
       return new Want(partition, leaderEpoch, offset, lastEpoch, bytes);
     }

@@ -9,6 +9,7 @@ import dev.weir.core.Toy;
 import dev.weir.core.fetch.InputFeed;
 import dev.weir.core.fetch.InputLog.Connection;
 import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Leader;
 import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.merge.MergeDecision;
@@ -25,7 +26,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -220,6 +220,7 @@ class CutInputLogTest {
 
     long fetchedOffsets;
     int epoch;
+    int heardEpoch;
     long firstEpochEnd = Long.MAX_VALUE;
 
     /** The second leader has the first one's offsets up to the given one. */
@@ -242,7 +243,10 @@ class CutInputLogTest {
 
     private Fetched<?> answer(Want want) {
       long from = want.offset();
-      if (from < start) {
+      if (want.leaderEpoch() != epoch) {
+        refresh();
+        return Fetched.failed(Outcome.RETRY);
+      } else if (from < start) {
         return Fetched.failed(Outcome.OUT_OF_RANGE);
       } else if (want.lastEpoch().orElse(epoch) == 0 && from > firstEpochEnd) {
         return new Fetched<>(Outcome.DIVERGED, List.of(), firstEpochEnd, -1);
@@ -275,8 +279,13 @@ class CutInputLogTest {
     }
 
     @Override
-    public OptionalInt leaderOf(int partition) {
-      return OptionalInt.of(0);
+    public Optional<Leader> leaderOf(int partition) {
+      return Optional.of(new Leader(0, heardEpoch, List.of(0), "topic"));
+    }
+
+    @Override
+    public void refresh() {
+      heardEpoch = epoch;
     }
 
     @Override

@@ -12,16 +12,12 @@ import dev.weir.engine.InputSourceContext;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.FetchedBatch;
 import dev.weir.kafka.log.Fetcher;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.InterruptException;
 
 /**
@@ -35,9 +31,6 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
   private final CutsTopic cuts;
   private final CutInputLog log;
   private final Fetcher fetcher;
-
-  /** Every broker that has been named as a leader. */
-  private final Map<Integer, Node> addresses = new HashMap<>();
 
   /** Answers that no fetch brings. There is at most one for each open request. */
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
@@ -78,28 +71,6 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
   }
 
   @Override
-  public OptionalInt leaderOf(int partition) {
-    Optional<Node> node = leaderInCutTopic(partition).map(BrokerClient.Leader::node);
-    node.ifPresent(leader -> addresses.put(leader.id(), leader));
-    return node.isPresent() ? OptionalInt.of(node.get().id()) : OptionalInt.empty();
-  }
-
-  /** A topic that has been created again is not read until the cuts are of it too. */
-  private Optional<BrokerClient.Leader> leaderInCutTopic(int partition) {
-    Optional<BrokerClient.Leader> leader =
-        brokers.leaderOf(partition).filter(found -> found.topicId().equals(cuts().topicId()));
-    if (leader.isEmpty()) {
-      brokers.refresh();
-    }
-    return leader;
-  }
-
-  @Override
-  public void doubt(int broker) {
-    brokers.doubt(addresses.get(broker));
-  }
-
-  @Override
   public boolean mayTrustUnseen(long windowMs) {
     return setup.settings().mayTrustUnseen(windowMs);
   }
@@ -112,18 +83,13 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
   @Override
   public void fetch(
       Connection connection, List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler) {
-    List<Want> current = new ArrayList<>();
-    for (Want want : wants) {
-      // The epoch that the cuts know may be an old one, which the leader would refuse.
-      leaderInCutTopic(want.partition()).ifPresent(leader -> current.add(want.in(leader.epoch())));
-    }
-    if (current.isEmpty()) {
+    if (wants.isEmpty()) {
       answers.add(() -> handler.accept(Map.of()));
       return;
     }
     fetcher.fetch(
-        BrokerClient.connection(addresses.get(connection.broker()), connection.number()),
-        current,
+        address(connection),
+        wants,
         found -> {
           Map<Integer, Fetched<?>> untimed = new HashMap<>();
           found.forEach((partition, fetched) -> untimed.put(partition, untimed(fetched)));

@@ -3,13 +3,14 @@ package dev.weir.engine.read;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.engine.NodeContext;
+import dev.weir.kafka.BestEffortSender;
 import dev.weir.kafka.JsonRecords;
 import io.micrometer.core.instrument.Counter;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * Sends the positions of one reader thread's invalid events to the dead-letter topic, up to a limit
- * each second. The events themselves stay in the input log.
+ * each second. The events themselves stay in the input log. A letter may be lost, since the result is flagged regardless.
  */
 final class DeadLetterSender implements BatchScanner.Rejects {
 
@@ -20,6 +21,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   private final NodeContext context;
   private final Decoder decoder;
   private final Counter invalid;
+  private final BestEffortSender sender;
   private long second;
   private int sent;
 
@@ -27,6 +29,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   DeadLetterSender(NodeContext context, Decoder decoder) {
     this.context = context;
     this.decoder = decoder;
+    sender = new BestEffortSender(context.bulkProducer(), "dead-letters");
     invalid =
         Counter.builder("weir.events.invalid")
             .description("Invalid events among those decoded")
@@ -34,7 +37,6 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored") // Best effort: the result is flagged regardless.
   public void invalid(int partition, long offset, String reason) {
     invalid.increment();
     long now = context.clock().nowMs() / 1000;
@@ -45,9 +47,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
       Letter letter =
           new Letter(
               context.compiled().job().topic(), partition, offset, reason, decoder.illegalValue());
-      context
-          .bulkProducer()
-          .send(
+      sender.offer(
               new ProducerRecord<>(
                   context.topics().deadLetters(), JsonRecords.writeVersioned(letter)));
     }

@@ -10,12 +10,9 @@ import dev.weir.kafka.log.FetchedBatch;
 import dev.weir.kafka.log.Fetcher;
 import dev.weir.kafka.log.OffsetRequests;
 import dev.weir.kafka.log.WindowStartLocator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
-import org.apache.kafka.common.Node;
 
 /** An input topic that brokers stamp, read as whole batches on Kafka's own network client. */
 final class KafkaInputLog extends BrokerInputConnection implements InputLog {
@@ -30,9 +27,6 @@ final class KafkaInputLog extends BrokerInputConnection implements InputLog {
   private final WindowStartLocator locator;
   private final Fetcher uncommittedFetcher;
   private final OffsetRequests uncommittedOffsets;
-
-  /** Every broker that has been named as a leader or as in sync. */
-  private final Map<Integer, Node> addresses = new HashMap<>();
 
   KafkaInputLog(BrokerClient brokers, LogClock clock, InputSettingsWatcher input) {
     super(brokers);
@@ -61,35 +55,6 @@ final class KafkaInputLog extends BrokerInputConnection implements InputLog {
   }
 
   @Override
-  public Optional<Leader> leaderOf(int partition) {
-    return brokers.leaderOf(partition).map(this::byIds);
-  }
-
-  private Leader byIds(BrokerClient.Leader leader) {
-    Integer[] inSync = new Integer[leader.inSync().size()];
-    for (int i = 0; i < inSync.length; i++) {
-      Node replica = leader.inSync().get(i);
-      inSync[i] = replica.id();
-      addresses.put(replica.id(), replica);
-    }
-    return new Leader(leader.node().id(), leader.epoch(), List.of(inSync), leader.topicId());
-  }
-
-  private Node address(Connection connection) {
-    return BrokerClient.connection(addresses.get(connection.broker()), connection.number());
-  }
-
-  @Override
-  public void refresh() {
-    brokers.refresh();
-  }
-
-  @Override
-  public void doubt(int broker) {
-    brokers.doubt(addresses.get(broker));
-  }
-
-  @Override
   public boolean mayTrustUnseen(long windowMs) {
     return input.mayTrustUnseen(windowMs);
   }
@@ -110,7 +75,7 @@ final class KafkaInputLog extends BrokerInputConnection implements InputLog {
   @Override
   public void probe(
       int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
-    fetcher.probe(addresses.get(broker), wants, handler::accept);
+    fetcher.probe(address(broker), wants, handler::accept);
   }
 
   @Override
@@ -126,25 +91,25 @@ final class KafkaInputLog extends BrokerInputConnection implements InputLog {
 
   @Override
   public void logEnds(int broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
-    offsets.logEnds(addresses.get(broker), questions, handler);
+    offsets.logEnds(address(broker), questions, handler);
   }
 
   @Override
   public void locateUncommitted(
       int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    uncommittedOffsets.locate(addresses.get(broker), questions, handler);
+    uncommittedOffsets.locate(address(broker), questions, handler);
   }
 
   @Override
   public void fetchUncommitted(
       int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
-    uncommittedFetcher.fetch(addresses.get(broker), wants, handler::accept);
+    uncommittedFetcher.fetch(address(broker), wants, handler::accept);
   }
 
   @Override
   public void fetchSettled(int broker, Want want, Consumer<List<? extends EventBatch>> handler) {
     uncommittedFetcher.fetch(
-        addresses.get(broker),
+        address(broker),
         List.of(want),
         answers -> {
           Fetched<FetchedBatch> fetched = answers.get(want.partition());

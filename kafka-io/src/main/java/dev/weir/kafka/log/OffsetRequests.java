@@ -33,6 +33,9 @@ import org.apache.kafka.common.requests.OffsetsForLeaderEpochResponse;
 /** Questions to a broker about where things are in the log. Unanswered partitions are left out. */
 public final class OffsetRequests {
 
+  /** A broker's search by time fails, every time, if it stops at a malformed batch. */
+  static final long SEARCH_FAILED = Long.MIN_VALUE;
+
   /** A {@link Place} without the log's start offset, which would take a third request. */
   private record Reach(long offset, long stampMs, long visibleEnd) {}
 
@@ -78,7 +81,8 @@ public final class OffsetRequests {
    * Asks for the visible end and then searches by time. In that order, an empty search proves that
    * no such record lies before that end.
    */
-  private void reach(Node broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
+  private void reach(
+      Node broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
     Map<Integer, Long> ends = new HashMap<>();
     ends(broker, questions, ends::putAll);
     list(
@@ -92,6 +96,8 @@ public final class OffsetRequests {
                 if (first != null) {
                   long offset = first.offset() < 0 ? end : first.offset();
                   reaches.put(partition, new Reach(offset, first.timestamp(), end));
+                } else {
+                  reaches.put(partition, new Reach(SEARCH_FAILED, -1, end));
                 }
               });
           handler.accept(reaches);
@@ -102,6 +108,17 @@ public final class OffsetRequests {
    * The same, and then asks for the log's start, so that a deletion during the search is noticed.
    */
   public void locate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    tryToLocate(
+        broker,
+        questions,
+        places -> {
+          places.values().removeIf(place -> place.offset() == SEARCH_FAILED);
+          handler.accept(places);
+        });
+  }
+
+  /** The same, but a place's offset is {@link #SEARCH_FAILED} if only the search failed. */
+  void tryToLocate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
     Map<Integer, Reach> reaches = new HashMap<>();
     reach(broker, questions, reaches::putAll);
     list(

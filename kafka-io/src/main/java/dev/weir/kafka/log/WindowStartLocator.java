@@ -14,7 +14,8 @@ import org.apache.kafka.common.Node;
 /**
  * Finds where to start reading a window, even in a log that holds a record which its producer
  * stamped in the future. Every search by time stops at that record, and to read on from there could
- * take hours. So this steps back from the log's end instead, twice as far each time.
+ * take hours. So this steps back from the log's end instead, twice as far each time. If the broker's
+ * search fails, this bisects the log by its batches' headers.
  */
 public final class WindowStartLocator {
 
@@ -34,7 +35,7 @@ public final class WindowStartLocator {
   /** As {@link OffsetRequests#locate}, but a place may be some way before the window. */
   public void locate(
       Node broker, List<Question> questions, long nowMs, Consumer<Map<Integer, Place>> handler) {
-    offsets.locate(
+    offsets.tryToLocate(
         broker,
         questions,
         found -> {
@@ -42,7 +43,7 @@ public final class WindowStartLocator {
           Map<Integer, Question> misled = new HashMap<>();
           for (Question question : questions) {
             Place place = found.get(question.partition());
-            if (place != null && place.stampMs() > nowMs + SKEW_MS) {
+            if (place != null && (hasFailed(place) || place.stampMs() > nowMs + SKEW_MS)) {
               misled.put(question.partition(), question);
             }
           }
@@ -50,18 +51,46 @@ public final class WindowStartLocator {
             handler.accept(places);
           }
           for (Question question : List.copyOf(misled.values())) {
-            stepBack(
-                broker,
-                question,
-                found.get(question.partition()),
-                FIRST_STEP,
+            Consumer<Optional<Place>> done =
                 better -> {
                   places.compute(question.partition(), (partition, old) -> better.orElse(null));
                   misled.remove(question.partition());
                   if (misled.isEmpty()) {
                     handler.accept(places);
                   }
-                });
+                };
+            Place place = found.get(question.partition());
+            if (hasFailed(place)) {
+              bisect(broker, question, moved(place, place.logStart(), 0), place.visibleEnd(), done);
+            } else {
+              stepBack(broker, question, place, FIRST_STEP, done);
+            }
+          }
+        });
+  }
+
+  private static boolean hasFailed(Place place) {
+    return place.offset() == OffsetRequests.SEARCH_FAILED;
+  }
+
+  /** Finds the last place in [low, high] that follows a batch from well before the window. */
+  private void bisect(
+      Node broker, Question question, Place low, long high, Consumer<Optional<Place>> handler) {
+    if (low.offset() >= high) {
+      handler.accept(Optional.of(low));
+      return;
+    }
+    long middle = (low.offset() + high) >>> 1;
+    probe(
+        broker,
+        question,
+        middle,
+        handler,
+        batch -> {
+          if (batch.isSound() && isWellBefore(batch, question)) {
+            bisect(broker, question, after(batch, low), high, handler);
+          } else {
+            bisect(broker, question, low, Math.min(middle, batch.baseOffset()), handler);
           }
         });
   }
@@ -74,6 +103,27 @@ public final class WindowStartLocator {
       handler.accept(Optional.of(found));
       return;
     }
+    probe(
+        broker,
+        question,
+        offset,
+        handler,
+        batch -> {
+          if (batch.isSound() && !isWellBefore(batch, question)) {
+            stepBack(broker, question, found, 2 * step, handler);
+          } else {
+            handler.accept(Optional.of(after(batch, found)));
+          }
+        });
+  }
+
+  /** Hands on the batch at an offset, or tells the handler that there is no place. */
+  private void probe(
+      Node broker,
+      Question question,
+      long offset,
+      Consumer<Optional<Place>> handler,
+      Consumer<FetchedBatch> next) {
     int partition = question.partition();
     fetcher.probe(
         broker,
@@ -83,19 +133,21 @@ public final class WindowStartLocator {
               answers.containsKey(partition) ? answers.get(partition).batches() : List.of();
           if (batches.isEmpty()) {
             handler.accept(Optional.empty());
-          } else if (batches.get(0).isSound()
-              && batches.get(0).timestampMs() >= question.timeMs() - SKEW_MS) {
-            stepBack(broker, question, found, 2 * step, handler);
           } else {
-            FetchedBatch before = batches.get(0);
-            handler.accept(
-                Optional.of(
-                    new Place(
-                        before.nextOffset(),
-                        before.timestampMs(),
-                        found.logStart(),
-                        found.visibleEnd())));
+            next.accept(batches.get(0));
           }
         });
+  }
+
+  private static boolean isWellBefore(FetchedBatch batch, Question question) {
+    return batch.timestampMs() < question.timeMs() - SKEW_MS;
+  }
+
+  private static Place after(FetchedBatch batch, Place place) {
+    return moved(place, batch.nextOffset(), batch.timestampMs());
+  }
+
+  private static Place moved(Place place, long offset, long stampMs) {
+    return new Place(offset, stampMs, place.logStart(), place.visibleEnd());
   }
 }
