@@ -73,6 +73,15 @@ public final class ProduceConnection implements Closeable {
 
   /** Sends a batch, and gives the time with which the broker stamped it. */
   public long send(ByteBuffer records) throws IOException {
+    long stampMs = write(records);
+    if (stampMs < 0) {
+      throw new IllegalStateException("The topic needs message.timestamp.type=LogAppendTime");
+    }
+    return stampMs;
+  }
+
+  /** The same for any topic. The time is negative if the broker did not stamp it. */
+  public long write(ByteBuffer records) throws IOException {
     head.rewind().putInt(0, head.limit() - Integer.BYTES + records.remaining());
     head.putInt(head.limit() - Integer.BYTES, records.remaining());
     ByteBuffer[] request = {head, records};
@@ -88,11 +97,7 @@ public final class ProduceConnection implements Closeable {
     if (error != Errors.NONE) {
       throw new IOException(error.message());
     }
-    long stampMs = response.getLong(response.position() + Long.BYTES); // After the base offset.
-    if (stampMs < 0) {
-      throw new IllegalStateException("The topic needs message.timestamp.type=LogAppendTime");
-    }
-    return stampMs;
+    return response.getLong(response.position() + Long.BYTES); // After the base offset.
   }
 
   @Override

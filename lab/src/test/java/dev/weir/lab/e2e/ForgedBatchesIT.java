@@ -1,0 +1,120 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.engine.arrival.ProducerTimestampReader;
+import dev.weir.kafka.produce.ProduceConnection;
+import dev.weir.query.JobFile;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+import java.util.zip.GZIPOutputStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Batches that a broker accepts, and that a consumer or the broker's own search cannot pass. */
+class ForgedBatchesIT {
+  private static final int ATTRIBUTES_AT = 21;
+  private static final int HEADER_BYTES = 61;
+
+  /** Zigzag varints, like every number in a record. */
+  private static final byte[] FALSE_LENGTH = {(byte) 0x80, (byte) 0x89, 0x7A};
+
+  private static final byte FIFTY = 100;
+
+  @TempDir private Path folder;
+
+  /** Each forged batch is the first of its window, where a search by time stops. */
+  @ParameterizedTest
+  @ValueSource(strings = {"LogAppendTime", "CreateTime"})
+  void aFalseLengthOrOffsetCostsNoOtherEventInResultsOrBills(String stamps) throws Exception {
+    try (Site site = new Site(folder, "60s");
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, stamps);
+      Impressions counted = new Impressions(site.input());
+      counted.send(producer, 100, 1);
+      long firstMs = nextWindow(site);
+      forge(site, true, FALSE_LENGTH, (byte) 0);
+      counted.send(producer, 100, 1);
+      long secondMs = nextWindow(site);
+      forge(site, false, new byte[] {12}, FIFTY);
+      counted.send(producer, 100, 1);
+      long endMs = nextWindow(site);
+
+      site.startNode("--exact", "--roles", "reader,merger", "--start", firstMs);
+      List<WindowSummary> windows = site.awaitWindowsPast(endMs);
+
+      assertThat(windows).noneMatch(window -> window.reasons().contains("missing_input"));
+      assertThat(Impressions.total(site.results(site.topics().results()), "impressions"))
+          .isEqualTo(200);
+      assertThat(billed(site, firstMs, endMs)).isEqualTo(200);
+      assertThat(billed(site, secondMs, endMs)).isEqualTo(100);
+    }
+  }
+
+  @Test
+  void aSearchByProducersTimestampsNeedNotPassAnAbortedTransaction() throws Exception {
+    try (Site site = new Site(folder);
+        var producer = Impressions.producer(Map.of("transactional.id", site.input()));
+        var timestamps = new ProducerTimestampReader(site.kafka(), site.input())) {
+      site.createInput(1, "CreateTime");
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>(site.input(), 0, 12_345L, null, "aborted")).get();
+      producer.abortTransaction();
+
+      assertThat(await().atMost(Site.PATIENCE).until(() -> timestamps.oldestMs(0), t -> t.isPresent()))
+          .hasValue(12_345);
+    }
+  }
+
+  private static long nextWindow(Site site) {
+    long startMs =
+        JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis()) + Site.WINDOW_MS;
+    await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > startMs);
+    return startMs;
+  }
+
+  private static long billed(Site site, long fromMs, long toMs) {
+    return site.run("recount", "--from", fromMs, "--to", toMs)
+        .lines()
+        .filter(line -> line.startsWith("\"c"))
+        .mapToLong(line -> Long.parseLong(line.split(",", -1)[3]))
+        .sum();
+  }
+
+  /** Sends a batch of one record with no key or value, which claims this length and offset. */
+  private static void forge(Site site, boolean compressed, byte[] length, byte offsetDelta)
+      throws Exception {
+    ByteArrayOutputStream body = new ByteArrayOutputStream();
+    try (var out = compressed ? new GZIPOutputStream(body) : body) {
+      out.write(length);
+      out.write(new byte[] {0, 0, offsetDelta, 1, 1, 0});
+    }
+    long nowMs = System.currentTimeMillis();
+    ByteBuffer batch = ByteBuffer.allocate(HEADER_BYTES + body.size());
+    batch.putLong(0).putInt(batch.capacity() - 12).putInt(-1).put((byte) 2).putInt(0);
+    batch.putShort((short) (compressed ? 1 : 0)).putInt(0).putLong(nowMs).putLong(nowMs);
+    batch.putLong(-1).putShort((short) -1).putInt(-1).putInt(1).put(body.toByteArray());
+    CRC32C crc = new CRC32C();
+    crc.update(batch.array(), ATTRIBUTES_AT, batch.capacity() - ATTRIBUTES_AT);
+    batch.putInt(ATTRIBUTES_AT - Integer.BYTES, (int) crc.getValue());
+    try (Admin admin = site.kafka().admin()) {
+      Node leader = admin.describeCluster().nodes().get().iterator().next();
+      try (var connection = new ProduceConnection(leader, new TopicPartition(site.input(), 0))) {
+        connection.write(batch.flip());
+      }
+    }
+  }
+}
