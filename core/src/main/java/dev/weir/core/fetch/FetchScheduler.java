@@ -72,6 +72,7 @@ final class FetchScheduler {
   private final List<Arrival> arrivals = new ArrayList<>();
   private final Map<PartitionCursor, EventBatch> fetchedTo = new HashMap<>();
   private final Set<PartitionCursor> outOfRange = Collections.newSetFromMap(new WeakHashMap<>());
+  private final Map<PartitionCursor, SearchedStart> uncheckedStarts = new WeakHashMap<>();
   private long endsAskedMs;
 
   FetchScheduler(
@@ -345,7 +346,9 @@ final class FetchScheduler {
             log.recordedOffset(cursor.partition(), cursor.windowEndMs()).orElse(Long.MAX_VALUE);
         if (cursor.position() > endsAt) {
           truncate(cursor, endsAt, Loss.PAST_CUT);
-        } else if (deliver(arrival, meanwhile, untilMs) && fetched.endsInCorruption()) {
+        } else if (isStartRight(cursor, fetched.batches())
+            && deliver(arrival, meanwhile, untilMs)
+            && fetched.endsInCorruption()) {
           lose(cursor, fetched.resumeOffset(arrival.fetch().offset()), Loss.CORRUPT);
         }
       }
@@ -353,6 +356,16 @@ final class FetchScheduler {
       case DIVERGED -> truncate(cursor, fetched.visibleEnd(), Loss.TRUNCATED);
       case RETRY -> {}
     }
+  }
+
+  /** Moves a cursor back if its first batch shows that a search has placed it too late. */
+  private boolean isStartRight(PartitionCursor cursor, List<? extends EventBatch> batches) {
+    Optional<SearchedStart> earlier =
+        Optional.ofNullable(batches.isEmpty() ? null : uncheckedStarts.remove(cursor))
+            .filter(start -> cursor.position() == start.offset() - 1)
+            .flatMap(start -> start.correctedBy(batches, cursor.windowMs()));
+    earlier.ifPresent(start -> startAt(cursor, start));
+    return earlier.isEmpty();
   }
 
   /** Says whether the cursor took every batch, and wants the next. */
@@ -416,18 +429,25 @@ final class FetchScheduler {
     if (!cursor.isLocated() && place.isRecorded()) {
       cursor.locatedExactly(place.offset());
     } else if (!cursor.isLocated()) {
-      // A search by time passes over gaps and over records that their producers stamped long ago.
-      // So the cursor starts one record early, and sees for itself what came before its window.
-      cursor.located(place.offset() - 1, place.logStart(), log.nowMs());
-      if (cursor.position() == 0 && !log.isOriginal(cursor.topicId())) {
-        cursor.lost(0, log.nowMs()); // What came before was in a topic that has been deleted.
-      }
+      startAt(cursor, SearchedStart.of(place));
     } else if (cursor.position() < place.logStart()) {
       lose(cursor, place.logStart(), Loss.DELETED);
     } else if (cursor.position() > place.visibleEnd()) {
       truncate(cursor, place.visibleEnd(), Loss.TRUNCATED);
     }
     cursor.sawEnd(place.visibleEnd(), log.nowMs());
+  }
+
+  /**
+   * A search by time passes over gaps and over records that their producers stamped long ago. So
+   * the cursor starts one record early, and sees for itself what came before its window.
+   */
+  private void startAt(PartitionCursor cursor, SearchedStart start) {
+    uncheckedStarts.put(cursor, start);
+    cursor.located(start.offset() - 1, start.logStart(), log.nowMs());
+    if (cursor.position() == 0 && !log.isOriginal(cursor.topicId())) {
+      cursor.lost(0, log.nowMs()); // What came before was in a topic that has been deleted.
+    }
   }
 
   private void lose(PartitionCursor cursor, long resumeAt, Loss why) {

@@ -29,7 +29,11 @@ public record SearchedStart(long offset, long logStart, long step) {
         .findFirst()
         .filter(first -> offset > logStart && first.baseOffset() < offset)
         .filter(first -> first.isSound() && first.timestampMs() >= windowMs)
-        .map(first -> Math.max(logStart, first.baseOffset() - step))
-        .map(earlier -> new SearchedStart(earlier, logStart, 2 * step + 1));
+        .map(first -> new SearchedStart(stepBackFrom(first.baseOffset()), logStart, 2 * step + 1));
+  }
+
+  /** A start at the log's own would look like a loss, so the log's first record is tried before. */
+  private long stepBackFrom(long inWindow) {
+    return inWindow > logStart ? Math.max(logStart + 1, inWindow - step) : logStart;
   }
 }

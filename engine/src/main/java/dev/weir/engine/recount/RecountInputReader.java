@@ -6,6 +6,7 @@ import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.core.fetch.SearchedStart;
 import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
@@ -38,6 +39,7 @@ final class RecountInputReader implements AutoCloseable {
   private final ArrayDeque<EventBatch> fetched = new ArrayDeque<>();
 
   private CompletenessCheckedRead read;
+  private Optional<SearchedStart> uncheckedStart = Optional.empty();
   private String topicId;
   private int lastEpoch;
   private long stuckNs;
@@ -52,6 +54,7 @@ final class RecountInputReader implements AutoCloseable {
 
   void begin(CompletenessCheckedRead next) {
     read = next;
+    uncheckedStart = Optional.empty();
     topicId = null;
     lastEpoch = EventBatch.UNKNOWN_EPOCH;
     stuckNs = 0;
@@ -117,8 +120,22 @@ final class RecountInputReader implements AutoCloseable {
     } else if (place.isRecorded()) {
       read.locatedExactly(place.offset());
     } else {
-      read.located(place.offset(), place.logStart(), log.isOriginal(topicId));
+      beginAt(SearchedStart.of(place));
     }
+  }
+
+  private void beginAt(SearchedStart start) {
+    uncheckedStart = Optional.of(start);
+    read.located(start.offset(), start.logStart(), log.isOriginal(topicId));
+  }
+
+  /** Moves the read back if its first batch shows that a search has placed it too late. */
+  private boolean movesBack(List<? extends EventBatch> batches) {
+    Optional<SearchedStart> earlier =
+        uncheckedStart.flatMap(start -> start.correctedBy(batches, read.range().fromMs()));
+    uncheckedStart = uncheckedStart.filter(start -> batches.isEmpty());
+    earlier.ifPresent(this::beginAt);
+    return earlier.isPresent();
   }
 
   private boolean fetch(InputLog.Leader leader) {
@@ -131,6 +148,9 @@ final class RecountInputReader implements AutoCloseable {
         ask(handler -> log.fetch(connection(leader), List.of(want), handler));
     switch (answer.map(found -> found.outcome()).orElse(Outcome.RETRY)) {
       case READ -> {
+        if (movesBack(answer.get().batches())) {
+          return true;
+        }
         fetched.addAll(answer.get().batches());
         if (answer.get().nextOffset(want.offset()) == want.offset()) {
           deliver(); // A batch of no offsets may end the read, and is no progress otherwise.

@@ -1,0 +1,17 @@
+# By arrival, events that replaced a lost tail were in no window (INPUT-2)
+
+**How it showed.** A partition came back without its last 300 events, and a producer then sent 1,000. Their total
+was exactly 700.
+
+**Cause.** A cut looked for truncation only by comparing the log's end with the last cut, and regrowth hides that.
+The new events below the last cut were in windows that had been read already.
+
+**Fix.** When the leader's epoch is later than the last cut's, `TruncationCheck` asks the leader where that epoch
+ended, and marks the cut `truncated` if that is before the last cut. A recount refuses any window that ends in
+such a cut, even if the log grew back to the very same offset and the window has none.
+
+**Cost.** One more request for a partition's first cut after a change of leader, and for each later one while it
+stays idle. If no answer comes within half a second, that boundary is cut by timestamps. The replacing events are
+flagged and not counted, so totals over them stay open.
+
+**Tests.** `TruncationCheckTest`, `AcceptedCutsTest.aLossIsRemembered…`.
