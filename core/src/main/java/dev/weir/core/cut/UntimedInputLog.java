@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
- * The input as batches at offsets, with no time that could place them in a window. Handlers
- * are called as those of an {@link InputLog} are.
+ * The input as batches at offsets, with no time that could place them in a window. Handlers are
+ * called as those of an {@link InputLog} are.
  */
 public interface UntimedInputLog {
   /**

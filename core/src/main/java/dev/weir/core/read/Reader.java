@@ -115,7 +115,9 @@ public final class Reader {
 
   private long settledBeforeMs;
 
-  /** The oldest window that it was given, which stands for the mergers' progress until they tell. */
+  /**
+   * The oldest window that it was given, which stands for the mergers' progress until they tell.
+   */
   private long firstOwedMs = Long.MAX_VALUE;
 
   private boolean sharesCoreWithPublisher;

@@ -54,7 +54,9 @@ public final class CompletenessCheckedRead {
   private long position = PartitionWindowOffsets.UNKNOWN_START;
   private boolean startIsProven;
 
-  /** Whether it began at a recorded cut, so that no batch which it meets is from before the range. */
+  /**
+   * Whether it began at a recorded cut, so that no batch which it meets is from before the range.
+   */
   private boolean startIsRecorded;
 
   /** The range's first offset, once it has been reached. */

@@ -235,7 +235,8 @@ class CutInputLogTest {
     }
 
     @Override
-    public void fetch(Connection connection, List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler) {
+    public void fetch(
+        Connection connection, List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler) {
       Map<Integer, Fetched<?>> fetched = new HashMap<>();
       wants.forEach(want -> fetched.put(0, answer(want)));
       answers.add(() -> handler.accept(fetched));

@@ -10,7 +10,8 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
  * Sends the positions of one reader thread's invalid events to the dead-letter topic, up to a limit
- * each second. The events themselves stay in the input log. A letter may be lost, since the result is flagged regardless.
+ * each second. The events themselves stay in the input log. A letter may be lost, since the result
+ * is flagged regardless.
  */
 final class DeadLetterSender implements BatchScanner.Rejects {
 
@@ -48,8 +49,7 @@ final class DeadLetterSender implements BatchScanner.Rejects {
           new Letter(
               context.compiled().job().topic(), partition, offset, reason, decoder.illegalValue());
       sender.offer(
-              new ProducerRecord<>(
-                  context.topics().deadLetters(), JsonRecords.writeVersioned(letter)));
+          new ProducerRecord<>(context.topics().deadLetters(), JsonRecords.writeVersioned(letter)));
     }
   }
 }

@@ -81,8 +81,7 @@ public final class OffsetRequests {
    * Asks for the visible end and then searches by time. In that order, an empty search proves that
    * no such record lies before that end.
    */
-  private void reach(
-      Node broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
+  private void reach(Node broker, List<Question> questions, Consumer<Map<Integer, Reach>> handler) {
     Map<Integer, Long> ends = new HashMap<>();
     ends(broker, questions, ends::putAll);
     list(

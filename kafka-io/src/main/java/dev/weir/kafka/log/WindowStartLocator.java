@@ -14,8 +14,8 @@ import org.apache.kafka.common.Node;
 /**
  * Finds where to start reading a window, even in a log that holds a record which its producer
  * stamped in the future. Every search by time stops at that record, and to read on from there could
- * take hours. So this steps back from the log's end instead, twice as far each time. If the broker's
- * search fails, this bisects the log by its batches' headers.
+ * take hours. So this steps back from the log's end instead, twice as far each time. If the
+ * broker's search fails, this bisects the log by its batches' headers.
  */
 public final class WindowStartLocator {
 

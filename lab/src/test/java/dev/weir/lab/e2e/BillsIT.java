@@ -176,9 +176,10 @@ class BillsIT {
   }
 
   /** The impressions in the bill from a time until now. */
-  private static long billed(Site site, long fromMs) {
+  static long billed(Site site, long fromMs) {
     return Site.succeed(bill(site, fromMs))
         .lines()
+        .filter(line -> !line.contains(" invalid")) // A remark, and no row.
         .skip(1)
         .mapToLong(line -> Long.parseLong(line.split(",", -1)[5]))
         .sum();

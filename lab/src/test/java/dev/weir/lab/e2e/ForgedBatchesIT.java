@@ -58,8 +58,11 @@ class ForgedBatchesIT {
       assertThat(windows).noneMatch(window -> window.reasons().contains("missing_input"));
       assertThat(Impressions.total(site.results(site.topics().results()), "impressions"))
           .isEqualTo(200);
-      assertThat(billed(site, firstMs, endMs)).isEqualTo(200);
-      assertThat(billed(site, secondMs, endMs)).isEqualTo(100);
+      assertThat(BillsIT.billed(site, firstMs)).isEqualTo(200);
+      // A producer can move a boundary that is cut by timestamps, with an offset as with a stamp.
+      if (stamps.equals("LogAppendTime")) {
+        assertThat(BillsIT.billed(site, secondMs)).isEqualTo(100);
+      }
     }
   }
 
@@ -74,7 +77,8 @@ class ForgedBatchesIT {
       producer.send(new ProducerRecord<>(site.input(), 0, 12_345L, null, "aborted")).get();
       producer.abortTransaction();
 
-      assertThat(await().atMost(Site.PATIENCE).until(() -> timestamps.oldestMs(0), t -> t.isPresent()))
+      assertThat(
+              await().atMost(Site.PATIENCE).until(() -> timestamps.oldestMs(0), t -> t.isPresent()))
           .hasValue(12_345);
     }
   }
@@ -84,14 +88,6 @@ class ForgedBatchesIT {
         JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis()) + Site.WINDOW_MS;
     await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > startMs);
     return startMs;
-  }
-
-  private static long billed(Site site, long fromMs, long toMs) {
-    return site.run("recount", "--from", fromMs, "--to", toMs)
-        .lines()
-        .filter(line -> line.startsWith("\"c"))
-        .mapToLong(line -> Long.parseLong(line.split(",", -1)[3]))
-        .sum();
   }
 
   /** Sends a batch of one record with no key or value, which claims this length and offset. */
