@@ -22,6 +22,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times count from the first window's end. Its deadline is 2 s later. */
 class MergerReplicaTest {
@@ -78,6 +79,16 @@ class MergerReplicaTest {
     writingMs = 3000;
     assertThat(publishAt(300)).containsExactly("late");
     assertThat(states).contains(ReplicaState.ABORTING);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue: PUBLISH-2b, AUDIT-4, AUDIT-7 and KNOWN-14, a stalled commit is unmarked",
+      withExceptions = AssertionError.class)
+  void aResultWhoseCommitStallsPastTheDeadlineIsMarkedLateAfterwards() {
+    log.commitStallsMs = 3000;
+    assertThat(publishAt(300)).contains("late");
   }
 
   @Test
@@ -230,6 +241,7 @@ class MergerReplicaTest {
     Listener listener;
     final List<Long> gatheredUntilMs = new ArrayList<>();
     boolean losesCommitReply;
+    long commitStallsMs;
     boolean holdsClaim;
     private long claims;
     private long claimsRead;
@@ -314,6 +326,7 @@ class MergerReplicaTest {
 
     @Override
     public Reply commit() {
+      clockMs += commitStallsMs;
       visible.add(openDecision.late().get(0) ? "late" : "on time");
       PublicationLedger committed = openLedger;
       unread.add(to -> to.published(committed));

@@ -1,0 +1,125 @@
+"""Applies all judges to records, and prints a verdict on each promise."""
+import collections
+import concurrent.futures
+import os
+import re
+import traceback
+
+from . import judge_gateway, judge_results, judge_time
+from .record import Record, load
+from .verdicts import Verdicts
+
+JUDGES = (*judge_results.ALL, *judge_time.ALL, *judge_gateway.ALL)
+
+
+def promises():
+    with open(os.path.join(os.path.dirname(os.path.abspath(__file__)), '../../../docs/promises.md')) as page:
+        return {int(number): text for number, text in re.findall(r'^\| P(\d+) \| (.*?) \|', page.read(), re.M)}
+
+
+def judge(record):
+    verdicts = Verdicts()
+    verdicts.scenario = record.name
+    for function in JUDGES:
+        function(record, verdicts)
+    verdicts.judge_rates()
+    # These two say that something makes no difference, so they hold if the others do while it is done.
+    wrong = [f'P{promise}' for promise in (1, 2, 5, 9, 10, 15, 16, 19, 21, 38, 45, 47) if verdicts.objections.get(promise)]
+    for promise, condition in ((35, 'node_clocks'), (56, 'damaged_topics')):
+        if record.story.get(condition):
+            verdicts.check(promise, not wrong, f'{wrong} broke')
+    return verdicts
+
+
+def evidence(record):
+    """What the record shows to have happened. A scenario names in `run.expect` those that must have."""
+    story, windows = record.story, [w for w in record.results.values() if w.end <= record.horizon]
+
+    def count(test):
+        return sum(any(map(test, window.heads)) for window in windows)
+    resumed = [e for e in record.http if e['kind'] == 'open' and e['resumes']]
+    return {
+        'events': story['census']['acknowledged'],
+        'faults': sum(bool(fault['proof']) for fault in record.faults),
+        'windows': len(windows),
+        'shedding': count(lambda head: head['events_missing'] == 0 and head['events_decoded'] < head['events'] / 2),
+        'sampling': sum(any(row['basis'] == 'sampled' for row in window.rows.values()) for window in windows),
+        'skipping': count(lambda head: head['events_unopened']),
+        'late': count(lambda head: head['late']),
+        'missing': count(lambda head: 'missing_input' in head['reasons']),
+        'unread': count(lambda head: head.get('events_unread')),
+        'uncounted': count(lambda head: head['events_missing'] is None),
+        'invalid': count(lambda head: head['events_invalid']),
+        'cut by timestamps': count(lambda head: 'cut_by' in head),
+        'rescues': int(story['rescues']),
+        'recounts': len(record.recounts),
+        'aborts': sum(producer['aborts'] for producer in story['producers']),
+        'long transactions': sum(producer['longest_open_ms'] > 5000 for producer in story['producers']),
+        'events gone': story['census']['gone'],
+        'changes': len(record.versions) - 1,
+        'stalled commits': sum('commit' in f['kind'] or 'marker' in f['kind'] for f in record.faults),
+        'answers': sum(ask['status'] == 200 for ask in record.asks),
+        'resumes': sum(entry['status'] == 200 for entry in resumed),
+        'resumes refused': sum(entry['status'] == 410 for entry in resumed),
+        'crowded seconds': sum(share > 0.85 for at, share in story['busy'] if story['warm_at'] < at < story['healed_at']),
+    }
+
+
+def judge_folder(folder):
+    """Gives the run's name, its evidence, its verdicts, and what kept it from counting."""
+    if not os.path.exists(f'{folder}/run.json'):
+        return os.path.basename(folder), {}, None, 'the run did not reach its end'
+    try:
+        record = Record(load(folder))
+        verdicts, shown = judge(record), evidence(record)
+    except Exception:
+        return os.path.basename(folder), {}, None, 'the judge failed: ' + traceback.format_exc()
+    absent = [name for name in ('events', 'answers', 'resumes', *record.story['expects']) if not shown[name]]
+    duds = [fault['kind'] for fault in record.faults if not fault['proof']]
+    doubt = f'the record shows no {absent}' if absent else None
+    if len(duds) > len(record.faults) / 4:
+        doubt = f'these faults did not fire: {duds}'
+    verdicts.bounds = {key: dict(trials) for key, trials in verdicts.bounds.items()}      # So that it can be pickled.
+    return f"{record.name}, seed {record.story['seed']}", shown, verdicts, doubt
+
+
+def listed(shown):
+    return ', '.join(f'{count} {name}' for name, count in shown.items() if count)
+
+
+def judge_and_print(folders):
+    everything, all_shown, doubts = Verdicts(), collections.Counter(), []
+    with concurrent.futures.ProcessPoolExecutor(min(8, len(folders))) as pool:
+        for name, shown, verdicts, doubt in pool.map(judge_folder, folders):
+            print(f'{name}: {listed(shown)}')
+            all_shown.update(shown)
+            if verdicts:
+                everything.include(verdicts)
+                print('    broken:', ' '.join(f'P{promise}' for promise in sorted(verdicts.objections)) or 'none')
+            if doubt:
+                doubts.append(name)
+                print('    CANNOT JUDGE:', doubt)
+    if len(folders) >= 10:      # So many runs must have met every way of shedding.
+        print('Together:', listed(all_shown))
+        doubts += [f'no {name} at all' for name in ('sampling', 'skipping', 'rescues', 'unread') if not all_shown[name]]
+    everything.scenario = 'all together'
+    everything.judge_rates()
+    print()
+    for number, text in promises().items():
+        print_verdict(number, text, everything)
+    broken = ' '.join(f'P{promise}' for promise in sorted(everything.objections))
+    print(f'\nBroken: {broken or "none"}.' + f' Could not judge: {"; ".join(doubts)}.' * bool(doubts))
+    return 1 if broken else 2 if doubts else 0
+
+
+def print_verdict(number, text, verdicts):
+    objections, checked = verdicts.objections.get(number, []), verdicts.checked[number]
+    outcome = f'BROKEN {len(objections)} of {checked}' if objections else f'held {checked}' if checked else 'not judged'
+    print(f'P{number:<3}{outcome:24}{text[:90]}{"…" * (len(text) > 90)}')
+    if verdicts.notes.get(number):
+        print(f'        lowest rate: {min(verdicts.notes[number])[1]}')
+    shown = collections.Counter()
+    for scenario, objection in objections:
+        shown[scenario] += 1
+        if shown[scenario] <= int(os.environ.get('OBJECTIONS', 2)):
+            print(f'        {scenario}: {objection}')
