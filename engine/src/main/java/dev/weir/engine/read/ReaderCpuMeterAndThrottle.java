@@ -1,5 +1,6 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.read.Reader;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import java.lang.management.ManagementFactory;
@@ -12,31 +13,99 @@ import java.lang.management.ThreadMXBean;
  */
 final class ReaderCpuMeterAndThrottle {
 
-  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+  /** The calling thread's clocks. */
+  interface ThreadTime {
+    long nowNs();
+
+    long cpuNs();
+
+    void sleep(long ms);
+  }
+
+  private static final class SystemThreadTime implements ThreadTime {
+    private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
+
+    @Override
+    public long nowNs() {
+      return System.nanoTime();
+    }
+
+    @Override
+    public long cpuNs() {
+      return threads.getCurrentThreadCpuTime();
+    }
+
+    @Override
+    public void sleep(long ms) {
+      WorkerThread.rest(ms);
+    }
+  }
 
   /** CPU time that was not used lately may be spent at once, as at a close. */
   private static final double MOST_CREDIT_NS = 100e6;
 
   private static final double MOST_OWED_NS = 2 * MOST_CREDIT_NS;
 
+  private static final double LONGEST_SLEEP_NS = 1e6 * Reader.TICK_MS / 2;
+
   private final ReaderCpuBudget cpu;
-  private long lapStartNs = System.nanoTime();
+  private final ThreadTime time;
+  private long lapStartNs;
   private long lapStartCpuNs;
   private long waitedNs;
   private double creditNs;
+  private long settledNs;
+  private long settledCpuNs;
 
   /** The time that recent work takes at a limited share of a core, and that has yet to pass. */
   private double owedNs;
 
   ReaderCpuMeterAndThrottle(ReaderCpuBudget cpu) {
+    this(cpu, new SystemThreadTime());
+  }
+
+  ReaderCpuMeterAndThrottle(ReaderCpuBudget cpu, ThreadTime time) {
     this.cpu = cpu;
+    this.time = time;
+    lapStartNs = settledNs = time.nowNs();
   }
 
   /** Runs something that waits for the network. The CPU time that it takes counts as work. */
   void waitIn(Runnable call) {
-    long offCpuNs = System.nanoTime() - THREADS.getCurrentThreadCpuTime();
+    long offCpuNs = time.nowNs() - time.cpuNs();
     call.run();
-    waitedNs += System.nanoTime() - THREADS.getCurrentThreadCpuTime() - offCpuNs;
+    waitedNs += time.nowNs() - time.cpuNs() - offCpuNs;
+  }
+
+  /**
+   * Sleeps off the CPU time that it has used beyond its limit. Call it often while working. A whole
+   * tick of work costs a small node a second of sleep, which its reader would take for a pause and
+   * leave out of its speed, and so go on reading everything long after it should have skipped.
+   *
+   * @param readerThreads how many reader threads share the node's CPU
+   */
+  void throttle(int readerThreads) {
+    double cores = cores(readerThreads);
+    long elapsedNs = time.nowNs() - settledNs;
+    if ((double) elapsedNs < cores * LONGEST_SLEEP_NS) {
+      return;
+    }
+    long spentNs = time.cpuNs() - settledCpuNs;
+    settledNs += elapsedNs;
+    settledCpuNs += spentNs;
+    double earnedNs = cores * (double) elapsedNs;
+    creditNs = limits(cores) ? Math.min(MOST_CREDIT_NS * cores, creditNs + earnedNs - (double) spentNs) : 0;
+    if (creditNs < 0) {
+      time.sleep((long) (-creditNs / cores / 1e6));
+    }
+  }
+
+  private double cores(int readerThreads) {
+    return Math.min(1, cpu.forReaderThreads() / readerThreads);
+  }
+
+  private boolean limits(double cores) {
+    return !cpu.isEnforced() && cores < 1;
   }
 
   /**
@@ -45,22 +114,12 @@ final class ReaderCpuMeterAndThrottle {
    * @param readerThreads how many reader threads share the node's CPU
    */
   double lap(int readerThreads) {
-    long spentNs = THREADS.getCurrentThreadCpuTime() - lapStartCpuNs;
-    double cores = Math.min(1, cpu.forReaderThreads() / readerThreads);
-    boolean limits = !cpu.isEnforced() && cores < 1;
-    if (limits) {
-      double earnedNs = cores * (double) (System.nanoTime() - lapStartNs);
-      creditNs = Math.min(MOST_CREDIT_NS * cores, creditNs + earnedNs - (double) spentNs);
-      if (creditNs < 0) {
-        long sleepMs = (long) (-creditNs / cores / 1e6);
-        WorkerThread.rest(sleepMs);
-        creditNs += cores * 1e6 * (double) sleepMs;
-      }
-    }
-    long elapsedNs = System.nanoTime() - lapStartNs;
+    long spentNs = time.cpuNs() - lapStartCpuNs;
+    double cores = cores(readerThreads);
+    long elapsedNs = time.nowNs() - lapStartNs;
     // The kernel may stop a thread for its quota while it waits for the network, and that wait is
     // not spare time. So under a limit, work is also measured by the CPU time that it took.
-    owedNs += (double) spentNs / (limits || cpu.cpus() < readerThreads ? cores : 1);
+    owedNs += (double) spentNs / (limits(cores) || cpu.cpus() < readerThreads ? cores : 1);
     double busyNs = Math.min((double) elapsedNs, Math.max((double) (elapsedNs - waitedNs), owedNs));
     owedNs = Math.max(0, Math.min(MOST_OWED_NS, owedNs - busyNs));
     cpu.spentReading(spentNs);

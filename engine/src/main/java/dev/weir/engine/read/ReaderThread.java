@@ -180,6 +180,7 @@ final class ReaderThread implements WorkerThread.Task {
 
   /** Does the urgent work that must not wait for a scan to end. */
   private void doUrgentWork() {
+    meter.throttle(shared.readerThreads().getAsInt());
     if (Math.abs(clock.nowMs() - tickedMs) >= Reader.TICK_MS) {
       tick();
     }

@@ -1,0 +1,51 @@
+package dev.weir.engine.read;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import dev.weir.core.read.Reader;
+import dev.weir.engine.ReaderCpuBudget;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ReaderCpuMeterAndThrottleTest {
+
+  private static final long MS = 1_000_000;
+
+  private static final class VirtualTime implements ReaderCpuMeterAndThrottle.ThreadTime {
+    long cpuNs;
+    long sleptNs;
+    long longestSleepMs;
+
+    @Override
+    public long nowNs() {
+      return cpuNs + sleptNs;
+    }
+
+    @Override
+    public long cpuNs() {
+      return cpuNs;
+    }
+
+    @Override
+    public void sleep(long ms) {
+      sleptNs += ms * MS;
+      longestSleepMs = Math.max(longestSleepMs, ms);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(doubles = {0.05, 0.1, 0.5})
+  void aBusyReaderKeepsToItsLimitInSleepsTooShortToPassForAPause(double cpus) {
+    VirtualTime time = new VirtualTime();
+    var throttle = new ReaderCpuMeterAndThrottle(new ReaderCpuBudget(cpus), time);
+
+    while (time.nowNs() < 20_000 * MS) {
+      time.cpuNs += MS / 2;
+      throttle.throttle(1);
+    }
+
+    assertThat((double) time.cpuNs / (double) time.nowNs()).isCloseTo(cpus, withinPercentage(2));
+    assertThat(time.longestSleepMs).isLessThanOrEqualTo(Reader.TICK_MS);
+  }
+}
