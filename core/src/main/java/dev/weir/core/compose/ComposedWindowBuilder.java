@@ -100,7 +100,7 @@ final class ComposedWindowBuilder {
         drawnOn.unlisted[0] > 0
             && (!columns.breakdown
                 || columns.extremes.length > 0
-                || ((selector.selects() || most.isEmpty())
+                || ((selector.selects() || most.isEmpty() || drawnOn.unopened > 0)
                     && selector.mayQualify(ofUnseen, candidates)));
     boolean isOffTarget =
         rows.stream().anyMatch(row -> row.reasons().contains(Reason.ACCURACY))

@@ -22,6 +22,9 @@ final class CrossGroupStatistics {
   /** The dispersion of other groups is used only if there are at least this many of them. */
   private static final int ENOUGH_GROUPS = 20;
 
+  /** A large event is one that the largest of this share of the groups do not exceed. */
+  private static final double NEARLY_ALL = 0.97;
+
   private final int source;
   private final KeyPartitioningDetector partitioning;
 
@@ -35,6 +38,8 @@ final class CrossGroupStatistics {
 
   /** Of the groups that are worth anything. */
   private final DoubleList meanEvents = new DoubleList();
+
+  private final DoubleList largestEvents = new DoubleList();
 
   private final DoubleList dispersions = new DoubleList();
 
@@ -54,6 +59,7 @@ final class CrossGroupStatistics {
     events += itsEvents;
     mostStrata = Math.max(mostStrata, group.strataIn(source));
     if (itsValue > 0) {
+      largestEvents.add(group.estimator(source).largest());
       meanEvents.add(itsValue / Math.max(1, itsEvents));
     }
     for (int i = 0; i < group.strata().size(); i++) {
@@ -80,6 +86,21 @@ final class CrossGroupStatistics {
     double[] means = meanEvents.sorted();
     double median = means.length == 0 ? 0 : means[means.length / 2];
     return Math.min(value / Math.max(1, events), MOST_OVER_MEDIAN * median);
+  }
+
+  /** What an event is worth if it is not 0: the median group's largest. */
+  double eventOfValue() {
+    return largestEvent(0.5);
+  }
+
+  /** The largest event of nearly all groups. */
+  double largeEvent() {
+    return largestEvent(NEARLY_ALL);
+  }
+
+  private double largestEvent(double quantile) {
+    double[] sorted = largestEvents.sorted();
+    return sorted.length == 0 ? 0 : sorted[(int) (quantile * sorted.length)];
   }
 
   /** The most strata that add to the source in any one group. */

@@ -16,17 +16,22 @@ import java.util.TreeMap;
  * @param spreads by {@link #place}, what a group's largest events add to the standard deviation of
  *     each
  * @param tails by source, how often groups have had events far larger than their history predicted
+ * @param newTails the same in this window alone
  * @param emptyShare the highest share of a recent window's offsets that held no event
+ * @param windowsSkipped how many earlier windows have had their blocks compared
  */
 public record GroupHistory(
     BitSet newGroups,
     SortedMap<Long, Float> outliers,
     SortedMap<Long, Float> spreads,
     SortedMap<Integer, LargeEventRateEstimator> tails,
-    float emptyShare) {
+    SortedMap<Integer, LargeEventRateEstimator> newTails,
+    float emptyShare,
+    int windowsSkipped) {
 
   static GroupHistory none() {
-    return new GroupHistory(new BitSet(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), 0);
+    return new GroupHistory(
+        new BitSet(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), 0, 0);
   }
 
   static long place(int group, int source) {
@@ -45,9 +50,15 @@ public record GroupHistory(
     out.bytes(newGroups.toByteArray());
     write(outliers, out);
     write(spreads, out);
-    out.number(tails.size());
-    tails.forEach((source, rates) -> rates.write(out.number(source)));
-    out.shortReal(emptyShare);
+    writeTails(tails, out);
+    writeTails(newTails, out);
+    out.shortReal(emptyShare).number(windowsSkipped);
+  }
+
+  private static void writeTails(
+      SortedMap<Integer, LargeEventRateEstimator> bySource, WireWriter out) {
+    out.number(bySource.size());
+    bySource.forEach((source, rates) -> rates.write(out.number(source)));
   }
 
   private static void write(SortedMap<Long, Float> byPlace, WireWriter out) {
@@ -57,7 +68,13 @@ public record GroupHistory(
 
   static GroupHistory read(WireReader in) {
     return new GroupHistory(
-        BitSet.valueOf(in.bytes()), byPlace(in), byPlace(in), tails(in), in.shortReal());
+        BitSet.valueOf(in.bytes()),
+        byPlace(in),
+        byPlace(in),
+        tails(in),
+        tails(in),
+        in.shortReal(),
+        in.integer());
   }
 
   private static SortedMap<Long, Float> byPlace(WireReader in) {

@@ -22,10 +22,17 @@ final class LargeEventAllowance {
     this.history = history;
     this.source = source;
     missRate = 1 - statedConfidence;
-    LargeEventRateEstimator rates =
+    // Pooling the two would let a long calm dilute a tail that has come with the burst.
+    LargeEventRateEstimator past =
         history.tails().getOrDefault(source, new LargeEventRateEstimator());
-    sizeByRate = rates.sizeByRate();
-    sizeByShareOfAmount = rates.sizeByShareOfAmount();
+    LargeEventRateEstimator now =
+        history.newTails().getOrDefault(source, new LargeEventRateEstimator());
+    sizeByRate = larger(past.sizeByRate(), now.sizeByRate());
+    sizeByShareOfAmount = larger(past.sizeByShareOfAmount(), now.sizeByShareOfAmount());
+  }
+
+  private static DoubleUnaryOperator larger(DoubleUnaryOperator one, DoubleUnaryOperator other) {
+    return x -> Math.max(one.applyAsDouble(x), other.applyAsDouble(x));
   }
 
   /**

@@ -104,6 +104,11 @@ public record LargeEventHistory(
     return next;
   }
 
+  /** The rates that one window alone shows, of events that this history did not predict. */
+  LargeEventHistory surprisesIn(LargestEventsReport window) {
+    return new LargeEventHistory(records, Map.of()).after(window);
+  }
+
   private static void dropSmallest(Map<Integer, Largest> records) {
     if (records.size() > MOST_RECORDS) {
       List.copyOf(records.keySet()).stream()

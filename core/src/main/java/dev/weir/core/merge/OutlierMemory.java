@@ -25,16 +25,24 @@ import java.util.TreeMap;
  *     first
  * @param tails what single events have been like
  * @param emptyShare the highest share of a recent window's offsets that held no event
+ * @param windowsSkipped how many windows have had their blocks compared
  */
 public record OutlierMemory(
-    Map<Integer, Float> residuals, LargeEventHistory tails, float emptyShare) {
+    Map<Integer, Float> residuals, LargeEventHistory tails, float emptyShare, int windowsSkipped) {
 
-  public static final OutlierMemory EMPTY = new OutlierMemory(Map.of(), LargeEventHistory.EMPTY, 0);
+  public static final OutlierMemory EMPTY =
+      new OutlierMemory(Map.of(), LargeEventHistory.EMPTY, 0, 0);
 
   /** They take eight bytes each. */
   static final int MOST_OUTLIERS = 4096;
 
   private static final int VERSION = 3;
+
+  /** The count of windows is saved as a residual under this key, which older builds pass on. */
+  private static final int KEY_OF_WINDOWS_SKIPPED = Integer.MIN_VALUE;
+
+  /** A float holds every count up to this. */
+  private static final int MOST_WINDOWS_COUNTED = 1 << 20;
 
   /**
    * A remembered outlier halves in this many windows times (exposure + ½), so more slowly the more
@@ -54,15 +62,25 @@ public record OutlierMemory(
    */
   private static final double EMPTY_SHARE_KEPT = 0.97;
 
-  /** What one query's groups must allow for. */
+  /**
+   * What one query's groups must allow for.
+   *
+   * @param now the tails of the window in hand
+   */
   GroupHistory recall(
-      int query, CompiledJob.Output output, List<GroupSums> groups, BitSet newGroups) {
+      int query,
+      CompiledJob.Output output,
+      List<GroupSums> groups,
+      BitSet newGroups,
+      LargeEventHistory now) {
     return new GroupHistory(
         newGroups,
         recallBlocks(query, groups),
         tails.spreads(query, groups),
         tails.rates(query, output.sources().size()),
-        emptyShare);
+        now.rates(query, output.sources().size()),
+        emptyShare,
+        windowsSkipped);
   }
 
   private SortedMap<Long, Float> recallBlocks(int query, List<GroupSums> groups) {
@@ -84,12 +102,13 @@ public record OutlierMemory(
     return new OutlierMemory(
         sums.skipsAny() ? residualsAfter(compiled, sums) : residuals,
         tails.after(LargestEventsReport.of(compiled, sums)),
-        (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare));
+        (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare),
+        Math.min(MOST_WINDOWS_COUNTED, windowsSkipped + (sums.skipsAny() ? 1 : 0)));
   }
 
   /** The memory after one more recount. */
   OutlierMemory after(LargestEventsReport recount) {
-    return new OutlierMemory(residuals, tails.after(recount), emptyShare);
+    return new OutlierMemory(residuals, tails.after(recount), emptyShare, windowsSkipped);
   }
 
   private Map<Integer, Float> residualsAfter(CompiledJob compiled, WindowSums sums) {
@@ -126,10 +145,15 @@ public record OutlierMemory(
   void write(WireWriter out) {
     WireWriter entries = new WireWriter().number(VERSION).shortReal(emptyShare);
     tails.write(entries);
-    residuals.forEach(
-        (key, residual) ->
-            entries.word((long) key << Integer.SIZE | Float.floatToIntBits(residual)));
+    residuals.forEach((key, residual) -> entries.word(entry(key, residual)));
+    if (windowsSkipped > 0) {
+      entries.word(entry(KEY_OF_WINDOWS_SKIPPED, (float) windowsSkipped));
+    }
     out.bytes(entries.toBytes());
+  }
+
+  private static long entry(int key, float value) {
+    return (long) key << Integer.SIZE | Float.floatToIntBits(value);
   }
 
   /** Reads a saved memory. It is empty if another version wrote it. */
@@ -145,6 +169,8 @@ public record OutlierMemory(
       long entry = entries.word();
       residuals.put((int) (entry >> Integer.SIZE), Float.intBitsToFloat((int) entry));
     }
-    return new OutlierMemory(residuals, tails, emptyShare);
+    Float skipped = residuals.remove(KEY_OF_WINDOWS_SKIPPED);
+    return new OutlierMemory(
+        residuals, tails, emptyShare, skipped == null ? 0 : skipped.intValue());
   }
 }

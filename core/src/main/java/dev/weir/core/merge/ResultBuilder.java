@@ -197,10 +197,11 @@ public final class ResultBuilder {
 
   /**
    * Whether the window is degraded because a group may have no row. A breakdown leaves that to its
-   * {@code unlisted} bounds, but an extreme has none, and nor has a query of ratios alone.
+   * {@code unlisted} bounds, unless skipped ranges make those a worst case. An extreme has none,
+   * and nor has a query of ratios alone.
    */
   private boolean mustFlagUnlisted() {
-    if (!output.breakdown()) {
+    if (!output.breakdown() || sums.skipsAny()) {
       return unseen(0) > 0;
     }
     List<Measure> stated = compiled.job().query(query.name()).measures();

@@ -71,6 +71,10 @@ public final class SamplePlanner {
   public PriorWindowEvidence priorEvidence(WindowSums sums, OutlierMemory outliers) {
     List<BitSet> tooSmall = new ArrayList<>();
     List<GroupHistory> histories = new ArrayList<>();
+    LargeEventHistory now =
+        sums.skipsAny()
+            ? outliers.tails().surprisesIn(LargestEventsReport.of(compiled, sums))
+            : LargeEventHistory.EMPTY;
     for (int q = 0; q < compiled.outputs().size(); q++) {
       CompiledJob.Output output = compiled.outputs().get(q);
       tooSmall.add(
@@ -79,7 +83,8 @@ public final class SamplePlanner {
               : ratioVariance.get(q).tooSmall(sums.groups(output)));
       if (sums.skipsAny()) {
         List<GroupSums> groups = sums.groups(output);
-        histories.add(outliers.recall(q, output, groups, ratioVariance.get(q).newGroups(groups)));
+        histories.add(
+            outliers.recall(q, output, groups, ratioVariance.get(q).newGroups(groups), now));
       }
     }
     return new PriorWindowEvidence(

@@ -37,7 +37,14 @@ final class SkippedRangeBounds {
    */
   private static final double LEAST_EXCESS = 2;
 
+  /**
+   * Outlying blocks are known to be rare once the groups, times the windows in which their blocks
+   * were compared, are this many times the exposure.
+   */
+  private static final double ENOUGH_EVIDENCE = 10;
+
   private final boolean learned;
+  private final WindowSums sums;
 
   /** By measure. */
   private final boolean[] averages;
@@ -51,6 +58,12 @@ final class SkippedRangeBounds {
   /** The offsets in one phantom block, in the worst case. */
   private final double worstReach;
 
+  /** The offsets that one aborted transaction may take up; 0 if none was ever empty. */
+  private final double abortedRun;
+
+  /** The groups times the windows in which blocks have been compared. */
+  private final double evidence;
+
   // By source.
   private final double[] mostSkipped;
   private final double[] unlistedReaches;
@@ -62,6 +75,7 @@ final class SkippedRangeBounds {
 
   SkippedRangeBounds(
       CompiledJob compiled, CompiledJob.Output output, WindowSums sums, GroupHistory history) {
+    this.sums = sums;
     learned = compiled.job().bounds() == Job.Bounds.LEARNED;
     averages = new boolean[output.query().measures().size()];
     for (int measure = 0; measure < averages.length; measure++) {
@@ -72,6 +86,9 @@ final class SkippedRangeBounds {
             + EMPTY_SHARE_MARGIN * Math.max(0, history.emptyShare() - sums.emptyShare());
     worstReach = sums.unopened().reach();
     List<GroupSums> groups = sums.groups(output);
+    double emptyShare = Math.max(history.emptyShare(), sums.emptyShare());
+    abortedRun = Math.min(worstReach, emptyShare * (double) sums.counts().events());
+    evidence = groups.size() * (1.0 + history.windowsSkipped());
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
     mostSkipped = Arrays.stream(caps).map(cap -> sums.unopened().events() * cap).toArray();
     runLengths = sums.runLengths(output);
@@ -102,9 +119,17 @@ final class SkippedRangeBounds {
 
   /** What one phantom block is worth to a group. */
   double reach(GroupSums group, int source) {
-    return learned
-        ? Math.max(reaches[source].ofBlock(group), reaches[source].ofLargeEvent(group))
-        : worstReach * caps[source];
+    if (!learned) {
+      return worstReach * caps[source];
+    }
+    double seen = Math.max(reaches[source].ofBlock(group), reaches[source].ofLargeEvent(group));
+    // Until enough blocks have been compared, one that was skipped may be all this group's.
+    SkippedSumEstimate skipped = group.extrapolation(source);
+    double othersShare =
+        1 - Math.min(1, group.events(source) / (double) sums.counts().eventsRead());
+    return evidence < ENOUGH_EVIDENCE * skipped.exposure()
+        ? Math.max(seen, othersShare * worstReach * skipped.eventWorth())
+        : seen;
   }
 
   /** The error of the extrapolation, together with that of decoding only some events. */
@@ -112,7 +137,7 @@ final class SkippedRangeBounds {
     SkippedSumEstimate skipped = group.extrapolation(source);
     ErrorMargins ofBlocks = skipped.arms(confidence, reach(group, source));
     double below =
-        Math.max(ofBlocks.below(), ofEmptyOffsets(skipped, confidence))
+        Math.max(ofBlocks.below(), ofEmptyOffsets(group, skipped, confidence))
             + (learned ? 0 : skipped.thinAmount());
     return ofDecoding(group, source, confidence)
         .plus(new ErrorMargins(skipped.amount(), below, ofBlocks.above()));
@@ -129,10 +154,29 @@ final class SkippedRangeBounds {
    * read, its blocks show no variance, and this is its whole lower arm. In the worst case whole
    * blocks are empty.
    */
-  private double ofEmptyOffsets(SkippedSumEstimate skipped, ConfidenceConstants confidence) {
+  private double ofEmptyOffsets(
+      GroupSums group, SkippedSumEstimate skipped, ConfidenceConstants confidence) {
     double offsets = learned ? skipped.exposure() : worstReach;
     double ofPhantoms = confidence.arm(0, offsets * skipped.eventWorth());
-    return Math.min(skipped.amount(), Math.max(abortedShare * skipped.amount(), ofPhantoms));
+    double share =
+        abortedRun == 0 ? abortedShare : Math.max(abortedShare, abortedRun / skippedAround(group));
+    return Math.min(skipped.amount(), Math.max(share * skipped.amount(), ofPhantoms));
+  }
+
+  /** The offsets that were skipped where a group lives. An abort may have fallen wholly there. */
+  private double skippedAround(GroupSums group) {
+    if (!sums.homes().areKeysHashed()) {
+      return (double) sums.unopened().events();
+    }
+    OffsetCoverage coverage = sums.coverage();
+    // Each stratum's estimate rests on its own partition, so the one that skipped least counts.
+    return group.strata().stream()
+        .filter(stratum -> stratum.events() > 0)
+        .mapToDouble(
+            stratum -> (double) (coverage.covered(stratum.home()) - coverage.read(stratum.home())))
+        .filter(offsets -> offsets > 0)
+        .min()
+        .orElse((double) sums.unopened().events());
   }
 
   /** The bound that a source's {@link #arms} give. */

@@ -59,6 +59,8 @@ final class SkippedRangeExtrapolator {
   private final double[] typicalEvent;
   private final double[] commonDispersion;
   private final double[] runLength;
+  private final double[] eventOfValue;
+  private final double[] largeEvent;
 
   // Scratch space for the current group.
   private final SkippedBlockEstimateCodec[] worths;
@@ -99,6 +101,8 @@ final class SkippedRangeExtrapolator {
     typicalEvent = new double[termOf.length];
     commonDispersion = new double[termOf.length];
     runLength = new double[termOf.length];
+    eventOfValue = new double[termOf.length];
+    largeEvent = new double[termOf.length];
     worths = new SkippedBlockEstimateCodec[compiled.terms().size()];
     Arrays.setAll(worths, term -> new SkippedBlockEstimateCodec());
     slots = new double[termOf.length][samples.slots()];
@@ -121,6 +125,8 @@ final class SkippedRangeExtrapolator {
     groups.forEach(this::extrapolate);
     Arrays.setAll(commonDispersion, source -> statistics[source].commonDispersion());
     Arrays.setAll(runLength, source -> statistics[source].runLength());
+    Arrays.setAll(eventOfValue, source -> statistics[source].eventOfValue());
+    Arrays.setAll(largeEvent, source -> statistics[source].largeEvent());
     groups.forEach(this::widen);
     return runLength;
   }
@@ -279,6 +285,26 @@ final class SkippedRangeExtrapolator {
       // would get the worst case.
       sum.allowForUpTo(Math.max(UNSEEN_STRAYS * Math.max(1, events), limit), confidence);
     }
+    if (partitioning.areKeysHashed()) {
+      allowForDearStrays(group, source, Math.max(strays, strayShare * events));
+    }
+    if (group.estimator(source).scannedEstimate() == 0) {
+      // A mean that includes the zeros says nothing of what an event with a value is worth.
+      sum.allowForRuns(eventOfValue[source] / sum.eventWorth(), sum.exposure());
+    }
+  }
+
+  /**
+   * Strays come from another producer, and may be far dearer than a group's other events. Partials
+   * do not say what they were worth, so as many as could all escape the sample are taken to be
+   * large. More than that would show in the variance.
+   */
+  private void allowForDearStrays(GroupSums group, int source, double strays) {
+    double escaping = confidence.phantoms() * Math.max(1, windowExposure);
+    double dear = Math.min(poissonLimit(skippedShare * strays), escaping);
+    double each = Math.max(largeEvent[source], group.estimator(source).largest());
+    SkippedSumEstimate sum = group.extrapolation(source);
+    sum.allowForUpTo(dear * each / sum.eventWorth(), confidence);
   }
 
   /** A count that a Poisson variable exceeds no more often than an arm may miss. */

@@ -94,7 +94,10 @@ final class ReaderCpuMeterAndThrottle {
     settledNs += elapsedNs;
     settledCpuNs += spentNs;
     double earnedNs = cores * (double) elapsedNs;
-    creditNs = limits(cores) ? Math.min(MOST_CREDIT_NS * cores, creditNs + earnedNs - (double) spentNs) : 0;
+    creditNs =
+        limits(cores)
+            ? Math.min(MOST_CREDIT_NS * cores, creditNs + earnedNs - (double) spentNs)
+            : 0;
     if (creditNs < 0) {
       time.sleep((long) (-creditNs / cores / 1e6));
     }

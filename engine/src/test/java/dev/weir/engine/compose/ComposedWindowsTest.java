@@ -291,6 +291,18 @@ class ComposedWindowsTest {
   }
 
   @Test
+  void anEmptyBreakdownIsFlaggedIfRangesWereSkipped() {
+    String sql =
+        "SELECT shop, item, COUNT(*) FROM orders WHERE shop = 'rare' GROUP BY shop, item, ";
+    OrderStream stream = new OrderStream(sql + HOP, true, 24, 1000, 5);
+
+    Result.Answer answer = stream.run(20, pane -> Reading.SKIPPING).get(10).answer();
+
+    assertThat(answer.rows()).isEmpty();
+    assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
+  }
+
+  @Test
   void aWindowThatBeganBeforeTheJobIsFlaggedAndHasNoUpperBound() {
     String day = "CUMULATE(log_time, INTERVAL '1' MINUTE, INTERVAL '1' DAY)";
     OrderStream stream = new OrderStream(select(day), false, 24, 100, 6);

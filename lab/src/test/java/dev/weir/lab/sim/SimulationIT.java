@@ -3,6 +3,7 @@ package dev.weir.lab.sim;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each study at a size that suits CI. Time is virtual, so no result depends on the machine. */
 class SimulationIT {
@@ -67,6 +68,22 @@ class SimulationIT {
   @Test
   void heavyTailsAreCoveredAmongUnreadOffsetsToo() {
     passes("tails --traffic extreme.few.alike.spread --read 100 --unread 100 --runs 15");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-9, one campaign's first dear events in skipped ranges",
+      withExceptions = AssertionError.class)
+  void aCampaignThatStartsToHaveRareDearEventsIsCoveredByItself() {
+    passes("skipping --traffic one-dear-campaign --campaign c0007 --overload keep-20 --draws 40");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-9, huge events in runs are not covered by amount",
+      withExceptions = AssertionError.class)
+  void hugeEventsThatComeInRunsAreCoveredByAmount() {
+    passes("tails --traffic extreme.many.runs.spread --read 5 --runs 5");
   }
 
   @Test

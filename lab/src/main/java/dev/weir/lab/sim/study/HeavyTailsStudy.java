@@ -181,9 +181,7 @@ public final class HeavyTailsStudy extends Study {
     String where = " in %s with %d%% read".formatted(kind, percentRead);
     demandHeld(cell.rows, LEAST_BY_ROW, "sums" + where);
     demandHeld(cell.unflagged, LEAST_BY_ROW, "unflagged sums" + where);
-    if (kind.mix() != Mix.RUNS) { // docs/bounds.md admits that runs of large events fall short.
-      demandHeld(cell.amount, LEAST_BY_AMOUNT, "sums by amount" + where);
-    }
+    demandHeld(cell.amount, LEAST_BY_AMOUNT, "sums by amount" + where);
     demandHeld(cell.averages, LEAST_BY_ROW, "averages" + where);
     demand(
         kind.shape() != PiecewisePowerLaw.PRICES

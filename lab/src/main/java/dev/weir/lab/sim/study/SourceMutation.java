@@ -59,7 +59,8 @@ enum SourceMutation {
       "merge/PhantomReachEstimator",
       "Math.max(ofPast, ofPeers)",
       "ofPast",
-      SourceMutation.SKIPPING + "--traffic mostly-zero --overload keep-5"),
+      SourceMutation.SKIPPING
+          + "--hostile --traffic flash-campaigns.spread-keys --overload slow-node"),
   KEYS_TAKEN_TO_BE_HASHED(
       "merge/SkippedRangeExtrapolator",
       "strayShare > MOST_STRAYS || strays > MOST_STRAYS * events",

@@ -1,0 +1,33 @@
+# Bounds over skipped ranges missed too often (BOUNDS-1 and 6 to 9, KNOWN-9, KNOWN-22)
+
+On each of these kinds of traffic a group's own sample showed nothing of what its skipped ranges hid. The stated rate was 95%.
+
+| Id | Traffic | Cause | Fix | Held before | After |
+|---|---|---|---|---|---|
+| BOUNDS-1 | Hashed keys, and a few dear events in other partitions | Strays were priced at the group's mean event | As many as could all escape are priced at a large event | 69% of unflagged rows | 100%, flagged |
+| BOUNDS-6 | Four groups with storms of clicks, in a job's first overload | No evidence of outliers counted as evidence of none | Until enough blocks have been compared, the phantom is a whole block of the group's events | 85% | 100% |
+| BOUNDS-7 | A heavy tail with no history, or that comes with the burst | Only earlier windows' tails were used | The larger of that allowance and this window's own | 91% | 96 to 97% |
+| BOUNDS-8 | Small groups whose values are mostly 0 | The phantom was a mean that included the zeros | It is the median group's largest event | 93% | 99.9% |
+| BOUNDS-9, KNOWN-22 | Aborted transactions, with hashed keys | A window's empty offsets were spread over all partitions | One abort may fall wholly where the group lives | 84% of unflagged rows | 99.4%, flagged |
+
+**Cost.** The reference load's bounds are as they were, to within 0.2 points in `weir simulate skipping`. With hashed keys and
+any strays, a group whose partition was read in full is now usually flagged, since partials do not say what strays were
+worth: on the traffic above its arm is 62%. A job of few groups has much wider bounds in its first overloads, until its
+groups times its skipping windows reach 45 with a fifth read. A transactional topic's lower arm went from 2.1% to 3.4%.
+
+**Formats.** A decision (method 17) also records this window's tails and the count of windows that have skipped. The ledger
+keeps that count as one more residual, under a reserved key, so older builds still read it.
+
+**Tests.** `SkippedRangeCoverageTest` has one for each row. The mutation that ignores peers is now tried on brief campaigns,
+since this window's tails also cover the traffic that used to catch it.
+
+## What stays open (KNOWN-9)
+
+One campaign that starts to have a dear event in every 5,000 is covered 86% of the time with a fifth read. Huge events in
+runs leave 60% of the amount covered with a twentieth read. Over all rows the rate holds in both.
+
+Take two logs that differ only in one skipped event, which is at the cap in one of them. With a share q read, they give the
+same sample with probability 1 − q. So a bound that holds for each group by itself needs room for 3.5 / −ln(1 − q) events at
+the cap, in every row, whatever has been learned. We tried exactly that. It covered the two cases 99.6% and 100%, and took
+the reference load's median bound from 3.2% to 18% with half read, and from 6.3% to 56% with a fifth. A job that needs this
+can ask for `bounds: worst-case`. `SimulationIT` has both cases as expected failures, and `weir simulate tails` no longer excuses runs.

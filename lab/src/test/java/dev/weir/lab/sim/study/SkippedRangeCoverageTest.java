@@ -1,0 +1,182 @@
+package dev.weir.lab.sim.study;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result;
+import dev.weir.lab.sim.model.ExactWindowAnswers;
+import dev.weir.lab.sim.model.PackedBatch;
+import dev.weir.lab.sim.model.PackedEvent;
+import dev.weir.lab.sim.model.SimulatedJobs;
+import dev.weir.tools.verify.truth.ExactGroupTotals;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Traffic whose skipped ranges hide something that a group's own sample does not show. */
+class SkippedRangeCoverageTest {
+
+  private static final Job JOB = SimulatedJobs.pacing(95);
+  private static final Query QUERY = JOB.queries().get(0);
+  private static final double STATED = 0.95;
+  private static final int BATCHES = 200;
+  private static final int SPEND = 0;
+  private static final int IMPRESSIONS = 1;
+  private static final int CLICKS = 2;
+
+  /** Gives the events of a partition's next batch. */
+  private interface Batches {
+    LongStream next(int partition, boolean inBurst);
+  }
+
+  /** Each of some jobs has calm windows, and then a burst in which a share is read. */
+  private record Bursts(
+      int jobs, int calm, int windows, int partitions, IntToDoubleFunction keep) {}
+
+  private final SplittableRandom random = new SplittableRandom(1);
+  private final CoverageCount rows = new CoverageCount();
+  private final CoverageCount unflagged = new CoverageCount();
+  private double abortChance;
+
+  @Test
+  void dearEventsOutsideTheirKeysPartitionAreCovered() {
+    run(
+        new Bursts(4, 2, 4, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) ->
+            LongStream.concat(
+                partition == 0
+                    ? events(200, () -> event(0, 1000))
+                    : events(100, () -> event(10 * partition + random.nextInt(10), 1000)),
+                sometimes(0.05, events(1, () -> event(10 + random.nextInt(30), 50_000)))));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  void aHeavyTailIsCoveredInTheWindowThatBringsIt() {
+    run(
+        new Bursts(60, 2, 1, 2, partition -> 0.05),
+        SPEND,
+        (partition, inBurst) ->
+            events(
+                100,
+                () ->
+                    event(
+                        (int) Math.pow(50, random.nextDouble()),
+                        logNormal(18, inBurst ? 2.3 : 0.5))));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  void smallGroupsWhoseValuesAreMostlyZeroAreCovered() {
+    run(
+        new Bursts(4, 4, 10, 4, partition -> 0.02),
+        SPEND,
+        (partition, inBurst) ->
+            events(
+                50,
+                () ->
+                    event(
+                        random.nextBoolean() ? 0 : random.nextInt(55),
+                        random.nextInt(10) < 3 ? logNormal(1000, 0.3) : 0)));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  void stormsOfClicksInAFewGroupsAreCoveredInTheFirstOverload() {
+    run(
+        new Bursts(40, 1, 2, 1, partition -> 0.2),
+        CLICKS,
+        (partition, inBurst) -> {
+          long click = PackedEvent.asClick(event(random.nextInt(4), 0));
+          return LongStream.concat(
+              events(100, () -> event(random.nextInt(4), 1000)),
+              sometimes(0.1, events(random.nextInt(5) == 0 ? 30 : 1, () -> click)));
+        });
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  void aRowIsNotUnflaggedJustBecauseItsAbortsWereAllSkipped() {
+    abortChance = 0.75 / BATCHES;
+    run(
+        new Bursts(6, 3, 12, 4, partition -> 0.5),
+        IMPRESSIONS,
+        (partition, inBurst) -> events(100, () -> event(partition, 1000)));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+  }
+
+  private void run(Bursts bursts, int measure, Batches batches) {
+    for (int job = 0; job < bursts.jobs(); job++) {
+      SamplingPipeline pipeline = new SamplingPipeline(JOB, bursts.partitions(), random.nextLong());
+      for (int index = 0; index < bursts.calm(); index++) {
+        pipeline.run(window(bursts, index, batches), ReadBudget.EXACT);
+      }
+      for (int index = bursts.calm(); index < bursts.calm() + bursts.windows(); index++) {
+        WindowPopulation window = window(bursts, index, batches);
+        SamplingPipeline.Budgets budgets =
+            (p, ms) -> new ReadBudget(bursts.keep().applyAsDouble(p), Double.POSITIVE_INFINITY);
+        judge(pipeline.run(window, budgets).result(), window, measure);
+      }
+    }
+  }
+
+  private void judge(Result result, WindowPopulation window, int measure) {
+    for (Result.Row row : result.answers().get(0).rows()) {
+      ExactGroupTotals truth = window.truth().groups(QUERY).get(row.group());
+      double exact = truth.value(QUERY, measure);
+      Bound bound = row.measures().get(measure);
+      boolean holds = bound.low() <= exact && exact <= bound.high();
+      rows.add(holds, 1);
+      if (bound.isWithin(QUERY.target())) {
+        unflagged.add(holds, 1);
+      }
+    }
+  }
+
+  private WindowPopulation window(Bursts bursts, int index, Batches batches) {
+    long windowMs = SimulatedJobs.START_MS + index * SimulatedJobs.WINDOW_MS;
+    ExactWindowAnswers truth = new ExactWindowAnswers();
+    List<List<PackedBatch>> partitions = new ArrayList<>();
+    for (int partition = 0; partition < bursts.partitions(); partition++) {
+      List<PackedBatch> log = new ArrayList<>();
+      for (long offset = (long) index << Integer.SIZE; log.size() < BATCHES; ) {
+        long timeMs = windowMs + log.size() * SimulatedJobs.WINDOW_MS / BATCHES;
+        long[] events = batches.next(partition, index >= bursts.calm()).toArray();
+        log.add(new PackedBatch(offset, timeMs, events, random.nextDouble() < abortChance));
+        offset += events.length;
+      }
+      log.forEach(truth::add);
+      partitions.add(log);
+    }
+    return new WindowPopulation(windowMs, partitions, truth.answers(JOB));
+  }
+
+  private LongStream sometimes(double chance, LongStream events) {
+    return random.nextDouble() < chance ? events : LongStream.empty();
+  }
+
+  private long logNormal(double median, double sigma) {
+    return Math.min(200_000, Math.round(median * Math.exp(sigma * random.nextGaussian())));
+  }
+
+  private static LongStream events(int count, LongSupplier each) {
+    return LongStream.generate(each).limit(count);
+  }
+
+  private static long event(int campaign, long cost) {
+    return PackedEvent.withGroup(PackedEvent.withCost(0, cost), campaign, 0);
+  }
+}
