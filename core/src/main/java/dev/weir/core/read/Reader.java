@@ -494,7 +494,7 @@ public final class Reader {
         scanners.read,
         scanners.decoded,
         scanners.stragglers,
-        live.decodesAll(),
+        live.decodesAll() || live.cursors().isEmpty(), // Without partitions it never chooses again.
         live.isSkipping(tickedMs),
         !late.cursors().isEmpty(),
         live.eventsPerSecond(),

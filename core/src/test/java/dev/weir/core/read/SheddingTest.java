@@ -82,6 +82,19 @@ class SheddingTest {
     assertOnTime();
   }
 
+  /** Recounts wait for as long as any reader thread of their node says that it is sampling. */
+  @Test
+  void aReaderThatLosesItsLastPartitionInABurstNoLongerSaysThatItSamples() {
+    Reader reader = play(new Random(1), 0, 0.2);
+    assertThat(reader.stats().decodesAll()).isFalse();
+
+    reader.release(reader.partitions());
+    reader.tick((long) nowMs + 5000, 0);
+
+    assertThat(reader.stats().decodesAll()).isTrue();
+    assertThat(reader.stats().skips()).isFalse();
+  }
+
   @Test
   void aPauseEarlyInAWindowCostsNoSampleIfThereIsTimeToCatchUp() {
     pauseAtMs = window(1) + 2000;
@@ -247,7 +260,7 @@ class SheddingTest {
    *
    * @param speed the reader's speed, as a multiple of the input's rate
    */
-  private void play(Random random, double markerShare, double speed) {
+  private Reader play(Random random, double markerShare, double speed) {
     IntStream.range(0, PARTITIONS).forEach(partition -> logs.add(log(random, markerShare)));
     Reader reader = reader();
     CursorGroup live = reader.cursorGroups().get(0);
@@ -276,6 +289,7 @@ class SheddingTest {
         }
       }
     }
+    return reader;
   }
 
   private static List<EventBatch> log(Random random, double markerShare) {
