@@ -37,8 +37,13 @@ final class KafkaCommand implements Callable<Integer> {
   @Option(names = "--brokers", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int brokers = 1;
 
-  @Option(names = "--stock", description = "Keep Kafka's own timeouts and retention.")
+  @Option(names = "--stock", description = "Keep Kafka's own timeouts, retention and flushing.")
   private boolean stock;
+
+  @Option(
+      names = "--no-flush",
+      description = "Acknowledge records before they are on disk. A power cut then loses some.")
+  private boolean skipsFlush;
 
   @Option(names = "--heap", paramLabel = "SIZE", description = "For each. Default: 1g.")
   private String heap = "1g";
@@ -91,8 +96,11 @@ final class KafkaCommand implements Callable<Integer> {
     }
   }
 
-  private LocalKafka.Builder describe() {
+  LocalKafka.Builder describe() {
     LocalKafka.Builder builder = LocalKafka.in(dataDir).firstPort(port).stock(stock).heap(heap);
+    if (!stock && !skipsFlush) {
+      builder.flushed();
+    }
     settings.forEach(builder::set);
     if (listen != null) {
       builder.listenOn(listen);

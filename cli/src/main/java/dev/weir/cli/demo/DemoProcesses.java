@@ -38,6 +38,7 @@ final class DemoProcesses implements AutoCloseable {
     cleanup = CleanupOnExit.toDelete(folder);
     kafka =
         LocalKafka.in(folder)
+            .flushed()
             .heap("512m")
             .jvmFlag(QUICK_JIT)
             .jvmFlag("-XX:+UseSerialGC")

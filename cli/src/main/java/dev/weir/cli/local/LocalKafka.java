@@ -149,6 +149,14 @@ public final class LocalKafka implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Puts every record on disk before it is acknowledged, so that it survives all brokers losing
+     * power. That covers Kafka's own record of transactions, and any topic that does not opt out.
+     */
+    public Builder flushed() {
+      return set("log.flush.interval.messages", 1);
+    }
+
     public Builder heap(String size) {
       return jvmFlag("-Xmx" + size);
     }
