@@ -63,7 +63,12 @@ public final class CompiledJob {
     }
   }
 
+  /** Longer values lose their name, so that a row is small whatever the event. */
+  private static final int LONGEST_LABEL_BYTES = 256;
+
   private final Job job;
+  private final int longestStratumBytes;
+  private final int longestLabelBytes;
   private final List<Integer> summedFields;
   private final List<Term> terms = new ArrayList<>();
   private final List<Division> divisions = new ArrayList<>();
@@ -72,6 +77,13 @@ public final class CompiledJob {
   private final List<Integer> shardFields;
 
   public CompiledJob(Job job) {
+    this(job, Stratum.MAX_BYTES, LONGEST_LABEL_BYTES);
+  }
+
+  /** With other limits on a stratum's name, and on each value of a breakdown's fields. */
+  public CompiledJob(Job job, int longestStratumBytes, int longestLabelBytes) {
+    this.longestStratumBytes = longestStratumBytes;
+    this.longestLabelBytes = longestLabelBytes;
     this.job = job;
     summedFields = job.summedFields();
     for (int channel = 0; channel < channels(); channel++) {
@@ -181,6 +193,14 @@ public final class CompiledJob {
       list.add(value);
     }
     return list.indexOf(value);
+  }
+
+  public int longestStratumBytes() {
+    return longestStratumBytes;
+  }
+
+  public int longestLabelBytes() {
+    return longestLabelBytes;
   }
 
   public Job job() {

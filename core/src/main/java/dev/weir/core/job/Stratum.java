@@ -32,13 +32,19 @@ public final class Stratum implements Comparable<Stratum> {
    * @return its length, or -1 if that would be more than {@link #MAX_BYTES}
    */
   public static int spell(int[] fields, Event event, byte[] into) {
+    return spell(fields, event, into, MAX_BYTES);
+  }
+
+  /** The same with another limit. */
+  public static int spell(int[] fields, Event event, byte[] into, int mostBytes) {
     int length = 0;
     for (int field : fields) {
       if (event.isNumber(field)) {
-        length = append(event.number(field), into, length);
+        length = append(event.number(field), into, length, mostBytes);
       } else {
         byte[] text = event.textBuffer(field);
-        length = append(text, event.textStart(field), event.textLength(field), into, length);
+        length =
+            append(text, event.textStart(field), event.textLength(field), into, length, mostBytes);
       }
       if (length < 0) {
         return -1;
@@ -47,8 +53,9 @@ public final class Stratum implements Comparable<Stratum> {
     return length;
   }
 
-  private static int append(byte[] text, int start, int length, byte[] into, int at) {
-    if (length >= MAX_BYTES - at) {
+  private static int append(
+      byte[] text, int start, int length, byte[] into, int at, int mostBytes) {
+    if (length >= mostBytes - at) {
       return -1;
     }
     System.arraycopy(text, start, into, at, length);
@@ -57,12 +64,12 @@ public final class Stratum implements Comparable<Stratum> {
   }
 
   /** In decimal, and without a string, since this runs for every event that has no key. */
-  private static int append(long number, byte[] into, int at) {
+  private static int append(long number, byte[] into, int at, int mostBytes) {
     int end = number < 0 ? at + 2 : at + 1;
     for (long rest = number / 10; rest != 0; rest /= 10) {
       end++;
     }
-    if (end >= MAX_BYTES) {
+    if (end >= mostBytes) {
       return -1;
     }
     into[at] = '-'; // A digit overwrites this if the number is not negative.

@@ -16,7 +16,9 @@ import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 
 /**
  * One shard's view of one window: its partials added up, in an order that replay repeats. Every
@@ -36,6 +38,10 @@ public final class WindowSums {
       new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, double[]> runLengths = new IdentityHashMap<>();
   private final StratumSums overflow;
+
+  /** Takes the cells of the groups that are not in the share. Nothing reads it. */
+  private final StratumSums unwanted;
+
   private final WindowRoom room;
   private final List<Partial> partials = new ArrayList<>();
   private final IdentityHashMap<StratumSums, PastStratumRates.Rate> pastRates =
@@ -44,6 +50,7 @@ public final class WindowSums {
   private long invalidHere;
   private long rowsHeld;
   private Capacity rowCapacity;
+  private Optional<QueryGroupShare> share = Optional.empty();
 
   // Set by {@link #close}.
   private OffsetCoverage coverage;
@@ -82,7 +89,29 @@ public final class WindowSums {
     this.groupCache = groupCache;
     rowCapacity = new Capacity(compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum());
     overflow = new StratumSums(compiled, StratumToGroupCache.overflow(), -1, Capacity.LEAST);
+    unwanted = new StratumSums(compiled, StratumToGroupCache.overflow(), -1, Capacity.LEAST);
     this.room = new WindowRoom(compiled, room);
+  }
+
+  /**
+   * Adds up partials that skipped nothing as they come, and keeps only their headers.
+   *
+   * @param share the groups that are wanted, unless all are
+   */
+  public static WindowSums ofExact(
+      CompiledJob compiled,
+      int room,
+      Optional<QueryGroupShare> share,
+      Consumer<Consumer<Partial>> partials) {
+    WindowSums sums = new WindowSums(compiled, new StratumToGroupCache(compiled, room), room);
+    sums.share = share;
+    partials.accept(
+        partial -> {
+          sums.add(partial);
+          sums.partials.set(sums.partials.size() - 1, partial.withoutSums());
+        });
+    sums.close(List.of(), PastStratumRates.NONE);
+    return sums;
   }
 
   /** Adds one more partial, which must not overlap any other. */
@@ -115,7 +144,11 @@ public final class WindowSums {
   private void addCell(WireReader cell, Partial partial) {
     StratumSums sums = strata.find(cell);
     if (sums == null) {
-      sums = admit(strata.unknown(), cell);
+      Stratum stratum = strata.unknown();
+      sums =
+          share.isEmpty() || stratum.equals(Stratum.OVERFLOW)
+              ? admit(stratum, cell)
+              : fold(stratum, cell);
     }
     rowsHeld -= sums.rowsHeld();
     sums.add(cell, partial, partials.size());
@@ -134,6 +167,20 @@ public final class WindowSums {
       return overflow;
     }
     return enter(stratum);
+  }
+
+  private StratumSums fold(Stratum stratum, WireReader cell) {
+    QueryGroupShare wanted = share.orElseThrow();
+    StratumToGroupCache.Member member = groupCache.memberFor(stratum);
+    if (!wanted.has(member)) {
+      return unwanted;
+    }
+    StratumSums sums =
+        wanted.representativeOf(member).map(strata::get).orElseGet(() -> admit(stratum, cell));
+    if (sums.stratum().equals(stratum)) {
+      wanted.represent(member);
+    }
+    return sums;
   }
 
   private StratumSums enter(Stratum stratum) {
@@ -159,7 +206,7 @@ public final class WindowSums {
 
   private void halveReservoirs() {
     rowCapacity = rowCapacity.halved();
-    rowsHeld = overflow.rowsHeld();
+    rowsHeld = overflow.rowsHeld() + unwanted.rowsHeld();
     for (StratumSums sums : strata.all()) {
       sums.shrinkRowsTo(rowCapacity);
       rowsHeld += sums.rowsHeld();

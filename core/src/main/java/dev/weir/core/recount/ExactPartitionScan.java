@@ -2,6 +2,7 @@ package dev.weir.core.recount;
 
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
@@ -13,8 +14,11 @@ import java.util.function.Consumer;
 /** Decodes every event that one partition holds for a window, into partials for its recount. */
 public final class ExactPartitionScan implements CompletenessCheckedRead.Receiver {
 
-  // A partial must fit in one Kafka record. It is sent when half of its room is used.
-  private static final int ROOM = 1 << 16;
+  // A partial must fit in one Kafka record. It is sent while the next slice is sure to fit,
+  // unless its names take megabytes.
+  private static final int ROOM = 1 << 17;
+  private static final int SENT_AT_ROOM = ROOM / 4;
+  private static final int SLICE_OFFSETS = ROOM / 8;
   private static final long MOST_ROW_BYTES = 2 << 20;
 
   private final CompletenessCheckedRead.Range range;
@@ -64,10 +68,17 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
 
   @Override
   public void take(long windowMs, EventBatch batch) {
+    long step = batch.events() == 0 ? batch.nextOffset() - batch.baseOffset() : SLICE_OFFSETS;
+    for (long from = batch.baseOffset(); from < batch.nextOffset(); from += step) {
+      scan(BatchSlice.of(batch, from, from + step));
+    }
+  }
+
+  private void scan(EventBatch batch) {
     position = batch.baseOffset();
     if (!started) {
       beginSpan();
-    } else if (scanner.strata() > ROOM / 2 || scanner.detailBytes() > MOST_ROW_BYTES) {
+    } else if (scanner.roomUsed() > SENT_AT_ROOM || scanner.detailBytes() > MOST_ROW_BYTES) {
       finishSpan(false);
       beginSpan();
     }

@@ -3,22 +3,29 @@ package dev.weir.core.recount;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
 import java.util.List;
+import java.util.Optional;
 
 /** A job as recounts run it: by the mergers' own code, but with no breakdown ever sampled. */
 public final class RecountResultBuilder {
 
+  /** About what a stock producer can send, and what a row must stay under to be passed on. */
+  public static final int LONGEST_NAME_BYTES = 1_000_000;
+
   private RecountResultBuilder() {}
 
-  /** Compiles some queries over a job's input, with a sum for every value of a breakdown. */
+  /**
+   * Compiles some queries over a job's input, with a sum for every value of a breakdown, and long
+   * names kept.
+   */
   public static CompiledJob compiled(Job job, List<Query> queries) {
-    return new CompiledJob(job.with(queries, Integer.MAX_VALUE));
+    return new CompiledJob(
+        job.with(queries, Integer.MAX_VALUE), LONGEST_NAME_BYTES, LONGEST_NAME_BYTES);
   }
 
   /**
@@ -28,16 +35,15 @@ public final class RecountResultBuilder {
    */
   public static Result result(
       CompiledJob compiled, long windowMs, int shard, List<Partial> partials, int room) {
-    return result(compiled, windowMs, shard, sums(compiled, partials, room));
+    return result(
+        compiled,
+        windowMs,
+        shard,
+        WindowSums.ofExact(compiled, room, Optional.empty(), partials::forEach));
   }
 
-  /** Adds up the partials, for a caller that needs the sums as well as the result. */
-  public static WindowSums sums(CompiledJob compiled, List<Partial> partials, int room) {
-    return new WindowSums(compiled, partials, List.of(), PastStratumRates.NONE, room);
-  }
-
-  /** Turns those sums into a result. */
-  public static Result result(CompiledJob compiled, long windowMs, int shard, WindowSums sums) {
+  /** Turns one shard's sums into a result. */
+  static Result result(CompiledJob compiled, long windowMs, int shard, WindowSums sums) {
     return ResultBuilder.result(
         compiled, windowMs, shard, sums, PriorWindowEvidence.none(compiled));
   }

@@ -223,6 +223,11 @@ public final class BatchScanner {
     return strata.entered();
   }
 
+  /** How much of the partial's room is taken. A long name takes that of several strata. */
+  public int roomUsed() {
+    return room - strata.roomLeft();
+  }
+
   /** About how many bytes of rows and of blocks the partial holds. */
   public long detailBytes() {
     return rows.bytes() + blockBytes;

@@ -17,13 +17,12 @@ import java.util.List;
  */
 final class BreakdownLabel implements Comparable<BreakdownLabel> {
 
-  /** Longer values lose their name, so that a row is small whatever the event. */
-  private static final int LONGEST_VALUE = 256;
+  private static final int FIRST_BYTES_PER_FIELD = 64;
 
   private static final byte END = (byte) 0xFF;
   private static final byte NULL = (byte) 0xFE;
 
-  private final byte[] bytes;
+  private byte[] bytes;
   private int length;
   private int hash;
 
@@ -33,22 +32,24 @@ final class BreakdownLabel implements Comparable<BreakdownLabel> {
   }
 
   static BreakdownLabel withRoomFor(int fields) {
-    return new BreakdownLabel(new byte[fields * (LONGEST_VALUE + 1)]);
+    return new BreakdownLabel(new byte[fields * FIRST_BYTES_PER_FIELD]);
   }
 
   static BreakdownLabel read(WireReader in) {
     return new BreakdownLabel(in.bytes());
   }
 
-  void spell(int[] fields, Event event) {
+  /** A value of more than {@code longestValue} bytes leaves it without any. */
+  void spell(int[] fields, Event event, int longestValue) {
     int at = 0;
     for (int field : fields) {
       if (event.isNumber(field)) {
         byte[] digits = event.text(field).getBytes(UTF_8);
         at = append(digits, 0, digits.length, at);
       } else if (!event.has(field)) {
+        reserve(at + 1);
         bytes[at++] = NULL;
-      } else if (event.textLength(field) <= LONGEST_VALUE) {
+      } else if (event.textLength(field) <= longestValue) {
         at = append(event.textBuffer(field), event.textStart(field), event.textLength(field), at);
       } else {
         at = 0;
@@ -59,9 +60,16 @@ final class BreakdownLabel implements Comparable<BreakdownLabel> {
   }
 
   private int append(byte[] text, int start, int count, int at) {
+    reserve(at + count + 1);
     System.arraycopy(text, start, bytes, at, count);
     bytes[at + count] = END;
     return at + count + 1;
+  }
+
+  private void reserve(int needed) {
+    if (needed > bytes.length) {
+      bytes = Arrays.copyOf(bytes, 2 * needed);
+    }
   }
 
   private void endAt(int end) {

@@ -50,7 +50,7 @@ final class BreakdownRowSampler {
       int channel = terms[division].channel();
       row.value = channel == 0 ? 1 : (double) event.number(compiled.fieldOf(channel));
       if (row.value > 0 && terms[division].residual().test(event)) {
-        row.label.spell(fields[division], event);
+        row.label.spell(fields[division], event, compiled.longestLabelBytes());
         row.rank = rank;
         row.weight = row.value / decodeKeep;
         row.variance = row.weight * row.weight * (1 - decodeKeep);

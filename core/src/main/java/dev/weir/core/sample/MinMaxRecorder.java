@@ -12,6 +12,7 @@ final class MinMaxRecorder {
   private final CompiledJob.Extreme[] extremes;
   private final int[][] labelFields;
   private final BreakdownLabel label;
+  private final int longestLabelBytes;
 
   MinMaxRecorder(CompiledJob compiled) {
     extremes = compiled.extremes().toArray(CompiledJob.Extreme[]::new);
@@ -19,6 +20,7 @@ final class MinMaxRecorder {
         compiled.extremes().stream()
             .map(extreme -> extreme.labelFields().stream().mapToInt(Integer::intValue).toArray())
             .toArray(int[][]::new);
+    longestLabelBytes = compiled.longestLabelBytes();
     label = BreakdownLabel.withRoomFor(compiled.job().fields().size());
   }
 
@@ -30,7 +32,7 @@ final class MinMaxRecorder {
       if (event.has(aggregate.field()) && aggregate.filter().test(event)) {
         MinMaxTable table = cell.extremes[i];
         long before = table.size();
-        label.spell(labelFields[i], event);
+        label.spell(labelFields[i], event, longestLabelBytes);
         table.add(label, aggregate.oriented(event.number(aggregate.field())));
         bytes += (table.size() - before) * (ENTRY_BYTES + label.length());
       }

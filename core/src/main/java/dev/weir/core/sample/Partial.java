@@ -124,6 +124,12 @@ public final class Partial {
     return new WireReader(share.sums());
   }
 
+  /** Only what it says of offsets and counts, which takes little memory. */
+  public Partial withoutSums() {
+    return new Partial(
+        header, counts, ranges, new StratumTable.Share(share.invalid(), 0, new byte[0]));
+  }
+
   /** About how much memory it takes. */
   public int bytes() {
     return share.sums().length + 256 + 48 * (ranges.size() + spans().size());

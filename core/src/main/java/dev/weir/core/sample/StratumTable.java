@@ -57,7 +57,7 @@ final class StratumTable {
   private final ThresholdCache gates;
   private final StratumCell overflow;
   private final Event keyFields;
-  private final byte[] name = new byte[Stratum.MAX_BYTES + Decoder.PADDING];
+  private final byte[] name;
 
   /** Indexed by cell number. */
   private final List<StratumCell> cells = new ArrayList<>();
@@ -91,6 +91,7 @@ final class StratumTable {
     this.decoder = decoder;
     this.shards = shards;
     this.gates = gates;
+    name = new byte[compiled.longestStratumBytes() + Decoder.PADDING];
     stratumFields = compiled.job().strata().stream().mapToInt(Integer::intValue).toArray();
     overflow = register(new StratumCell(compiled, Stratum.OVERFLOW, 0, false));
     keyFields = new Event(compiled.job().fields().size());
@@ -182,7 +183,7 @@ final class StratumTable {
 
   /** The same for an event without a key, whose stratum fields have been read. */
   int numberOfFields(Event event) {
-    int length = Stratum.spell(stratumFields, event, name);
+    int length = spell(event);
     return length >= 0 ? unkeyed.find(name, 0, length) : CellHashTable.ABSENT;
   }
 
@@ -198,7 +199,7 @@ final class StratumTable {
     if (length == 0 || !decoder.readKey(buffer, start, length, keyFields)) {
       return null;
     }
-    int nameLength = Stratum.spell(stratumFields, keyFields, name);
+    int nameLength = spell(keyFields);
     if (!takeRoom(nameLength)) {
       return overflow();
     }
@@ -209,7 +210,7 @@ final class StratumTable {
 
   /** The cell for an event without a key, whose stratum fields have been read. */
   StratumCell ofFields(Event event, int partition) {
-    int length = Stratum.spell(stratumFields, event, name);
+    int length = spell(event);
     int number = length < 0 ? CellHashTable.ABSENT : unkeyed.find(name, 0, length);
     if (number != CellHashTable.ABSENT) {
       return known(cells.get(number), partition);
@@ -220,6 +221,10 @@ final class StratumTable {
     StratumCell cell = create(length, false);
     unkeyed.put(name, 0, length, cell.number);
     return enter(cell, partition);
+  }
+
+  private int spell(Event event) {
+    return Stratum.spell(stratumFields, event, name, name.length - Decoder.PADDING);
   }
 
   private StratumCell known(StratumCell cell, int partition) {
@@ -303,6 +308,11 @@ final class StratumTable {
   /** Every cell, by number. */
   List<StratumCell> cells() {
     return cells;
+  }
+
+  /** How many more strata the current partial admits, if their names are short. */
+  int roomLeft() {
+    return roomLeft;
   }
 
   /** How many cells the current partial has. */

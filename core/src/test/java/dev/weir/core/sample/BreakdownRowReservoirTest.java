@@ -122,7 +122,7 @@ class BreakdownRowReservoirTest {
     event.setNumber(1, label);
     BreakdownRow row = new BreakdownRow();
     row.label = BreakdownLabel.withRoomFor(2);
-    row.label.spell(new int[] {0, 1}, event);
+    row.label.spell(new int[] {0, 1}, event, 256);
     row.rank = 1 - random.nextDouble();
     row.value = value;
     row.weight = value;

@@ -1,0 +1,55 @@
+package dev.weir.core.merge;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.job.Stratum;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Some of one query's groups, chosen by hash, for exact sums that do not fit in memory together. It
+ * also folds the strata that this query cannot tell apart into one, so that a query with few groups
+ * is small however many strata there are. Such sums are right for no other query.
+ */
+public final class QueryGroupShare {
+
+  /** Half a surrogate pair, which no name has. */
+  private static final String SEPARATOR = "\uD800";
+
+  private final int query;
+  private final int share;
+  private final int shares;
+  private final Map<String, Stratum> representatives = new HashMap<>();
+
+  /** An instance serves one {@link WindowSums}. Queries and shares are numbered from 0. */
+  public QueryGroupShare(int query, int share, int shares) {
+    this.query = query;
+    this.share = share;
+    this.shares = shares;
+  }
+
+  boolean has(StratumToGroupCache.Member member) {
+    // Not the hash that chose the shard, which could put all its groups in one share.
+    long hash = Hashing.komihash5_0().hashCharsToLong(groupOf(member));
+    return Math.floorMod(hash, shares) == share;
+  }
+
+  /** The stratum that has the sums for this one and its like, if any does yet. */
+  Optional<Stratum> representativeOf(StratumToGroupCache.Member member) {
+    return Optional.ofNullable(representatives.get(likenessOf(member)));
+  }
+
+  void represent(StratumToGroupCache.Member member) {
+    representatives.put(likenessOf(member), member.stratum());
+  }
+
+  /** All that the query sees of a stratum. */
+  private String likenessOf(StratumToGroupCache.Member member) {
+    return Arrays.toString(member.addsTo()[query]) + groupOf(member);
+  }
+
+  private String groupOf(StratumToGroupCache.Member member) {
+    return String.join(SEPARATOR, member.key(query));
+  }
+}

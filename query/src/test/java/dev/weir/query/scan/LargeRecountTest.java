@@ -1,0 +1,164 @@
+package dev.weir.query.scan;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.PartitionWindowOffsets;
+import dev.weir.core.merge.Result;
+import dev.weir.core.recount.ExactPartitionScan;
+import dev.weir.core.recount.NodeRecountQueue;
+import dev.weir.core.recount.RecountAssembler;
+import dev.weir.core.recount.RecountResultBuilder;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.Partial;
+import dev.weir.query.Decoders;
+import dev.weir.query.JobFile;
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Windows with more groups, or longer names, than a live result has rows for. */
+class LargeRecountTest {
+
+  private static final Job JOB =
+      JobFile.parse(
+          """
+          topic: ads
+          key: campaign|region
+          fields:
+            campaign: {type: text}
+            region: {type: text}
+            site: {type: text}
+            cost: {type: integer, min: 0, max: 10}
+          queries:
+            by_campaign:
+              sql: SELECT campaign, SUM(cost) AS spend FROM ads GROUP BY TUMBLE(INTERVAL '10' SECOND), campaign
+            by_region:
+              sql: SELECT region, SUM(cost) AS spend FROM ads GROUP BY TUMBLE(INTERVAL '10' SECOND), region
+            by_site:
+              sql: SELECT site, SUM(cost) AS spend FROM ads GROUP BY TUMBLE(INTERVAL '10' SECOND), site
+          """);
+
+  private static final CompiledJob COMPILED = RecountResultBuilder.compiled(JOB, JOB.queries());
+
+  private record Ad(String campaign, String site) implements Written {
+
+    @Override
+    public byte[] key() {
+      return new byte[0];
+    }
+
+    @Override
+    public byte[] value() {
+      return "{\"campaign\":\"%s\",\"region\":\"eu\",\"site\":\"%s\",\"cost\":3}"
+          .formatted(campaign, site)
+          .getBytes(UTF_8);
+    }
+  }
+
+  /** As the topic holds them. */
+  private final List<byte[]> partials = new ArrayList<>();
+
+  @Test
+  void aLongNameGetsARowOfItsOwnAndCostsTheOthersNothing() {
+    String odd = "x".repeat(200_000);
+    scan(0, List.of(new Ad("c", "s"), new Ad(odd, "s"), new Ad("c", odd)));
+
+    List<Result.Answer> answers = recount(1000, this::handOver);
+
+    assertThat(spend(answers.get(0))).isEqualTo(Map.of("c", 6.0, odd, 3.0));
+    assertThat(spend(answers.get(2))).isEqualTo(Map.of("s", 6.0, odd, 3.0));
+  }
+
+  @Test
+  void aFloodOfNamesIsAddedUpAShareAtATime() {
+    scan(0, campaigns(3000));
+    scan(1, campaigns(10));
+
+    List<Result.Answer> answers = recount(1000, this::handOver);
+
+    Map<String, Double> byCampaign = spend(answers.get(0));
+    assertThat(byCampaign).hasSize(3000).containsEntry("c9", 6.0).containsEntry("c10", 3.0);
+    assertThat(spend(answers.get(1))).isEqualTo(Map.of("eu", 9030.0));
+    assertThat(spend(answers.get(2))).isEqualTo(Map.of("s", 9030.0));
+  }
+
+  @Test
+  void oneBatchMayHaveMoreNamesThanAPartial() {
+    scan(0, campaigns(140_000));
+
+    assertThat(spend(recount(1000, this::handOver).get(1))).isEqualTo(Map.of("eu", 420_000.0));
+  }
+
+  /** Each partition's partial repeats every name, so together they can be larger than the heap. */
+  @Test
+  void noPartialIsKeptOnceItIsAdded() {
+    IntStream.range(0, 3).forEach(partition -> scan(partition, campaigns(10)));
+    List<WeakReference<Partial>> handed = new ArrayList<>();
+
+    recount(
+        1000,
+        receiver -> {
+          handOver(receiver.andThen(partial -> handed.add(new WeakReference<>(partial))));
+          System.gc();
+          assertThat(handed).hasSize(3).allMatch(partial -> partial.get() == null);
+          return true;
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: PACING-3, more rows than a heap holds",
+      withExceptions = AssertionError.class)
+  void aFloodOfAnySizeIsRecounted() {
+    scan(0, campaigns(1000));
+
+    assertThat(spend(recount(100, this::handOver).get(0))).hasSize(1000);
+  }
+
+  private static List<Ad> campaigns(int count) {
+    return IntStream.range(0, count).mapToObj(n -> new Ad("c" + n, "s")).toList();
+  }
+
+  private void scan(int partition, List<Ad> ads) {
+    var setup =
+        new BatchScanner.Setup(COMPILED, Decoders.of(COMPILED.job()), 0, 1, (p, offset, why) -> {});
+    var task = new NodeRecountQueue.Task(1, 0, partition, PartitionWindowOffsets.UNKNOWN);
+    var scan = new ExactPartitionScan(setup, task, 0, sent -> partials.add(sent.get(0).toBytes()));
+    scan.read().locatedExactly(0);
+    scan.read().take(new SaleBlock(0, ads));
+    scan.read().provenEnd();
+  }
+
+  private boolean handOver(Consumer<Partial> receiver) {
+    partials.forEach(bytes -> receiver.accept(Partial.parse(bytes).orElseThrow()));
+    return true;
+  }
+
+  private static List<Result.Answer> recount(int room, RecountAssembler.Partials source) {
+    return new RecountAssembler(COMPILED, 0, 0, room, source)
+        .assemble()
+        .orElseThrow()
+        .result()
+        .answers();
+  }
+
+  private static Map<String, Double> spend(Result.Answer answer) {
+    assertThat(RecountResultBuilder.isExact(answer)).as("the recount is exact").isTrue();
+    Map<String, Double> spend = new HashMap<>();
+    for (Result.Row row : answer.rows()) {
+      Bound sum = row.measures().get(0);
+      assertThat(spend.put(row.group().get(0), sum.estimate())).isNull();
+    }
+    return spend;
+  }
+}
