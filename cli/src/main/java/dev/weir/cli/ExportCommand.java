@@ -9,6 +9,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -72,8 +73,7 @@ final class ExportCommand implements Runnable {
         new FlattenersByJobVersion(
             new JobHistoryFollower(kafka, topics, history), query.name(), withSchema);
     while (true) {
-      try (FlatRowExporter exporter =
-          new FlatRowExporter(kafka, topics, rows, into, id(kafka, manifest, query))) {
+      try (FlatRowExporter exporter = open(kafka, rows, manifest, query)) {
         exporter.run(manifest.shards());
       } catch (KafkaException e) {
         requirePassing(e);
@@ -84,10 +84,15 @@ final class ExportCommand implements Runnable {
   }
 
   /** A topic that is deleted and made again has a new id, and so is filled from the start. */
-  private String id(KafkaSettings kafka, JobManifest manifest, Query query) {
+  private FlatRowExporter open(
+      KafkaSettings kafka, FlattenersByJobVersion rows, JobManifest manifest, Query query) {
     try (Admin admin = kafka.admin()) {
       Uuid topicId = create(admin, manifest.shards());
-      return "%s.export-%s-%s".formatted(jobOptions.topics().namespace(), query.name(), topicId);
+      TopicNames topics = jobOptions.topics();
+      String name = "%s.export-%s-%s".formatted(topics.namespace(), query.name(), topicId);
+      var id =
+          new TransactionalId(admin, name, TransactionalId.partitionsOf(manifest.shards(), into));
+      return new FlatRowExporter(kafka, topics, rows, into, name, id.current());
     }
   }
 

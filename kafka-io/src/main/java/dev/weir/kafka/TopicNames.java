@@ -21,6 +21,9 @@ public record TopicNames(String namespace, int jobVersion) {
   /** The partition of the rescue topic that has plans. */
   public static final int RESCUE_PLANS = 1;
 
+  /** The partition of the input-ends topic that has losses. The first has the ends. */
+  public static final int INPUT_LOSSES = 1;
+
   /** Where Kafka records which transactions are committed. */
   public static final String TRANSACTION_LOG = "__transaction_state";
 
@@ -148,6 +151,11 @@ public record TopicNames(String namespace, int jobVersion) {
     return namespace + ".dead-letters";
   }
 
+  /** How far the input has reached, and what it has lost. */
+  public String inputEnds() {
+    return namespace + ".input-ends";
+  }
+
   /** The day's sums, which gateways save so that a new one can start from them. */
   public String sums() {
     return namespace + ".sums";
@@ -191,6 +199,7 @@ public record TopicNames(String namespace, int jobVersion) {
         recounts(),
         recountLedger(),
         recountPartials(),
+        inputEnds(),
         partials(),
         decisions(),
         ledger(),

@@ -34,10 +34,11 @@ public record TopicSpec(
         byArrival
             ? keptFor(Duration.ofDays(7), topics.cuts(), 1).flushed()
             : keptFor(Duration.ofMinutes(10), topics.clock(), 1)
+                .neverFlushed()
                 .preferring("min.insync.replicas", "1")
                 .preferring("unclean.leader.election.enable", "true"),
         keptForEver(topics.job()).flushed(),
-        keptFor(Duration.ofHours(1), topics.status(), 1),
+        keptFor(Duration.ofHours(1), topics.status(), 1).neverFlushed(),
         keptFor(Duration.ofDays(7), topics.deadLetters(), 1));
   }
 
@@ -45,14 +46,15 @@ public record TopicSpec(
   public static List<TopicSpec> sharded(TopicNames topics, int shards) {
     return List.of(
         keptFor(Duration.ofHours(6), topics.partials(), shards),
-        keptFor(Duration.ofMinutes(10), topics.rescue(), 2),
+        keptFor(Duration.ofMinutes(10), topics.rescue(), 2).neverFlushed(),
         keptFor(Duration.ofDays(2), topics.sums(), 2),
+        compacted(topics.inputEnds(), 2).flushed(),
         compacted(topics.plan(), shards),
         compacted(topics.ledger(), shards).flushed(),
         keptFor(Duration.ofDays(7), topics.results(), shards).flushed(),
-        keptFor(Duration.ofDays(7), topics.decisions(), shards),
+        keptFor(Duration.ofDays(7), topics.decisions(), shards).flushed(),
         keptFor(Duration.ofDays(7), topics.recounts(), shards).flushed(),
-        compacted(topics.recountLedger(), 1),
+        compacted(topics.recountLedger(), 1).flushed(),
         keptFor(Duration.ofHours(1), topics.recountPartials(), shards));
   }
 
@@ -102,6 +104,11 @@ public record TopicSpec(
     return preferring(FLUSH, "1");
   }
 
+  /** For records that are stale within seconds, even on brokers that flush by default. */
+  private TopicSpec neverFlushed() {
+    return preferring(FLUSH, Long.toString(Long.MAX_VALUE));
+  }
+
   private TopicSpec preferring(String setting, String value) {
     Map<String, String> more = new TreeMap<>(preferred);
     more.put(setting, value);
@@ -110,7 +117,7 @@ public record TopicSpec(
 
   /** Whether its records should survive every broker losing power at once. */
   public boolean isFlushed() {
-    return preferred.containsKey(FLUSH);
+    return "1".equals(preferred.get(FLUSH));
   }
 
   /** The required settings that a topic lacks, given the value that it has for each name. */

@@ -38,16 +38,21 @@ public final class FlatRowExporter implements AutoCloseable {
   private final Producer<byte[], byte[]> producer;
   private final Consumer<byte[], byte[]> consumer;
 
-  /** {@code id} is both the transactional id and the group whose offsets say what is done. */
+  /** The offsets of the {@code group} say what is done. */
   public FlatRowExporter(
-      KafkaSettings kafka, TopicNames topics, FlattenersByJobVersion rows, String into, String id) {
+      KafkaSettings kafka,
+      TopicNames topics,
+      FlattenersByJobVersion rows,
+      String into,
+      String group,
+      String transactionalId) {
     this.topics = topics;
     this.rows = rows;
     this.into = into;
     producer =
         kafka.producer(
             Map.ofEntries(
-                Map.entry("transactional.id", id),
+                Map.entry("transactional.id", transactionalId),
                 Map.entry("acks", "all"),
                 Map.entry("compression.type", "lz4"),
                 Map.entry("linger.ms", 100),
@@ -55,7 +60,7 @@ public final class FlatRowExporter implements AutoCloseable {
                 Map.entry("request.timeout.ms", 10_000)));
     consumer =
         kafka.consumer(
-            Map.of("group.id", id, "max.poll.records", 10_000, "request.timeout.ms", 10_000));
+            Map.of("group.id", group, "max.poll.records", 10_000, "request.timeout.ms", 10_000));
   }
 
   /** Fences any earlier exporter, and then copies until something fails. */

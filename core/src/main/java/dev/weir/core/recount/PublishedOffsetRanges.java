@@ -3,11 +3,12 @@ package dev.weir.core.recount;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Stragglers;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * What the results of a run of windows, and of the window before it, say about its input. The log
@@ -25,6 +26,7 @@ public final class PublishedOffsetRanges {
   private final long windowMs;
   private final Input input;
   private final NavigableMap<Long, Window> windows = new TreeMap<>();
+  private final Set<Long> touchedByLosses = new TreeSet<>();
 
   /** For the windows that start in [fromMs, toMs), each of which is {@code windowMs} long. */
   public PublishedOffsetRanges(long fromMs, long toMs, long windowMs, Input input) {
@@ -55,6 +57,18 @@ public final class PublishedOffsetRanges {
       window.isReplaced |= window.partitions() > input.partitions();
     }
     return true;
+  }
+
+  /**
+   * Takes a loss that was found by other means than a result's offsets. Call it after all
+   * decisions.
+   */
+  public void add(InputLoss loss) {
+    for (long startMs = fromMs; startMs < toMs; startMs += windowMs) {
+      if (loss.touches(startMs, startMs + windowMs, has(startMs))) {
+        touchedByLosses.add(startMs);
+      }
+    }
   }
 
   public Input input() {
@@ -113,7 +127,7 @@ public final class PublishedOffsetRanges {
    * not say when they are marked lossy only for following stragglers, which are safe in the log.
    */
   public List<Long> lostWindows() {
-    List<Long> lost = new ArrayList<>();
+    Set<Long> lost = new TreeSet<>(touchedByLosses);
     windows
         .tailMap(fromMs, true)
         .forEach(
@@ -129,7 +143,7 @@ public final class PublishedOffsetRanges {
                 lost.add(startMs);
               }
             });
-    return lost;
+    return List.copyOf(lost);
   }
 
   /** What all shards say of one window. It is packed, since a day can have millions of extents. */

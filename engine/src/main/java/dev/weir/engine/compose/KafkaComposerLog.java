@@ -15,6 +15,7 @@ import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TransactionalPublisher;
 import dev.weir.kafka.JobIdHeader;
+import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -53,10 +54,12 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private final ComposerTopics topics;
   private final ComposerConsumer consumer;
+  private final TransactionalId id;
 
   /** It is made before it is needed, so that a takeover waits for no connection. */
   private Producer<byte[], byte[]> producer;
 
+  private String producerId;
   private long heardMs;
   private boolean isLedgerChecked;
 
@@ -72,6 +75,11 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     this.topics = topics;
 
     consumer = new ComposerConsumer(context.kafka(), topics, context.history());
+    id =
+        new TransactionalId(
+            context.admin(),
+            topics.transactionalId(),
+            List.of(topics.ledger(), topics.decisions(), topics.output(), topics.snapshots()));
     heardMs = nowMs();
   }
 
@@ -122,7 +130,10 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public void poll(long timeoutMs, Listener listener) {
-    prepareProducer(context.kafka());
+    id.keepKnown();
+    if (id.isKnown()) {
+      prepareProducer(context.kafka());
+    }
     Job job = context.history().get().jobAt(heardMs);
     long paneMs = job.windowLengthMs();
     long dueMs = new DeadlineSchedule(job).abandonMs(job.windowOf(heardMs));
@@ -141,7 +152,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private void prepareProducer(KafkaSettings kafka) {
     if (producer == null) {
-      producer = TransactionalPublisher.producer(kafka, topics.transactionalId());
+      producerId = id.current();
+      producer = TransactionalPublisher.producer(kafka, producerId);
       for (TopicPartition each : List.of(topics.ledger(), topics.decisions(), topics.output())) {
         producer.partitionsFor(each.topic());
       }
@@ -208,6 +220,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private long commitClaim(KafkaSettings kafka) {
     prepareProducer(kafka);
     producer.initTransactions();
+    id.requireCurrent(producerId);
     producer.beginTransaction();
     var claim = send(topics.ledger(), ComposerConsumer.CLAIM_KEY, context.node().getBytes(UTF_8));
     Transactions.commit(producer);

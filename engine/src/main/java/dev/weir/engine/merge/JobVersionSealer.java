@@ -8,6 +8,7 @@ import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JobIdHeader;
+import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
@@ -44,6 +45,7 @@ public final class JobVersionSealer {
   private final JobManifest version;
   private final Job job;
   private final TopicNames topics;
+  private final List<String> publishers;
   private final List<Reading> readings;
 
   /** Reads the ledgers of a version. */
@@ -53,6 +55,10 @@ public final class JobVersionSealer {
     this.version = version;
     this.job = job;
     topics = new TopicNames(job.namespace(), version.jobVersion());
+    publishers =
+        IntStream.range(0, version.shards())
+            .mapToObj(shard -> TransactionalId.ofMergers(admin, topics, shard).current())
+            .toList();
     readings = IntStream.range(0, version.shards()).mapToObj(this::read).toList();
   }
 
@@ -89,8 +95,6 @@ public final class JobVersionSealer {
     boolean keepsOutliers = keepsItsQueries(nextJob);
     String nextLedger = topics.ofVersion(next.jobVersion()).ledger();
     List.of(topics.ledger(), nextLedger).forEach(producer::partitionsFor);
-    List<String> publishers =
-        IntStream.range(0, readings.size()).mapToObj(topics::transactionalId).toList();
     KafkaFutures.await(admin.fenceProducers(publishers).all());
     byte[] ledgerKey = TransactionalPublisher.LEDGER_KEY.getBytes(UTF_8);
     byte[] claimKey = TransactionalPublisher.CLAIM_KEY.getBytes(UTF_8);

@@ -15,6 +15,9 @@ import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
+import dev.weir.engine.loss.InputLossWatcher;
+import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
 import java.util.List;
@@ -45,9 +48,16 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final PartitionCountWatcher partitionCount;
   private final WindowOffsetLookups offsetLookups;
   private final DecisionLookups decisionLookups;
+  private final InputLossWatcher losses;
+  private final TransactionalId id;
+
+  /** Watched since a change of job that Kafka forgot halfway would keep the ledger unreadable. */
+  private final TransactionalId changersId;
+
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
   private Node broker;
   private TransactionalPublisher publisher;
+  private String publisherId;
   private boolean holdsClaim;
   private int staleEpochs;
   private Rendered rendered;
@@ -59,7 +69,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** The offset of its claim, until it is sure to know all that was published before that. */
   private long unconfirmedClaim = NONE;
 
-  KafkaShardLog(NodeContext context, int shard, WindowOffsetLookups offsetLookups) {
+  KafkaShardLog(
+      NodeContext context, int shard, WindowOffsetLookups offsetLookups, InputLossWatcher losses) {
+    this.losses = losses;
     this.offsetLookups = offsetLookups;
     this.context = context;
     this.shard = shard;
@@ -67,6 +79,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
     decisionLookups = new DecisionLookups(context, shard);
+    id = TransactionalId.ofMergers(context.admin(), context.topics(), shard);
+    changersId =
+        TransactionalId.ofChangers(context.admin(), context.topics(), context.manifest().shards());
   }
 
   /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
@@ -95,14 +110,15 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public OptionalInt inputPartitions() {
-    return partitionCount.isCurrent(nowMs())
+    return partitionCount.isCurrent(nowMs()) && losses.hasLooked()
         ? OptionalInt.of(partitionCount.partitions())
         : OptionalInt.empty();
   }
 
   @Override
   public long inputReplacedMs() {
-    return Math.max(partitionCount.replacedMs(), context.source().lostByMs());
+    long lostByMs = Math.max(context.source().lostByMs(), losses.lostByMs());
+    return Math.max(partitionCount.replacedMs(), lostByMs);
   }
 
   @Override
@@ -124,6 +140,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public void poll(long timeoutMs, Listener listener) {
+    id.keepKnown();
+    if (shard == 0) {
+      changersId.keepKnown();
+    }
     if (heartbeatSaved.getAndSet(false)) {
       follow(context.producer().partitionsFor(context.topics().partials()));
     }
@@ -170,11 +190,15 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       resign();
     }
     broker = leader;
-    if (publisher == null) {
-      String address = KafkaInternalRules.address(leader);
-      publisher = TransactionalPublisher.open(context, context.kafka().at(address), shard);
+    if (publisher == null && id.isKnown()) {
+      openPublisher(context.kafka().at(KafkaInternalRules.address(leader)));
       publisher.prepare(context.compiled().job().composes());
     }
+  }
+
+  private void openPublisher(KafkaSettings kafka) {
+    publisherId = id.current();
+    publisher = TransactionalPublisher.open(context, kafka, shard, publisherId);
   }
 
   @Override
@@ -204,7 +228,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       offset = claimInANewEpoch(node);
     } catch (Transactions.StrayRequestException perhapsEveryCommitIsThisSlow) {
       resign();
-      publisher = TransactionalPublisher.open(context, context.kafka().patient(), shard);
+      openPublisher(context.kafka().patient());
       offset = claimInANewEpoch(node);
     }
     holdsClaim = true;
@@ -223,11 +247,12 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private long claimInANewEpoch(String node) {
     while (true) {
       if (publisher == null) {
-        publisher = TransactionalPublisher.open(context, context.kafka(), shard);
+        openPublisher(context.kafka());
       }
       try {
         long offset =
             publisher.claim(new LedgerClaimRecord(node).toBytes(context.manifest().format()));
+        id.requireCurrent(publisherId);
         staleEpochs = 0;
         return offset;
       } catch (InvalidProducerEpochException stale) {

@@ -5,6 +5,7 @@ import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.WindowRoom;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.loss.InputLossWatcher;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -25,6 +26,8 @@ public final class MergerReplicas implements AutoCloseable {
   // Started with the first shard, since a node may never have one.
   private WindowOffsetLookups offsetLookups;
   private WorkerThread edgeWorker;
+  private InputLossWatcher lossWatcher;
+  private WorkerThread lossWorker;
 
   public MergerReplicas(NodeContext context) {
     this.context = context;
@@ -67,7 +70,7 @@ public final class MergerReplicas implements AutoCloseable {
             context.manifest().firstWindowMs(),
             startedMs,
             ThreadLocalRandom.current().nextLong());
-    var log = new KafkaShardLog(context, shard, edges());
+    var log = new KafkaShardLog(context, shard, edges(), losses());
     var task = new MergerReplicaTask(setup, nodes, log, metrics, context.closeTimes());
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
     return new Running(
@@ -83,6 +86,14 @@ public final class MergerReplicas implements AutoCloseable {
       edgeWorker = context.start("edges", offsetLookups);
     }
     return offsetLookups;
+  }
+
+  private InputLossWatcher losses() {
+    if (lossWatcher == null) {
+      lossWatcher = new InputLossWatcher(context, () -> running.containsKey(0));
+      lossWorker = context.start("input-ends", lossWatcher);
+    }
+    return lossWatcher;
   }
 
   public synchronized List<Integer> shards() {
@@ -111,6 +122,7 @@ public final class MergerReplicas implements AutoCloseable {
     running.values().forEach(each -> each.workers().forEach(WorkerThread::close));
     running.clear();
     if (edgeWorker != null) {
+      lossWorker.abandon();
       edgeWorker.close();
     }
   }

@@ -49,12 +49,9 @@ public final class TransactionalPublisher implements AutoCloseable {
   /**
    * Creates a publisher without fencing the current one. A standby does so early, to have it ready.
    */
-  static TransactionalPublisher open(NodeContext context, KafkaSettings kafka, int shard) {
-    return new TransactionalPublisher(
-        producer(kafka, context.topics().transactionalId(shard)),
-        context.topics(),
-        context.manifest().id(),
-        shard);
+  static TransactionalPublisher open(
+      NodeContext context, KafkaSettings kafka, int shard, String id) {
+    return new TransactionalPublisher(producer(kafka, id), context.topics(), context.manifest().id(), shard);
   }
 
   /** A producer that is fit to publish results by a deadline. */

@@ -12,6 +12,7 @@ import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.JobVersionSealer;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
@@ -155,12 +156,15 @@ public final class JobChanger {
     // A change must be refused before it creates a topic or fences a publisher.
     long likelyMs = boundaryMs(job, nextJob, last.firstWindowMs() + 1);
     createTopics(last.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), nextJob);
+    String id =
+        TransactionalId.ofChangers(admin, topics.ofVersion(last.jobVersion()), last.shards())
+            .current();
     awaitQuietMoment(job);
     // Looking first spares a rival that is just committing from being fenced.
     if (!history().latest().equals(last)) {
       throw new TimeoutException("Another change came first.");
     }
-    Producer<byte[], byte[]> producer = kafka.producer(producerSettings());
+    Producer<byte[], byte[]> producer = kafka.producer(producerSettings(id));
     try {
       producer.initTransactions();
       if (!history().latest().equals(last)) {
@@ -184,10 +188,10 @@ public final class JobChanger {
     return cutsWindows ? boundary.firstOfPanesMs(earliestMs) : boundary.firstMs(earliestMs);
   }
 
-  private Map<String, Object> producerSettings() {
+  private Map<String, Object> producerSettings(String id) {
     return Map.of(
         "transactional.id",
-        topics.changeTransactionalId(),
+        id,
         "transaction.timeout.ms",
         TRANSACTION_TIMEOUT_MS,
         "acks",

@@ -2,6 +2,7 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.recount.InputLoss;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
@@ -10,6 +11,7 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -108,6 +110,21 @@ final class JobTopicRangeReader implements AutoCloseable {
           });
     }
     return known;
+  }
+
+  /** The losses of input that nodes have recorded. */
+  List<InputLoss> losses(TopicNames topics) {
+    List<InputLoss> losses = new ArrayList<>();
+    var partition = new TopicPartition(topics.inputEnds(), TopicNames.INPUT_LOSSES);
+    read(
+        partition,
+        0,
+        end(partition),
+        record -> {
+          InputLoss.parse(record.value()).ifPresent(losses::add);
+          return true;
+        });
+    return losses;
   }
 
   /** Shard 0's results, for those of some windows that have one. */

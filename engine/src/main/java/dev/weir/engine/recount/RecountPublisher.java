@@ -13,6 +13,7 @@ import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.DamagedBatches;
+import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -98,7 +99,11 @@ final class RecountPublisher implements AutoCloseable {
     needs = new Need[shards];
     Arrays.fill(needs, Need.NONE);
     Map<String, Object> settings = new HashMap<>(PRODUCER);
-    settings.put("transactional.id", topics.recountTransactionalId());
+    var written =
+        TransactionalId.partitionsOf(
+            shards, topics.recountLedger(), topics.recounts(), topics.paneRecounts());
+    var id = new TransactionalId(context.admin(), topics.recountTransactionalId(), written);
+    settings.put("transactional.id", id.current());
     producer = context.kafka().producer(settings);
     follower =
         context

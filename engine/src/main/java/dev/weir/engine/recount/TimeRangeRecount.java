@@ -18,6 +18,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.loss.InputLossWatcher;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -143,7 +144,7 @@ public final class TimeRangeRecount {
                 "recount",
                 new CompletableFuture<>());
         try (InputSource source = InputSourceFactory.open(setup)) {
-          return addUp(reader, source);
+          return addUp(reader, source, clock);
         }
       } finally {
         ticking.abandon();
@@ -165,8 +166,9 @@ public final class TimeRangeRecount {
     }
   }
 
-  private ExactTotals addUp(JobTopicRangeReader reader, InputSource source) {
+  private ExactTotals addUp(JobTopicRangeReader reader, InputSource source, LogClock clock) {
     PublishedOffsetRanges known = reader.extents(history, fromMs, toMs);
+    InputLossWatcher.lookOnce(kafka, job, clock::nowMs).forEach(known::add);
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
     noteResultsWithoutDecisions(reader, known);
     ExactTotals totals =

@@ -10,9 +10,9 @@ import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Stragglers;
-import dev.weir.core.merge.WindowSums;
 import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.core.recount.RecountAssembler;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.TopicPartition;
@@ -59,6 +60,9 @@ final class WindowRecountState {
   /** A reason that prevents the recount of every query and shard. */
   private Optional<UnrecountableReason> obstacle = Optional.empty();
 
+  /** The partials that were last read, without their sums. */
+  private PartialSelection selection;
+
   private boolean anyTooLarge;
   private boolean followsStragglers;
 
@@ -80,6 +84,7 @@ final class WindowRecountState {
             .toArray();
 
     known = reader.extents(context.history().get(), windowMs, windowMs + job.windowLengthMs());
+    reader.losses(context.topics()).forEach(known::add);
     if (!known.has(windowMs)) {
       obstacle = Optional.of(UnrecountableReason.NO_DECISION);
     } else if (!known.lostWindows().isEmpty()) {
@@ -134,29 +139,31 @@ final class WindowRecountState {
         && !reader.input(compiled.job(), context.manifest()).id().equals(known.input().id())) {
       return Optional.empty();
     }
-    Map<Long, Partial> byId = new LinkedHashMap<>();
-    if (!load(shard, byId)) {
-      anyTooLarge = true;
-      return Optional.of(unrecountable(shard, UnrecountableReason.TOO_LARGE));
-    }
-    PartialSelection selection = PartialSelection.of(List.copyOf(byId.values()));
-    if (!selection.isFinished(spanIds.size())) {
-      return Optional.empty();
-    }
     int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
-    WindowSums sums = RecountResultBuilder.sums(compiled, selection.partials(), room);
+    return new RecountAssembler(compiled, windowMs, shard, room, receiver -> read(shard, receiver))
+        .assemble()
+        .map(recount -> records(shard, recount));
+  }
+
+  private ShardRecount records(int shard, RecountAssembler.Recount recount) {
     long endMs = windowMs + compiled.job().windowLengthMs();
     Stragglers stragglers = known.stragglers(windowMs, selection.used(spanIds.size()));
     Result result =
-        RecountResultBuilder.result(compiled, windowMs, shard, sums)
+        recount
+            .result()
             .withCutByTimestamps(context.source().isCutByTimestamps(windowMs, endMs))
             .withStragglers(stragglers);
-    tellMergers(shard, LargestEventsReport.of(compiled, sums));
+    tellMergers(shard, recount.largest());
     int shards = context.manifest().shards();
     List<byte[]> records = new ArrayList<>();
     for (Result.Answer answer : result.answers()) {
-      if (RecountResultBuilder.isExact(answer)) {
-        records.addAll(ResultJson.recount(compiled.job(), shards, result, answer));
+      boolean isExact = RecountResultBuilder.isExact(answer);
+      List<byte[]> its =
+          isExact ? ResultJson.recount(compiled.job(), shards, result, answer) : List.of();
+      if (isExact
+          && its.stream()
+              .allMatch(record -> record.length <= RecountResultBuilder.LONGEST_NAME_BYTES)) {
+        records.addAll(its);
       } else {
         anyTooLarge = true;
         records.addAll(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
@@ -168,7 +175,7 @@ final class WindowRecountState {
         followsStragglers
             ? PaneResult.unrecountable(windowMs, shard, UnrecountableReason.INPUT_LOST)
             : PaneResult.ofRecount(result);
-    return Optional.of(shardRecount(records, pane));
+    return shardRecount(records, pane);
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
@@ -182,22 +189,22 @@ final class WindowRecountState {
     }
   }
 
-  /** Reads a shard's partials, unless they would take too much of the heap. */
-  private boolean load(int shard, Map<Long, Partial> byId) {
-    long[] bytesLeft = {Runtime.getRuntime().maxMemory() / 12};
+  /** Hands over each of a shard's partials once, and says whether that was all of them. */
+  private boolean read(int shard, Consumer<Partial> receiver) {
+    Map<Long, Partial> headers = new LinkedHashMap<>();
     reader.read(
         partials(shard),
         partialsFrom[shard],
         reader.end(partials(shard)),
         record -> {
-          Optional<Partial> partial = Partial.parse(record.value()).filter(this::wasReported);
-          if (partial.isPresent()) {
-            byId.put(partial.get().header().id(), partial.get());
-            bytesLeft[0] -= partial.get().bytes();
-          }
-          return bytesLeft[0] > 0;
+          Partial.parse(record.value())
+              .filter(this::wasReported)
+              .filter(each -> headers.putIfAbsent(each.header().id(), each.withoutSums()) == null)
+              .ifPresent(receiver);
+          return true;
         });
-    return bytesLeft[0] > 0;
+    selection = PartialSelection.of(List.copyOf(headers.values()));
+    return selection.isFinished(spanIds.size()) && selection.partials().size() == headers.size();
   }
 
   private boolean wasReported(Partial partial) {

@@ -124,6 +124,7 @@ class LostInputIT {
 
     try (TopicAdmin admin = new TopicAdmin(cluster.kafka())) {
       admin.set(TopicNames.TRANSACTION_LOG, Map.of(TopicSpec.FLUSH, "1"));
+      admin.set(TOPICS.decisions(), Map.of(TopicSpec.FLUSH, Long.toString(Long.MAX_VALUE)));
       assertThat(new PowerCutEmulator(cluster, admin).cut(0).get(TOPICS.decisions())).isPositive();
     }
     send(0, 2000);

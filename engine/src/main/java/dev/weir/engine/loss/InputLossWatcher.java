@@ -1,0 +1,139 @@
+package dev.weir.engine.loss;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.recount.InputLoss;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.loss.InputLossDetector.Finding;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a node's mergers of input that the log has lost. A power cut takes the input's tail
+ * together with the partials and checkpoints that could have shown it. So the input's ends are
+ * saved to disk several times a second, and compared with the log after each change of leader.
+ */
+public final class InputLossWatcher implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(InputLossWatcher.class);
+
+  private static final Duration EVERY = Duration.ofMillis(200);
+
+  /** After this, a partition that has not answered no longer holds results up. */
+  private static final Duration FIRST_LOOK_PATIENCE = Duration.ofSeconds(10);
+
+  private static final Duration BILL_PATIENCE = Duration.ofSeconds(60);
+
+  private final NodeContext context;
+  private final BooleanSupplier savesEnds;
+  private final InputEndsTopic topic;
+  private final InputLossDetector detector;
+  private final long startedNs = System.nanoTime();
+
+  private boolean hasCaughtUp;
+  private volatile boolean hasLooked;
+  private volatile long lostByMs = -1;
+
+  /** Only a few nodes need save the ends. The others look once, and then follow those. */
+  public InputLossWatcher(NodeContext context, BooleanSupplier savesEnds) {
+    this.context = context;
+    this.savesEnds = savesEnds;
+    topic = new InputEndsTopic(context.kafka(), context.topics());
+    String input = context.compiled().job().topic();
+    detector = new InputLossDetector(context.kafka(), input, context.clock()::nowMs);
+  }
+
+  /**
+   * Every loss, with one that no node has noticed yet. It waits for the leaders, and saves nothing.
+   */
+  public static Set<InputLoss> lookOnce(KafkaSettings kafka, Job job, LongSupplier clock) {
+    try (var topic = new InputEndsTopic(kafka, new TopicNames(job.namespace()));
+        var detector = new InputLossDetector(kafka, job.topic(), clock)) {
+      topic.catchUp();
+      long giveUpNs = System.nanoTime() + BILL_PATIENCE.toNanos();
+      Set<InputLoss> losses = new HashSet<>(topic.losses());
+      while (System.nanoTime() - giveUpNs < 0) {
+        Finding finding = detector.look(topic.ends(), losses);
+        if (finding.isComplete()) {
+          finding.loss().ifPresent(losses::add);
+          return losses;
+        }
+        WorkerThread.rest(20);
+      }
+      throw new TimeoutException(
+          "A leader of " + job.topic() + " does not answer. Is a broker down?");
+    }
+  }
+
+  /** Whether mergers may publish. For any thread. */
+  public boolean hasLooked() {
+    return hasLooked || System.nanoTime() - startedNs > FIRST_LOOK_PATIENCE.toNanos();
+  }
+
+  /** When the last loss was over; negative if there was none. For any thread. */
+  public long lostByMs() {
+    return lostByMs;
+  }
+
+  @Override
+  public void step() {
+    try {
+      if (!hasCaughtUp) {
+        topic.catchUp();
+        hasCaughtUp = true;
+      }
+      topic.losses().forEach(this::hear);
+      if (!hasLooked || (savesEnds.getAsBoolean() && !context.input().isFlushed())) {
+        look();
+      }
+      topic.follow(hasLooked ? EVERY : EVERY.dividedBy(10));
+    } catch (KafkaException e) {
+      LOG.debug("The input's ends cannot be checked or saved", e);
+      hasCaughtUp = false;
+      WorkerThread.rest(EVERY.toMillis());
+    }
+  }
+
+  private void look() {
+    Finding finding = detector.look(topic.ends(), topic.losses());
+    if (finding.loss().isPresent()) {
+      // This node may have been paused, while another dated the same loss long ago.
+      topic.catchUp();
+      finding = detector.look(topic.ends(), topic.losses());
+      topic.losses().forEach(this::hear);
+    }
+    if (finding.loss().isPresent()) {
+      InputLoss loss = finding.loss().get();
+      LOG.error(
+          "The input has lost events that it had acknowledged, as after a power cut without flush.messages=1. Windows from {} to {} cannot be exact",
+          Instant.ofEpochMilli(loss.seenMs()),
+          Instant.ofEpochMilli(loss.toMs()));
+      hear(loss);
+      topic.save(loss); // Before the new ends, which replace the evidence.
+    }
+    hasLooked |= finding.isComplete();
+    if (savesEnds.getAsBoolean() || finding.loss().isPresent()) {
+      topic.save(finding.ends());
+    }
+  }
+
+  private void hear(InputLoss loss) {
+    lostByMs = Math.max(lostByMs, loss.toMs());
+  }
+
+  @Override
+  public void finish() {
+    detector.close();
+    topic.close();
+  }
+}

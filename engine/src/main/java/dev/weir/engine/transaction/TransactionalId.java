@@ -1,0 +1,239 @@
+package dev.weir.engine.transaction;
+
+import static dev.weir.kafka.KafkaFutures.await;
+
+import dev.weir.kafka.TopicNames;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.AbortTransactionOptions;
+import org.apache.kafka.clients.admin.AbortTransactionSpec;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.FenceProducersOptions;
+import org.apache.kafka.clients.admin.FenceProducersResult;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The transactional id by which the writers of one output fence each other. For any thread.
+ *
+ * <p>Kafka does not flush its transaction log by default, so a power cut can leave a coordinator
+ * behind the flushed partitions. It may then have forgotten a transaction that is open there, which
+ * this class aborts. Or it may try to end one that the partitions have long passed. They refuse its
+ * marker, and nobody can use the id again. So an id has <i>generations</i>, and writers use the
+ * last that Kafka knows. The next is begun only on proof that this one is stuck, which fences its
+ * writers as surely as a claim would.
+ *
+ * <p>A takeover has no time to ask, so an answer is kept for a while. A writer with a stale answer
+ * only fails to claim, since an id stays stuck until its coordinator is next elected, and usually
+ * for a day beyond that.
+ */
+public final class TransactionalId {
+
+  private static final Logger LOG = LoggerFactory.getLogger(TransactionalId.class);
+
+  private static final int GENERATIONS = 16;
+  private static final long ASK_EVERY_NS = TimeUnit.SECONDS.toNanos(4);
+  private static final long TRUSTED_NS = TimeUnit.SECONDS.toNanos(20);
+
+  /** So many digits in base 31 can spell any hash code. */
+  private static final int HASH_DIGITS = 7;
+
+  private static final Executor BACKGROUND =
+      Executors.newCachedThreadPool(
+          task -> {
+            Thread thread = new Thread(task, "weir-transactional-ids");
+            thread.setDaemon(true);
+            return thread;
+          });
+
+  private record Answer(String id, long askedNs) {
+
+    boolean isYoungerThan(long ageNs) {
+      return System.nanoTime() - askedNs < ageNs;
+    }
+  }
+
+  private final Admin admin;
+  private final List<String> generations;
+  private final String probe;
+  private final List<TopicPartition> partitions;
+
+  private volatile Answer answer;
+  private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+  private long nextAskNs = System.nanoTime();
+
+  /**
+   * Asks Kafka nothing yet.
+   *
+   * @param name the first generation
+   * @param partitions all that its transactions may write to
+   */
+  public TransactionalId(Admin admin, String name, Collection<TopicPartition> partitions) {
+    this.admin = admin;
+    this.partitions = List.copyOf(partitions);
+    generations =
+        IntStream.range(0, GENERATIONS)
+            .mapToObj(n -> n == 0 ? name : sibling(name, Integer.toString(n)))
+            .toList();
+    probe = sibling(name, "probe");
+  }
+
+  /** The id of a shard's mergers. */
+  public static TransactionalId ofMergers(Admin admin, TopicNames topics, int shard) {
+    return new TransactionalId(
+        admin,
+        topics.transactionalId(shard),
+        Stream.of(topics.ledger(), topics.decisions(), topics.results(), topics.panes())
+            .map(topic -> new TopicPartition(topic, shard))
+            .toList());
+  }
+
+  /** The id of those who change a job from the given version to the next. */
+  public static TransactionalId ofChangers(Admin admin, TopicNames topics, int shards) {
+    List<TopicPartition> written =
+        partitionsOf(
+            shards,
+            topics.ledger(),
+            topics.ofVersion(topics.jobVersion() + 1).ledger(),
+            topics.job());
+    return new TransactionalId(admin, topics.changeTransactionalId(), written);
+  }
+
+  /** The first so many partitions of each of some topics. */
+  public static List<TopicPartition> partitionsOf(int count, String... topics) {
+    return Stream.of(topics)
+        .flatMap(topic -> IntStream.range(0, count).mapToObj(n -> new TopicPartition(topic, n)))
+        .toList();
+  }
+
+  /**
+   * An id with the same prefix, for ACLs, and the same hash code. So it has the same coordinator,
+   * beside which the shard's topics were placed.
+   */
+  static String sibling(String name, String label) {
+    String stem = name + "." + label + ".";
+    long rest =
+        Integer.toUnsignedLong(name.hashCode() - (stem + "A".repeat(HASH_DIGITS)).hashCode());
+    char[] digits = new char[HASH_DIGITS];
+    for (int i = HASH_DIGITS - 1; i >= 0; i--, rest /= 31) {
+      digits[i] = (char) ('A' + rest % 31);
+    }
+    return stem + new String(digits);
+  }
+
+  /** Asks again in the background, if that is due. Call it often. */
+  public synchronized void keepKnown() {
+    if (asking.isDone() && System.nanoTime() - nextAskNs >= 0) {
+      nextAskNs = System.nanoTime() + ASK_EVERY_NS;
+      asking = CompletableFuture.runAsync(this::ask, BACKGROUND); // A failure lets the answer age.
+    }
+  }
+
+  /** Whether {@link #current} need not wait. */
+  public boolean isKnown() {
+    return trusted().isPresent();
+  }
+
+  /** The id to use. It waits for Kafka if need be, and throws if that does not answer. */
+  public String current() {
+    return trusted().orElseGet(this::ask);
+  }
+
+  /**
+   * Throws if an id has been replaced. A writer calls it once its producer has fenced all others,
+   * since that producer may have been made long before.
+   */
+  public void requireCurrent(String id) {
+    if (!current().equals(id)) {
+      throw new TimeoutException("The transactional id " + id + " has been replaced.");
+    }
+  }
+
+  private Optional<String> trusted() {
+    return Optional.ofNullable(answer).filter(a -> a.isYoungerThan(TRUSTED_NS)).map(Answer::id);
+  }
+
+  private String ask() {
+    long askedNs = System.nanoTime();
+    TransactionSurvey survey = TransactionSurvey.take(admin, generations, probe, partitions);
+    String id = survey.isSound() ? survey.latestId() : repair();
+    answer = new Answer(id, askedNs);
+    return id;
+  }
+
+  /**
+   * A deposed coordinator is behind the partitions too, and a transaction that it does not know is
+   * alive. So the survey is taken again, of a coordinator that has seen a write made just now.
+   */
+  private String repair() {
+    FenceProducersResult written = fence(probe);
+    TransactionSurvey survey = TransactionSurvey.take(admin, generations, probe, partitions);
+    if (!survey.knows(probe, await(written.producerId(probe)), await(written.epochId(probe)))) {
+      throw new TimeoutException("The coordinator of " + generations.get(0) + " is out of date.");
+    }
+    String id = survey.latestId();
+    boolean isStuck = survey.isStuck(id);
+    if (isStuck && canFence(id)) {
+      throw new TimeoutException("The transaction of " + id + " has only just ended.");
+    }
+    String usable = isStuck ? beginAfter(id) : id;
+    survey.abandoned().forEach(this::abort);
+    return usable;
+  }
+
+  private boolean canFence(String id) {
+    try {
+      fence(id);
+      return true;
+    } catch (TimeoutException stillStuck) {
+      return false;
+    }
+  }
+
+  private String beginAfter(String stuck) {
+    int next = generations.indexOf(stuck) + 1;
+    if (next == GENERATIONS) {
+      LOG.error("{} is stuck, and has no successor. Flush __transaction_state", stuck);
+      throw new KafkaException("The transactional id " + stuck + " is stuck.");
+    }
+    String id = generations.get(next);
+    fence(id); // Which makes it known to all other writers.
+    LOG.warn(
+        "Kafka has lost part of its transaction log, as in a power cut, and cannot end the transaction of {}. Going on as {}",
+        stuck,
+        id);
+    return id;
+  }
+
+  private FenceProducersResult fence(String id) {
+    var options = new FenceProducersOptions().timeoutMs(TransactionSurvey.ANSWER_MS);
+    FenceProducersResult result = admin.fenceProducers(List.of(id), options);
+    await(result.all());
+    return result;
+  }
+
+  /** Left open, it would hide all later records, or be committed as part of the next. */
+  private void abort(AbortTransactionSpec open) {
+    try {
+      var options = new AbortTransactionOptions().timeoutMs(TransactionSurvey.ANSWER_MS);
+      await(admin.abortTransaction(open, options).all());
+      LOG.warn("Aborted a transaction in {} that Kafka had forgotten", open.topicPartition());
+    } catch (AuthorizationException refused) {
+      LOG.error(
+          "Kafka has forgotten a transaction that is open in {}, and nothing more can be published there. Allow Alter on the cluster, or use find-hanging and abort of kafka-transactions.sh",
+          open.topicPartition());
+      throw new TimeoutException("A forgotten transaction is open.", refused);
+    }
+  }
+}

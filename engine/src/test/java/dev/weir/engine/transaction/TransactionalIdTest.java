@@ -1,0 +1,21 @@
+package dev.weir.engine.transaction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class TransactionalIdTest {
+
+  /** Kafka chooses a coordinator by the id's hash code, and ACLs go by its prefix. */
+  @Test
+  void aLaterGenerationHasTheSameCoordinatorAndPrefix() {
+    for (String name : List.of("weir.merger-0", "ads.v12.merger-31", "w.recounter")) {
+      for (String label : List.of("1", "15", "probe")) {
+        assertThat(TransactionalId.sibling(name, label))
+            .startsWith(name + ".")
+            .hasSameHashCodeAs(name);
+      }
+    }
+  }
+}

@@ -1,0 +1,253 @@
+package dev.weir.lab.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.core.recount.InputEnds;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.recount.TimeRangeRecount;
+import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.TopicNames;
+import dev.weir.lab.faults.rig.FaultableHost;
+import dev.weir.lab.faults.rig.PowerCutEmulator;
+import dev.weir.lab.faults.rig.TestCluster;
+import dev.weir.lab.faults.rig.TopicAdmin;
+import dev.weir.lab.faults.rig.TopicSubscription;
+import dev.weir.query.JobFile;
+import dev.weir.tools.generate.InputTopicSpec;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A broker that flushes neither the input nor its transaction log loses power, with the node. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class PowerCutIT {
+
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final long WINDOW_MS = 4000;
+  private static final String INPUT = "impressions";
+  private static final TopicNames TOPICS = new TopicNames("weir");
+  private static final byte[] UNCOMMITTED = "uncommitted".getBytes(UTF_8);
+  private static final byte[] EVENT =
+      "{\"type\":\"click\",\"campaign_id\":\"c\",\"region\":\"eu\",\"cost_micros\":1}"
+          .getBytes(UTF_8);
+
+  private final NavigableMap<Long, JsonNode> results = new ConcurrentSkipListMap<>();
+
+  /** Results that came twice, and records that are no result. */
+  private final List<String> unwanted = new CopyOnWriteArrayList<>();
+
+  private volatile long savedEnd;
+
+  private TestCluster cluster;
+  private FaultableHost node;
+  private TopicAdmin admin;
+  private PowerCutEmulator power;
+  private List<TopicSubscription> subscriptions = List.of();
+
+  @BeforeAll
+  void start(@TempDir Path folder) throws IOException, InterruptedException {
+    String job = JobFile.defaultText().replace("'10' SECOND", "'4' SECOND");
+    Path file = Files.writeString(folder.resolve("job.yaml"), job);
+    cluster =
+        new TestCluster(
+            new TestCluster.Spec(
+                folder, file, 1, 2, false, 0, false, false, false, false, Map.of()),
+            new TestCluster.Placement(
+                1, folder, List.of("-Xmx400m"), (number, command) -> command));
+    cluster.startBrokers();
+    new InputTopicSpec(INPUT, 1, 0, 0).ensure(cluster.kafka());
+    admin = new TopicAdmin(cluster.kafka());
+    power = new PowerCutEmulator(cluster, admin);
+    node = cluster.nodes().get(0);
+    node.start();
+    TopicAdmin.require("the job's topics", () -> admin.exists(TOPICS.results()));
+    subscriptions =
+        List.of(
+            new TopicSubscription(
+                cluster.kafka(), TOPICS.results(), 1, record -> hear(record.value())),
+            new TopicSubscription(
+                cluster.kafka(),
+                TOPICS.inputEnds(),
+                1,
+                record ->
+                    InputEnds.parse(record.value())
+                        .map(ends -> ends.byPartition().get(0))
+                        .ifPresent(end -> savedEnd = end.offset())));
+  }
+
+  private void hear(byte[] value) {
+    var record = RawResultRecord.parse(value, 0);
+    if (record.isEmpty()
+        || (!record.get().isRow()
+            && results.put(record.get().windowStart(), record.get().json()) != null)) {
+      unwanted.add(new String(value, UTF_8));
+    }
+  }
+
+  @BeforeEach
+  void awaitANodeThatPublishes() {
+    if (!node.isAlive()) {
+      node.start();
+    }
+    resultOf(windowOf(System.currentTimeMillis()));
+  }
+
+  @AfterAll
+  void stop() {
+    subscriptions.forEach(TopicSubscription::close);
+    admin.close();
+    cluster.close();
+  }
+
+  /**
+   * The coordinator comes back with the first transaction open, and the partitions with the third.
+   */
+  @Test
+  void aShardPublishesAgainThoughItsCoordinatorCanNeverEndItsTransaction() {
+    node.kill();
+    Producer<byte[], byte[]> publisher =
+        cluster.kafka().producer(Map.of("transactional.id", TOPICS.transactionalId(0)));
+    publisher.initTransactions();
+    writeUncommitted(publisher, TOPICS.results());
+    power.writeBack();
+    for (int later = 0; later < 2; later++) {
+      publisher.abortTransaction();
+      writeUncommitted(publisher, TOPICS.results());
+    }
+    publisher.close(Duration.ZERO);
+    assertThat(power.cut(0).get(TopicNames.TRANSACTION_LOG)).isPositive();
+
+    awaitANodeThatPublishes();
+
+    await()
+        .atMost(PATIENCE)
+        .until(() -> results.size() > (results.lastKey() - results.firstKey()) / WINDOW_MS);
+    assertThat(unwanted).isEmpty();
+  }
+
+  private static void writeUncommitted(Producer<byte[], byte[]> publisher, String topic) {
+    publisher.beginTransaction();
+    KafkaFutures.await(publisher.send(new ProducerRecord<>(topic, 0, null, UNCOMMITTED)));
+  }
+
+  @Test
+  void theRemainsOfAWindowAreNeitherExactNorBilled() {
+    power.writeBack();
+    long windowMs = sendAndAwaitItsEnd();
+    node.kill();
+    power.cut(0);
+
+    assertThatThrownBy(() -> bill(windowMs)).isInstanceOf(TimeRangeRecount.Refusal.class);
+    node.start();
+    JsonNode result = resultOf(windowMs);
+    if (result.path("events").asLong() == 0) { // Else it was published before the cut.
+      assertThat(result.path("reasons").toString()).contains("missing_input");
+    }
+    assertThatThrownBy(() -> bill(windowMs)).isInstanceOf(TimeRangeRecount.Refusal.class);
+  }
+
+  @Test
+  void aRestartThatLosesNothingLeavesTheWindowBillable() {
+    long windowMs = sendAndAwaitItsEnd();
+    cluster.brokers().get(0).kill();
+    cluster.startBrokers();
+
+    resultOf(windowOf(System.currentTimeMillis()));
+    assertThat(bill(windowMs)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: AUDIT-2, input that is lost before any node has seen it",
+      withExceptions = AssertionError.class)
+  void aBillIsRefusedIfItsInputCameAndWentWhileNoNodeRan() {
+    node.kill();
+    power.writeBack();
+    long windowMs = windowOf(send().timestamp());
+    power.cut(0);
+
+    assertThatThrownBy(() -> bill(windowMs)).isInstanceOf(TimeRangeRecount.Refusal.class);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: AUDIT-1, a transaction of an id that Kafka has wholly forgotten",
+      withExceptions = AssertionError.class)
+  void aTransactionIsAbortedThoughItsIdWasMadeJustBeforeTheCut() throws InterruptedException {
+    node.kill();
+    var partition = new TopicPartition("output", 0);
+    new InputTopicSpec(partition.topic(), 1, 0, 0).ensure(cluster.kafka());
+    admin.set(partition.topic(), Map.of(TopicSpec.FLUSH, "1"));
+    power.writeBack();
+    Producer<byte[], byte[]> writer = cluster.kafka().producer(Map.of("transactional.id", "new"));
+    writer.initTransactions();
+    writeUncommitted(writer, partition.topic());
+    writer.close(Duration.ZERO);
+    power.cut(0);
+
+    try (Admin client = cluster.kafka().admin()) {
+      var id = new TransactionalId(client, "new", List.of(partition));
+      TopicAdmin.require("a coordinator", () -> !id.current().isEmpty());
+      var state =
+          KafkaFutures.await(
+              client.describeProducers(List.of(partition)).partitionResult(partition));
+      assertThat(state.activeProducers())
+          .allMatch(each -> each.currentTransactionStartOffset().isEmpty());
+    }
+  }
+
+  /** Gives the event's window. */
+  private long sendAndAwaitItsEnd() {
+    RecordMetadata sent = send();
+    await().atMost(PATIENCE).until(() -> savedEnd == sent.offset() + 1);
+    return windowOf(sent.timestamp());
+  }
+
+  private RecordMetadata send() {
+    try (var producer =
+        cluster.kafka().producer(Map.of("max.in.flight.requests.per.connection", 1))) {
+      return KafkaFutures.await(producer.send(new ProducerRecord<>(INPUT, EVENT)));
+    }
+  }
+
+  private long bill(long windowMs) {
+    JobHistory history = JobHistory.read(cluster.kafka(), TOPICS).orElseThrow();
+    var query = history.jobAt(windowMs).queries().get(0);
+    return new TimeRangeRecount(cluster.kafka(), history, query, windowMs, windowMs + WINDOW_MS)
+        .run()
+        .events();
+  }
+
+  private JsonNode resultOf(long windowMs) {
+    await().atMost(PATIENCE).until(() -> results.containsKey(windowMs));
+    return results.get(windowMs);
+  }
+
+  private static long windowOf(long timeMs) {
+    return timeMs - timeMs % WINDOW_MS;
+  }
+}
