@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -35,11 +36,8 @@ public final class RecountResultBuilder {
    */
   public static Result result(
       CompiledJob compiled, long windowMs, int shard, List<Partial> partials, int room) {
-    return result(
-        compiled,
-        windowMs,
-        shard,
-        WindowSums.ofExact(compiled, room, Optional.empty(), partials::forEach));
+    var sums = new WindowSums(compiled, partials, List.of(), PastStratumRates.NONE, room);
+    return result(compiled, windowMs, shard, sums);
   }
 
   /** Turns one shard's sums into a result. */
