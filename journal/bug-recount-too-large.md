@@ -13,10 +13,10 @@ total of several groups: an unlisted region may be any campaign's.
 partial as it is read. A query that does not fit is added up again in 1, 4 or 16 shares of its groups, with the strata that
 it cannot tell apart folded into one. So a flood of campaigns costs a query by region nothing.
 
-**Cost.** Each share reads the shard's partials again. A recount's rows can be larger, and about five times as many, as a
+**Cost.** Each share reads the shard's partials again. A recount's rows can be larger, and about three times as many, as a
 result's. The live result of such a window is as wide as before.
 
-**Not fixed.** A query with more rows in a shard than the coordinator can hold, about 230,000 for each GiB of heap, or with
+**Not fixed.** A query with more rows in a shard than the coordinator can hold, about 160,000 for each GiB of heap, or with
 a row of over a megabyte, is still `too_large`. Bills are not affected.
 
 **Tests.** `LargeRecountTest`.

@@ -44,7 +44,7 @@ public final class WindowRoom {
     long widestDivision = 0;
     for (int query = 0; query < rowBytes.length; query++) {
       CompiledJob.Output output = compiled.outputs().get(query);
-      rowBytes[query] = ROW_BYTES + MEASURE_BYTES * output.query().measures().size();
+      rowBytes[query] = bytesOfRow(output.query().measures().size());
       mostBytes += rowBytes[query];
       if (output.breakdown()) {
         int division = output.sources().get(0).division();
@@ -58,6 +58,11 @@ public final class WindowRoom {
     // Only half is charged, since the rows of several strata most often become one of the result.
     unitsPerBreakdownRow =
         Math.max(1.0 / BREAKDOWN_ROWS_PER_UNIT, (double) widestDivision / 2 / BYTES_PER_UNIT);
+  }
+
+  /** The heap for a row with short names, and for its JSON. */
+  public static int bytesOfRow(int measures) {
+    return ROW_BYTES + MEASURE_BYTES * measures;
   }
 
   /** Charges for a new stratum, whose name alone makes it count as so many. */

@@ -4,6 +4,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.QueryGroupShare;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.WindowRoom;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
@@ -30,10 +31,8 @@ public final class RecountAssembler {
 
   private static final int[] SHARES_TRIED = {1, 4, 16};
 
-  /** A finished row, with its JSON, takes about a quarter of a stratum's memory. */
-  private static final int ROWS_PER_ROOM = 4;
-
-  private static final int NAME_CHARACTERS_PER_ROW = 128;
+  /** In the row and in its JSON, where a control character takes six. */
+  private static final int BYTES_PER_NAME_CHARACTER = 8;
 
   private final CompiledJob compiled;
   private final long windowMs;
@@ -41,10 +40,12 @@ public final class RecountAssembler {
   private final int room;
   private final Partials partials;
 
-  private long rowsLeft;
+  private long rowBytesLeft;
   private boolean hasGap;
 
-  /** For one use. It holds no more than {@code room} strata at a time. */
+  /**
+   * For one use. It holds no more than {@code room} strata at a time, and as much again in rows.
+   */
   public RecountAssembler(
       CompiledJob compiled, long windowMs, int shard, int room, Partials partials) {
     this.compiled = compiled;
@@ -52,7 +53,7 @@ public final class RecountAssembler {
     this.shard = shard;
     this.room = room;
     this.partials = partials;
-    rowsLeft = (long) ROWS_PER_ROOM * room;
+    rowBytesLeft = (long) WindowRoom.BYTES_PER_UNIT * room;
   }
 
   /** Empty if some partial has gone. */
@@ -80,26 +81,26 @@ public final class RecountAssembler {
   private Optional<Result.Answer> inShares(int query, int shares) {
     List<Result.Row> rows = new ArrayList<>();
     List<Result.Row> absentParts = new ArrayList<>();
-    long left = rowsLeft;
+    long left = rowBytesLeft;
     Result.Answer last = null;
     for (int share = 0; share < shares; share++) {
       last =
           result(sums(Optional.of(new QueryGroupShare(query, share, shares)))).answers().get(query);
-      left -= last.rows().stream().mapToLong(RecountAssembler::rowsWorth).sum();
+      left -= last.rows().stream().mapToLong(RecountAssembler::bytesOf).sum();
       if (left < 0 || !RecountResultBuilder.isExact(last)) {
         return Optional.empty();
       }
       rows.addAll(last.rows());
       absentParts.addAll(last.absentParts());
     }
-    rowsLeft = left;
+    rowBytesLeft = left;
     return Optional.of(
         new Result.Answer(last.query(), rows, last.unlisted(), last.reasons(), absentParts));
   }
 
-  private static long rowsWorth(Result.Row row) {
+  private static long bytesOf(Result.Row row) {
     long characters = row.group().stream().filter(Objects::nonNull).mapToLong(String::length).sum();
-    return 1 + characters / NAME_CHARACTERS_PER_ROW;
+    return WindowRoom.bytesOfRow(row.measures().size()) + BYTES_PER_NAME_CHARACTER * characters;
   }
 
   private WindowSums sums(Optional<QueryGroupShare> share) {

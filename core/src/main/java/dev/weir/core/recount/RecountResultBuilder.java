@@ -1,16 +1,15 @@
 package dev.weir.core.recount;
 
-import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
 import java.util.List;
-import java.util.Optional;
 
 /** A job as recounts run it: by the mergers' own code, but with no breakdown ever sampled. */
 public final class RecountResultBuilder {

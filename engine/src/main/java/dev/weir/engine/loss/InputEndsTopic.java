@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.core.recount.InputEnds;
 import dev.weir.core.recount.InputLoss;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
@@ -80,7 +81,7 @@ final class InputEndsTopic implements AutoCloseable {
   }
 
   private void poll(Duration timeout) {
-    for (var record : consumer.poll(timeout)) {
+    for (var record : DamagedBatches.pollPast(consumer, timeout)) {
       if (record.partition() == ofEnds.partition()) {
         InputEnds.parse(record.value()).ifPresent(saved -> ends = ends.plus(saved));
       } else {

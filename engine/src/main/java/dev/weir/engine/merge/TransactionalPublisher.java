@@ -51,7 +51,8 @@ public final class TransactionalPublisher implements AutoCloseable {
    */
   static TransactionalPublisher open(
       NodeContext context, KafkaSettings kafka, int shard, String id) {
-    return new TransactionalPublisher(producer(kafka, id), context.topics(), context.manifest().id(), shard);
+    return new TransactionalPublisher(
+        producer(kafka, id), context.topics(), context.manifest().id(), shard);
   }
 
   /** A producer that is fit to publish results by a deadline. */

@@ -1,6 +1,5 @@
 package dev.weir.lab.faults;
 
-import dev.weir.kafka.TopicSpec;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -14,6 +13,7 @@ import dev.weir.engine.recount.TimeRangeRecount;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.PowerCutEmulator;
 import dev.weir.lab.faults.rig.TestCluster;
