@@ -255,7 +255,8 @@ public final class CutInputLog implements InputLog {
   @Override
   public void probe(
       int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
-    fetch(new Connection(broker, 0), wants, handler);
+    // Only the outcomes are wanted, so offsets that have no window yet may be asked about too.
+    log.fetch(new Connection(broker, 0), wants, handler::accept);
   }
 
   @Override

@@ -63,6 +63,7 @@ final class FetchScheduler {
   private final CursorGroup cursorGroup;
   private final InputLog log;
   private final IdleWindowCloser idleCloser;
+  private final SeenEndChecker seenEnds;
   private final FetchSizeEstimator sizes;
   private final InputFeed.LossListener losses;
   private final WindowEndLookups windowEnds;
@@ -85,6 +86,7 @@ final class FetchScheduler {
     this.cursorGroup = cursorGroup;
     this.log = log;
     idleCloser = new IdleWindowCloser(reader, cursorGroup, log);
+    seenEnds = new SeenEndChecker(log, losses);
     this.sizes = sizes;
     this.losses = losses;
     windowEnds = new WindowEndLookups(log, outOfRange::add);
@@ -140,9 +142,11 @@ final class FetchScheduler {
           fetchedTo.remove(cursor);
           arrivals.removeIf(arrival -> arrival.cursor() == cursor);
         }
-        byLeader
-            .computeIfAbsent(leader.get().broker(), broker -> new ArrayList<>())
-            .add(new Led(cursor, leader.get().epoch()));
+        if (seenEnds.allows(cursor, leader.get(), nowMs)) {
+          byLeader
+              .computeIfAbsent(leader.get().broker(), broker -> new ArrayList<>())
+              .add(new Led(cursor, leader.get().epoch()));
+        }
       }
     }
     return byLeader;

@@ -79,8 +79,11 @@ public final class WindowEndLookups {
     if (place == null || !current || !log.mayTrustUnseen(asked.windowMs())) {
       return;
     }
-    // If the search stopped at the log's start, the window may have ended in what was deleted.
-    boolean endIsGone = place.offset() <= place.logStart() && asked.position() < place.logStart();
+    // If the search stopped at the log's start or found nothing, the window may have ended in what
+    // was deleted.
+    boolean endIsGone =
+        asked.position() < place.logStart()
+            && (place.offset() <= place.logStart() || place.stampMs() < 0);
     if (endIsGone || place.visibleEnd() < asked.position()) {
       onOutOfRange.accept(cursor);
     } else {

@@ -121,6 +121,12 @@ final class DisjointPartials {
     return spansOf(partition).stream().mapToLong(OffsetSpan::from).min().orElse(Long.MAX_VALUE);
   }
 
+  /** Whether all that says where a partition's window begins is that the log begins there. */
+  boolean followsDeleted(int partition) {
+    List<OffsetSpan> opening = spansOf(partition).stream().filter(OffsetSpan::opens).toList();
+    return !opening.isEmpty() && opening.stream().allMatch(OffsetSpan::followsDeleted);
+  }
+
   boolean isWhole(int partition) {
     PartitionWindowOffsets extent = extent(partition);
     long covered = 0;

@@ -332,6 +332,7 @@ public final class Merger {
   public Draft draft(long windowMs) {
     PendingWindow window = pending(windowMs);
     if (window.draft == null) {
+      window.earlier = lastPublishedBefore(windowMs);
       boolean isBeforeFinal = ledger.has(windowMs - schedule.windowLengthMs());
       List<MergeDecision.Used> used = window.used(partitions, before(windowMs), isBeforeFinal);
       if (windowMs <= replacedMs) {
@@ -407,6 +408,11 @@ public final class Merger {
             List.of()),
         sums,
         isWhole);
+  }
+
+  private List<PartitionWindowOffsets> lastPublishedBefore(long windowMs) {
+    var last = ledger.boundaries().byTime().floorEntry(windowMs);
+    return last != null ? last.getValue() : pending.firstEntry().getValue().predecessor;
   }
 
   /** Each partition's extent in the window before. */

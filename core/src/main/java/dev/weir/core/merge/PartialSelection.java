@@ -141,11 +141,29 @@ public final class PartialSelection {
     return candidates.stream().filter(chosen::has).toList();
   }
 
-  /** Where a partition's window lies, as far as the chosen partials show. */
-  PartitionWindowOffsets extent(int partition) {
-    return voidedAt.containsKey(partition)
+  /**
+   * Where a partition's window lies, as far as the chosen partials show. If it was read from the
+   * log's start, deleted records may have been in it, and if it is empty they may be in later ones.
+   *
+   * @param reachedBefore the offsets before this are known to be in earlier windows
+   */
+  PartitionWindowOffsets extent(int partition, long reachedBefore) {
+    if (voidedAt.containsKey(partition)) {
+      return PartitionWindowOffsets.UNKNOWN;
+    }
+    PartitionWindowOffsets read = chosen.extent(partition);
+    if (reachedBefore >= read.from() || !chosen.followsDeleted(partition)) {
+      return read;
+    }
+    return read.to() == read.from()
         ? PartitionWindowOffsets.UNKNOWN
-        : chosen.extent(partition);
+        : new PartitionWindowOffsets(
+            PartitionWindowOffsets.UNKNOWN_START, read.to(), read.closed());
+  }
+
+  /** The same with nothing known of earlier windows. */
+  PartitionWindowOffsets extent(int partition) {
+    return extent(partition, 0);
   }
 
   /**

@@ -58,6 +58,9 @@ final class PendingWindow {
   List<PartitionWindowOffsets> predecessor = List.of();
   List<PartitionWindowOffsets> successor = List.of();
 
+  /** The extents of the last window before it that is published, though that may be long before. */
+  List<PartitionWindowOffsets> earlier = List.of();
+
   /**
    * Returns whether it keeps the partial. A finished window keeps only partials that report a loss.
    */
@@ -191,7 +194,8 @@ final class PendingWindow {
    * @param before the extent of the window before, whose end is this one's start
    */
   MergeDecision.Used used(int partition, PartitionWindowOffsets before) {
-    PartitionWindowOffsets read = cover().extent(partition);
+    long reached = partition < earlier.size() ? earlier.get(partition).to() : 0;
+    PartitionWindowOffsets read = cover().extent(partition, Math.max(reached, before.to()));
     LeaderWindowOffsets told = edges.get(partition);
     boolean lossy = cover().isLossy(partition);
     if (told == null || lossy || cover().isWhole(partition)) {

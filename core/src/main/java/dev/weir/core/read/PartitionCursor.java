@@ -28,6 +28,8 @@ public final class PartitionCursor {
   final PartitionGrowthTracker growth = new PartitionGrowthTracker();
   final PartitionReadTimeShare timeShare = new PartitionReadTimeShare();
 
+  private final SeenLogEnd seenEnd = new SeenLogEnd();
+
   /** How many runs of offsets it has left unread in its window. */
   int gaps;
 
@@ -58,6 +60,9 @@ public final class PartitionCursor {
 
   /** Windows that start at or before this may have lost events that nobody counted. */
   private long lossyUntilMs = -1;
+
+  /** Windows that start at or before this may have had events before the log's start. */
+  private long deletedUntilMs = -1;
 
   /**
    * The offset to which the log was last truncated. Batches before it do not show when the loss
@@ -157,6 +162,11 @@ public final class PartitionCursor {
   /** Notes how far the log could be read at a time. */
   public void sawEnd(long offset, long timeMs) {
     growth.sawEnd(offset, timeMs);
+    seenEnd.sawEnd(offset);
+  }
+
+  public SeenLogEnd seenEnd() {
+    return seenEnd;
   }
 
   /**
@@ -174,6 +184,7 @@ public final class PartitionCursor {
       isConfirmed = false;
       endCircularSample();
     }
+    seenEnd.ledIn(currentLeaderEpoch, lastEpoch >= 0 ? position : 0);
     topicId = currentTopicId;
     leaderEpoch = currentLeaderEpoch;
     return same;
@@ -189,7 +200,7 @@ public final class PartitionCursor {
     position = Math.max(offset, logStart);
     if (logStart > 0 && offset <= logStart) {
       // The records just before this were deleted, and may have been in this window.
-      lossyUntilMs = nowMs;
+      deletedUntilMs = nowMs;
     }
     beginSpan(true);
   }
@@ -262,6 +273,8 @@ public final class PartitionCursor {
     if (batch.nextOffset() > cutAt) {
       lossyUntilMs = Math.min(lossyUntilMs, batch.timestampMs());
     }
+    deletedUntilMs = Math.min(deletedUntilMs, batch.timestampMs());
+    seenEnd.sawBatch(batch);
     while (batch.timestampMs() >= windowEndMs() && !isDone()) {
       if (isHeld()) {
         return false;
@@ -418,7 +431,8 @@ public final class PartitionCursor {
    * throughout.
    */
   public void provenEnd(long offset, long clockMs) {
-    boolean isProven = position == offset && circularSample == null;
+    boolean isProven =
+        position == offset && circularSample == null && seenEnd.unconfirmed().isEmpty();
     while (isProven && windowEndMs() <= clockMs && !isDone() && !isHeld()) {
       close();
     }
@@ -447,6 +461,7 @@ public final class PartitionCursor {
     partials.sendAll();
     cutAt = keptTo;
     growth.forgetEnd();
+    seenEnd.forget();
     startAt(Checkpoint.startOf(windowMs));
     partials.add(windowMs, new OffsetSpan(partition, 0, 0, true, true, true));
     partials.sendAll();
@@ -478,7 +493,9 @@ public final class PartitionCursor {
   }
 
   private OffsetSpan span(boolean closes) {
-    return new OffsetSpan(partition, from, position, opens, closes, suspectsLoss());
+    boolean isLossy = suspectsLoss();
+    boolean followsDeleted = opens && !isLossy && windowMs <= deletedUntilMs;
+    return new OffsetSpan(partition, from, position, opens, closes, isLossy, followsDeleted);
   }
 
   private void beginSpan(boolean opensWindow) {
@@ -490,7 +507,7 @@ public final class PartitionCursor {
 
   /** Whether it has seen a sign that the log has lost some of its window. */
   boolean suspectsLoss() {
-    return lossy || windowMs <= lossyUntilMs;
+    return lossy || windowMs <= lossyUntilMs || seenEnd.mayHaveLost(windowMs, position);
   }
 
   /** Whether it has not yet read any batch of its window. */
@@ -509,7 +526,7 @@ public final class PartitionCursor {
    */
   void markReported() {
     reported =
-        windowMs <= lossyUntilMs || (isAtStart() && !startWasProven)
+        windowMs <= Math.max(lossyUntilMs, deletedUntilMs) || (isAtStart() && !startWasProven)
             ? Checkpoint.startOf(windowMs)
             : new Checkpoint(windowMs, from, opens, windowMs, topicId, epochBeforeFrom);
   }

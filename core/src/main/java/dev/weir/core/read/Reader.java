@@ -458,6 +458,7 @@ public final class Reader {
       for (PartitionCursor behind : live.remove(cursor -> cursor.windowMs() < liveMs)) {
         PartitionCursor successor = liveCursor(behind.partition(), Checkpoint.startOf(liveMs));
         successor.growth.continueFrom(behind.growth);
+        successor.seenEnd().continueFrom(behind.seenEnd());
         live.add(successor);
         leaveForLater(behind, liveMs);
       }

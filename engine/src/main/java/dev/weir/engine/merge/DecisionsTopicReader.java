@@ -5,6 +5,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.sample.SamplingRecord;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,8 +21,9 @@ import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /** Reads the decisions topic, up to where it ended when this reader was created. */
@@ -30,6 +32,7 @@ public final class DecisionsTopicReader implements AutoCloseable {
   /** A record about a window is stamped after its start, but for the skew between brokers. */
   private static final long SKEW_MS = 120_000;
 
+  private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Map<TopicPartition, Long> ends;
 
@@ -47,13 +50,19 @@ public final class DecisionsTopicReader implements AutoCloseable {
 
   private DecisionsTopicReader(KafkaSettings kafka, TopicNames topics, IntPredicate wanted) {
     consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50, "request.timeout.ms", 10_000));
-    List<TopicPartition> partitions =
-        consumer.partitionsFor(topics.decisions()).stream()
-            .filter(info -> wanted.test(info.partition()))
-            .map(info -> new TopicPartition(info.topic(), info.partition()))
-            .toList();
-    consumer.assign(partitions);
-    ends = consumer.endOffsets(partitions);
+    try {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topics.decisions()).stream()
+              .filter(info -> wanted.test(info.partition()))
+              .map(info -> new TopicPartition(info.topic(), info.partition()))
+              .toList();
+      consumer.assign(partitions);
+      ends = consumer.endOffsets(partitions);
+    } catch (KafkaException e) {
+      KafkaSettings.closeNow(consumer);
+      throw e;
+    }
+    admin = kafka.admin();
   }
 
   /** The mergers' decisions, by window. */
@@ -122,9 +131,8 @@ public final class DecisionsTopicReader implements AutoCloseable {
 
   private void read(long fromMs, byte[] key, BooleanSupplier enough, Consumer<byte[]> each) {
     long timeMs = Math.max(SKEW_MS, fromMs) - SKEW_MS;
-    consumer
-        .offsetsForTimes(ends.keySet().stream().collect(Collectors.toMap(p -> p, p -> timeMs)))
-        .forEach((p, found) -> consumer.seek(p, found == null ? ends.get(p) : found.offset()));
+    var found = new TimeSearch(admin).first(ends.keySet(), timeMs);
+    ends.forEach((p, end) -> consumer.seek(p, found.containsKey(p) ? found.get(p).offset() : end));
     while (!enough.getAsBoolean()
         && ends.keySet().stream().anyMatch(p -> consumer.position(p) < ends.get(p))) {
       for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
@@ -138,5 +146,6 @@ public final class DecisionsTopicReader implements AutoCloseable {
   @Override
   public void close() {
     KafkaSettings.closeNow(consumer);
+    admin.close(Duration.ZERO);
   }
 }

@@ -12,16 +12,17 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.arrival.ProducerTimestampReader;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
@@ -364,13 +365,10 @@ final class JobBootstrap {
         return persist(() -> probe.oldestMs(Math.max(sinceMs, nowMs - OLDEST_BELIEVED.toMillis())));
       }
     }
-    Map<TopicPartition, OffsetSpec> first = new HashMap<>();
-    for (int partition = 0; partition < partitions; partition++) {
-      first.put(new TopicPartition(job.topic(), partition), OffsetSpec.forTimestamp(sinceMs));
-    }
-    return persist(() -> await(admin.listOffsets(first).all())).values().stream()
-        .filter(found -> found.offset() >= 0)
-        .mapToLong(found -> found.timestamp())
+    List<TopicPartition> all =
+        IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(job.topic(), p)).toList();
+    return persist(() -> new TimeSearch(admin).first(all, sinceMs)).values().stream()
+        .mapToLong(TimeSearch.Found::stampMs)
         .min();
   }
 

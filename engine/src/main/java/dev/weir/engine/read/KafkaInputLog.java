@@ -86,7 +86,7 @@ final class KafkaInputLog extends BrokerInputConnection implements InputLog {
 
   @Override
   public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    offsets.locate(address(new Connection(broker, SEARCH_CONNECTION)), questions, handler);
+    offsets.search(address(new Connection(broker, SEARCH_CONNECTION)), questions, handler);
   }
 
   @Override

@@ -9,6 +9,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -161,10 +162,9 @@ final class JobTopicRangeReader implements AutoCloseable {
       TopicPartition partition,
       long windowEndMs,
       Predicate<ConsumerRecord<byte[], byte[]>> wantsMore) {
-    long from = offset(partition, OffsetSpec.forTimestamp(Math.max(0, windowEndMs - SKEW_MS)));
-    if (from >= 0) {
-      read(partition, from, end(partition), wantsMore);
-    }
+    new TimeSearch(admin)
+        .first(partition, Math.max(0, windowEndMs - SKEW_MS))
+        .ifPresent(from -> read(partition, from.offset(), end(partition), wantsMore));
   }
 
   PublishedOffsetRanges.Input input(Job job, JobManifest manifest) {

@@ -2,6 +2,7 @@ package dev.weir.gateway.log;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.kafka.TimeSearch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -34,16 +35,19 @@ record OffsetsByTime(Admin admin, String topic, int partitions) {
 
   /** The first committed offsets stamped at or after a time; where there is none, the end. */
   long[] at(long timeMs) {
-    long[] ends = ends();
-    long[] found =
-        list(OffsetSpec.forTimestamp(Math.max(0, timeMs)), ListOffsetsResultInfo::offset);
-    Arrays.setAll(found, partition -> found[partition] < 0 ? ends[partition] : found[partition]);
-    return found;
+    long[] offsets = ends();
+    new TimeSearch(admin)
+        .first(all(), Math.max(0, timeMs))
+        .forEach((p, at) -> offsets[p.partition()] = Math.min(offsets[p.partition()], at.offset()));
+    return offsets;
+  }
+
+  private List<TopicPartition> all() {
+    return IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(topic, p)).toList();
   }
 
   private long[] list(OffsetSpec spec, ToLongFunction<ListOffsetsResultInfo> part) {
-    List<TopicPartition> all =
-        IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(topic, p)).toList();
+    List<TopicPartition> all = all();
     Map<TopicPartition, OffsetSpec> specs =
         all.stream().collect(Collectors.toMap(p -> p, p -> spec));
     var committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);

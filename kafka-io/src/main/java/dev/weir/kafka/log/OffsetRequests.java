@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.kafka.TimeSearch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -105,19 +106,22 @@ public final class OffsetRequests {
 
   /**
    * The same, and then asks for the log's start, so that a deletion during the search is noticed.
+   * An empty answer may be false if the time is not after every record that was deleted.
    */
-  public void locate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    tryToLocate(
-        broker,
-        questions,
-        places -> {
-          places.values().removeIf(place -> place.offset() == SEARCH_FAILED);
-          handler.accept(places);
-        });
+  public void search(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    tryToSearch(broker, questions, withoutFailures(handler));
   }
 
-  /** The same, but a place's offset is {@link #SEARCH_FAILED} if only the search failed. */
-  void tryToLocate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+  private static Consumer<Map<Integer, Place>> withoutFailures(
+      Consumer<Map<Integer, Place>> handler) {
+    return places -> {
+      places.values().removeIf(place -> place.offset() == SEARCH_FAILED);
+      handler.accept(places);
+    };
+  }
+
+  private void tryToSearch(
+      Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
     Map<Integer, Reach> reaches = new HashMap<>();
     reach(broker, questions, reaches::putAll);
     list(
@@ -135,6 +139,65 @@ public final class OffsetRequests {
                           reach.offset(), reach.stampMs(), start.offset(), reach.visibleEnd()));
                 }
               });
+          handler.accept(places);
+        });
+  }
+
+  /**
+   * A {@link #search} whose empty answers are checked, since Kafka may have looked only among
+   * deleted records (see {@link TimeSearch}). The place is then the log's start.
+   */
+  public void locate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    tryToLocate(broker, questions, withoutFailures(handler));
+  }
+
+  /** The same, but a place's offset is {@link #SEARCH_FAILED} if only the search failed. */
+  void tryToLocate(Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
+    tryToSearch(
+        broker,
+        questions,
+        places -> {
+          List<Question> doubted =
+              questions.stream().filter(q -> mayBeMisled(places.get(q.partition()))).toList();
+          if (doubted.isEmpty()) {
+            handler.accept(places);
+          } else {
+            ofUncommitted(brokers, topicName).searchAgain(broker, doubted, places, handler);
+          }
+        });
+  }
+
+  private static boolean mayBeMisled(Place place) {
+    return place != null
+        && place.offset() != SEARCH_FAILED
+        && place.stampMs() < 0
+        && place.logStart() > 0
+        && place.logStart() < place.visibleEnd();
+  }
+
+  /** A search was misled if it finds nothing although a late enough record was there before it. */
+  private void searchAgain(
+      Node broker,
+      List<Question> doubted,
+      Map<Integer, Place> places,
+      Consumer<Map<Integer, Place>> handler) {
+    Map<Integer, ListOffsetsPartitionResponse> newest = new HashMap<>();
+    list(broker, at(doubted, ListOffsetsRequest.MAX_TIMESTAMP), newest::putAll);
+    list(
+        broker,
+        doubted,
+        found -> {
+          for (Question question : doubted) {
+            int p = question.partition();
+            // The newest record is not given while it is being replicated, so that proves nothing.
+            if (!newest.containsKey(p) || newest.get(p).offset() < 0 || !found.containsKey(p)) {
+              places.remove(p);
+            } else if (found.get(p).offset() < 0
+                && newest.get(p).timestamp() >= question.timeMs()) {
+              long start = places.get(p).logStart();
+              places.put(p, new Place(start, question.timeMs(), start, places.get(p).visibleEnd()));
+            }
+          }
           handler.accept(places);
         });
   }

@@ -1,0 +1,214 @@
+package dev.weir.core.fetch;
+
+import static dev.weir.core.Toy.block;
+import static dev.weir.core.Toy.window;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.Toy;
+import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Place;
+import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.Merger;
+import dev.weir.core.merge.PartitionWindowOffsets;
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.core.read.Checkpoint;
+import dev.weir.core.read.Reader;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.Partial;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** One partition is fetched a batch at a time, read and merged, while its log changes. */
+class InputFeedTest {
+
+  private final List<EventBatch> batches = new ArrayList<>();
+  private final Queue<Runnable> answers = new ArrayDeque<>();
+  private final Merger merger =
+      new Merger(
+          Toy.COMPILED,
+          new Merger.Settings(0, true, 10, Long.MAX_VALUE / 4),
+          PublicationLedger.startingAt(window(0)),
+          1,
+          0);
+  private InputFeed feed;
+  private long ids;
+  private long nowMs = window(4);
+  private long logStart;
+  private long logEnd;
+  private long highWatermark = Long.MAX_VALUE;
+  private int epoch;
+  private long firstEpochEnd;
+
+  @Test
+  void aTailThatWasHeardOfAndLostUnreadFlagsItsWindowsAndNoOthers() {
+    hearOfFiftyOffsets();
+    batches.subList(3, 5).clear();
+    elect(30);
+    append(2, 2, 2, 3, 4);
+    run(50);
+
+    assertThat(missing(0)).hasValue(0);
+    assertThat(used(1).isLost()).isTrue();
+    assertThat(used(2).isLost()).isTrue();
+    assertThat(missing(3)).hasValue(0);
+  }
+
+  @Test
+  void aNewLeaderWhoseFollowersAreBehindHasLostNothing() {
+    hearOfFiftyOffsets();
+    elect(50);
+    highWatermark = 30;
+    run(10);
+    highWatermark = Long.MAX_VALUE;
+    append(2);
+    run(50);
+
+    assertThat(missing(1)).hasValue(0);
+  }
+
+  @Test
+  void anIdlePartitionWhoseEventsHaveExpiredIsWholeIfAnEarlierResultReachedItsStart() {
+    append(0);
+    startReaderAt(0);
+    run(20);
+    publish(0);
+    expireAll();
+    startReaderAt(3);
+    run(20);
+
+    assertThat(missing(3)).hasValue(0);
+  }
+
+  @Test
+  void deletedEventsThatNoResultReachedLeaveEveryWindowInDoubtButNotLost() {
+    append(1);
+    expireAll();
+    startReaderAt(0);
+    run(20);
+
+    for (int n = 0; n < 3; n++) {
+      assertThat(missing(n)).isEmpty();
+      assertThat(used(n))
+          .isEqualTo(new MergeDecision.Used(0, false, PartitionWindowOffsets.UNKNOWN, false));
+      publish(n);
+    }
+  }
+
+  private void hearOfFiftyOffsets() {
+    append(0, 0, 1, 1, 1);
+    startReaderAt(0);
+    run(2);
+  }
+
+  /** Appends a batch of ten events to each of these windows. */
+  private void append(int... windows) {
+    for (int n : windows) {
+      batches.add(block(logEnd, logEnd + 10, window(n)));
+      logEnd += 10;
+    }
+  }
+
+  private void expireAll() {
+    batches.clear();
+    logStart = logEnd;
+  }
+
+  private void elect(long keptTo) {
+    epoch++;
+    firstEpochEnd = logEnd = keptTo;
+  }
+
+  private void startReaderAt(int n) {
+    Reader.Outbox outbox =
+        (output, checkpoints) -> {
+          Partial sent = Partial.parse(output.partials().get(0).toBytes()).orElseThrow();
+          merger.accept(sent, ++ids, nowMs);
+        };
+    Reader reader =
+        new Reader(new Reader.Setup(Toy.scanning(Toy.COMPILED), true, outbox, () -> ++ids));
+    reader.assign(0, Checkpoint.startOf(window(n)));
+    answers.clear();
+    feed = new InputFeed(reader, log(), (partition, from, to, why) -> {});
+  }
+
+  private void run(int rounds) {
+    for (int round = 0; round < rounds; round++) {
+      nowMs += 100;
+      feed.ask(nowMs);
+      while (!answers.isEmpty()) {
+        answers.remove().run();
+      }
+      feed.scan(() -> {});
+    }
+  }
+
+  private void publish(int n) {
+    merger.draft(window(n));
+    merger.settle(merger.ledgerWith(window(n)), nowMs);
+  }
+
+  private OptionalLong missing(int n) {
+    return merger.draft(window(n)).result().eventsMissing();
+  }
+
+  private MergeDecision.Used used(int n) {
+    return merger.draft(window(n)).decision().used().get(0);
+  }
+
+  private InputLog log() {
+    return (InputLog)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {InputLog.class},
+            (proxy, method, args) ->
+                switch (method.getName()) {
+                  case "nowMs", "passedMs" -> nowMs;
+                  case "mayTrustUnseen", "isOriginal" -> true;
+                  case "refresh", "doubt" -> null;
+                  case "recordedOffset" -> OptionalLong.empty();
+                  case "leaderOf" -> Optional.of(new InputLog.Leader(0, epoch, List.of(0), "id"));
+                  default -> request(method.getName(), ((List<?>) args[1]).get(0), args[2]);
+                });
+  }
+
+  @SuppressWarnings("unchecked") // Every handler takes a map by partition.
+  private boolean request(String method, Object asked, Object handler) {
+    Object answer =
+        asked instanceof Want want
+            ? fetch(want)
+            : method.equals("logEnds") ? logEnd : search((Question) asked);
+    return answers.add(() -> ((Consumer<Map<Integer, Object>>) handler).accept(Map.of(0, answer)));
+  }
+
+  private Fetched<EventBatch> fetch(Want want) {
+    if (want.lastEpoch().orElse(epoch) < epoch && want.offset() > firstEpochEnd) {
+      return new Fetched<>(Outcome.DIVERGED, List.of(), firstEpochEnd, -1);
+    }
+    long end = Math.min(logEnd, highWatermark);
+    List<EventBatch> next =
+        batches.stream()
+            .filter(b -> b.nextOffset() > want.offset() && b.nextOffset() <= end)
+            .limit(1)
+            .toList();
+    return new Fetched<>(Outcome.READ, next, end, -1);
+  }
+
+  private Place search(Question question) {
+    return batches.stream()
+        .filter(batch -> batch.timestampMs() >= question.timeMs())
+        .map(batch -> new Place(batch.baseOffset(), batch.timestampMs(), logStart, logEnd))
+        .findFirst()
+        .orElse(new Place(logEnd, -1, logStart, logEnd));
+  }
+}

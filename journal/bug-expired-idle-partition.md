@@ -1,0 +1,18 @@
+# A quiet partition whose events had expired made windows unbillable
+
+INPUT-9.
+
+**How it showed.** After a restart with nothing lost, a window was `missing_input` and then `input_lost`, and its bill was refused.
+
+**Cause.** A reader that must begin at the log's start cannot tell whether the deleted records were in its window. It
+reported that as a loss, and recounts take a loss for proof.
+
+**Fix.** The reader reports a doubt (`OffsetSpan.followsDeleted`). The merger drops it if any earlier result reached the
+log's start, so the window is exact and on time. Otherwise the window's start is unknown: it is flagged, and its
+recount decides. A new job's first window on such a partition stays `input_deleted`, since nothing shows when the deleted
+records were written.
+
+**Cost.** None. The doubt is a new value in the place of a flag, which an older merger reads as a loss, as before.
+
+**Tests.** `InputFeedTest.anIdlePartitionWhoseEventsHaveExpiredIsWholeIfAnEarlierResultReachedItsStart` and
+`deletedEventsThatNoResultReachedLeaveEveryWindowInDoubtButNotLost`.
