@@ -7,7 +7,7 @@ INPUT-9.
 **Cause.** A reader that must begin at the log's start cannot tell whether the deleted records were in its window. It
 reported that as a loss, and recounts take a loss for proof.
 
-**Fix.** The reader reports a doubt (`OffsetSpan.followsDeleted`). The merger drops it if any earlier result reached the
+**Fix.** The reader reports a doubt (`OffsetSpan.Doubt`). The merger drops it if any earlier result reached the
 log's start, so the window is exact and on time. Otherwise the window's start is unknown: it is flagged, and its
 recount decides. A new job's first window on such a partition stays `input_deleted`, since nothing shows when the deleted
 records were written.

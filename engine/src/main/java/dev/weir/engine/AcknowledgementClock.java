@@ -10,6 +10,8 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The log's clock for windows by arrival, which need nodes to agree on the time but need no proof
@@ -17,6 +19,8 @@ import org.apache.kafka.common.errors.InterruptException;
  * every few seconds, and the acknowledgement has the broker's stamp.
  */
 public final class AcknowledgementClock implements LogClock {
+  private static final Logger LOG = LoggerFactory.getLogger(AcknowledgementClock.class);
+
   private static final long EVERY_MS = 2000;
   private static final long RETRY_MS = 50;
   private static final long SILENCE_MS = 2000;
@@ -29,6 +33,7 @@ public final class AcknowledgementClock implements LogClock {
   private final String topic;
   private final ClockOffsetEstimator offsetEstimator =
       new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
+  private final ClockJumpFilter jumps = new ClockJumpFilter();
   private volatile int readingCount;
   private volatile long recoveredMs;
   private boolean failing;
@@ -76,7 +81,14 @@ public final class AcknowledgementClock implements LogClock {
     try {
       long stampMs =
           KafkaFutures.await(producer.send(new ProducerRecord<>(topic, 0, null, null))).timestamp();
-      offsetEstimator.heard(0, stampMs, sentAtMs, monotonicMs());
+      if (jumps.believes(stampMs, monotonicMs(), System.currentTimeMillis())) {
+        offsetEstimator.heard(0, stampMs, sentAtMs, monotonicMs());
+      } else {
+        LOG.warn(
+            "The clock of the broker that leads {} has jumped {} s ahead, and is ignored for now",
+            topic,
+            (stampMs - nowMs()) / 1000);
+      }
       if (failing || monotonicMs() - sentAtMs > SILENCE_MS) {
         recoveredMs = nowMs();
       }

@@ -17,6 +17,9 @@ public final class BoundaryOffsetSearch {
   /** How many records in a row give a place its time. */
   public static final int NEIGHBOURS = 5;
 
+  /** How many later places check a first cut. */
+  private static final int WITNESSES = 8;
+
   /** A record's offset and its producer's timestamp. */
   public record Stamp(long offset, long timestampMs) {}
 
@@ -62,6 +65,27 @@ public final class BoundaryOffsetSearch {
       }
     }
     return found;
+  }
+
+  /**
+   * The same for a job's first boundary, where a cut that is too early takes in events from long
+   * before the job. The place that it finds must also be borne out by places spread over the rest.
+   */
+  public Stamp findFirst(long from, long boundaryMs, Stamp hint) {
+    Stamp found = find(from, boundaryMs, hint);
+    long step = (end - found.offset()) / (WITNESSES + 1);
+    long lastEarly = -1;
+    int earlyLead = -1; // The place itself was not early.
+    int bestLead = 0;
+    for (int i = 1; i <= WITNESSES && step >= NEIGHBOURS; i++) {
+      long at = found.offset() + i * step;
+      earlyLead += typicalMs(records.apply(at)) < boundaryMs ? 1 : -1;
+      if (earlyLead > bestLead) {
+        bestLead = earlyLead;
+        lastEarly = at;
+      }
+    }
+    return lastEarly < 0 ? found : findFirst(lastEarly, boundaryMs, hint);
   }
 
   /** The same for when the records cannot be read. */

@@ -349,7 +349,7 @@ final class FetchScheduler {
         long endsAt =
             log.recordedOffset(cursor.partition(), cursor.windowEndMs()).orElse(Long.MAX_VALUE);
         if (cursor.position() > endsAt) {
-          truncate(cursor, endsAt, Loss.PAST_CUT);
+          withdraw(cursor, endsAt);
         } else if (isStartRight(cursor, fetched.batches())
             && deliver(arrival, meanwhile, untilMs)
             && fetched.endsInCorruption()) {
@@ -378,6 +378,9 @@ final class FetchScheduler {
     long nowMs = log.nowMs();
     long attendedAt = arrival.fetch().offset();
     for (EventBatch batch : arrival.fetched().batches()) {
+      if (batch.isStampedLongAfter(nowMs)) {
+        cursor.expectStampAhead(batch.timestampMs());
+      }
       if (!cursorGroup.take(cursor, batch, nowMs)) {
         return false;
       }
@@ -457,6 +460,16 @@ final class FetchScheduler {
   private void lose(PartitionCursor cursor, long resumeAt, Loss why) {
     losses.lost(cursor.partition(), cursor.position(), resumeAt, why);
     cursor.lost(resumeAt, log.nowMs());
+  }
+
+  /** Without the epoch of what it has read, a cursor cannot rule out that the log was cut back. */
+  private void withdraw(PartitionCursor cursor, long cut) {
+    if (cursor.lastEpoch() == EventBatch.UNKNOWN_EPOCH) {
+      truncate(cursor, cut, Loss.PAST_CUT);
+    } else {
+      losses.lost(cursor.partition(), cut, cursor.position(), Loss.PAST_CUT);
+      cursor.ranPastEnd();
+    }
   }
 
   private void truncate(PartitionCursor cursor, long keptTo, Loss why) {

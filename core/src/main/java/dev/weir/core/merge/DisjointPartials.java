@@ -1,6 +1,7 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.OffsetSpan.Doubt;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -124,7 +125,13 @@ final class DisjointPartials {
   /** Whether all that says where a partition's window begins is that the log begins there. */
   boolean followsDeleted(int partition) {
     List<OffsetSpan> opening = spansOf(partition).stream().filter(OffsetSpan::opens).toList();
-    return !opening.isEmpty() && opening.stream().allMatch(OffsetSpan::followsDeleted);
+    return !opening.isEmpty()
+        && opening.stream().allMatch(span -> span.doubt() == Doubt.FOLLOWS_DELETED);
+  }
+
+  /** Whether a stamp from the future closed a partition's window. */
+  boolean wasClosedEarly(int partition) {
+    return spansOf(partition).stream().anyMatch(span -> span.doubt() == Doubt.CLOSED_EARLY);
   }
 
   boolean isWhole(int partition) {

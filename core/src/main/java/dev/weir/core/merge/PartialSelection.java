@@ -32,7 +32,12 @@ public final class PartialSelection {
   private final List<Partial> candidates;
   private final Set<Integer> lossy = new HashSet<>();
 
-  /** For each partition whose log was cut back, the index of the last candidate that said so. */
+  /** The partitions in which spans may disagree about the window's start and end. */
+  private final Set<Integer> disrupted = new HashSet<>();
+
+  /**
+   * For each partition whose spans were withdrawn, the index of the last candidate that said so.
+   */
   private final Map<Integer, Integer> voidedAt = new HashMap<>();
 
   private final DisjointPartials chosen;
@@ -49,6 +54,8 @@ public final class PartialSelection {
         }
       }
     }
+    disrupted.addAll(lossy);
+    disrupted.addAll(voidedAt.keySet());
     chosen =
         choose(
             IntStream.range(0, candidates.size())
@@ -81,13 +88,13 @@ public final class PartialSelection {
   }
 
   private DisjointPartials choose(List<Partial> usable) {
-    DisjointPartials all = new DisjointPartials(lossy);
+    DisjointPartials all = new DisjointPartials(disrupted);
     if (usable.stream().allMatch(all::add)) {
       return all;
     }
-    Set<Partial> contested = DisjointPartials.contested(usable, lossy);
+    Set<Partial> contested = DisjointPartials.contested(usable, disrupted);
     Map<Long, List<Partial>> bySource = new TreeMap<>();
-    DisjointPartials disjoint = new DisjointPartials(lossy);
+    DisjointPartials disjoint = new DisjointPartials(disrupted);
     for (Partial partial : usable) {
       if (contested.contains(partial)) {
         bySource.computeIfAbsent(partial.header().source(), s -> new ArrayList<>()).add(partial);
@@ -98,7 +105,7 @@ public final class PartialSelection {
     bestOrder(new ArrayList<>(bySource.values())).forEach(source -> source.forEach(disjoint::add));
     // Tries the newest partials first as well. If all readers have read a window again, moving one
     // reader at a time never finds that choice.
-    DisjointPartials newestFirst = new DisjointPartials(lossy);
+    DisjointPartials newestFirst = new DisjointPartials(disrupted);
     for (int place = usable.size() - 1; place >= 0; place--) {
       newestFirst.add(usable.get(place));
     }
@@ -131,7 +138,7 @@ public final class PartialSelection {
   }
 
   private DisjointPartials pack(List<List<Partial>> sources) {
-    DisjointPartials disjoint = new DisjointPartials(lossy);
+    DisjointPartials disjoint = new DisjointPartials(disrupted);
     sources.forEach(source -> source.forEach(disjoint::add));
     return disjoint;
   }
@@ -152,6 +159,7 @@ public final class PartialSelection {
       return PartitionWindowOffsets.UNKNOWN;
     }
     PartitionWindowOffsets read = chosen.extent(partition);
+    read = chosen.wasClosedEarly(partition) ? read.unclosed() : read;
     if (reachedBefore >= read.from() || !chosen.followsDeleted(partition)) {
       return read;
     }

@@ -34,6 +34,11 @@ public record PartitionWindowOffsets(long from, long to, boolean closed) {
     return next.from == UNKNOWN_START || (closed ? next.from == to : next.from >= to);
   }
 
+  /** The same offsets, with the window's end in doubt. */
+  PartitionWindowOffsets unclosed() {
+    return new PartitionWindowOffsets(from, to, false);
+  }
+
   /** Combines what two mergers know of the same window. */
   public PartitionWindowOffsets with(PartitionWindowOffsets other) {
     return new PartitionWindowOffsets(

@@ -68,7 +68,7 @@ final class PendingWindow {
     boolean needless =
         finishedFor == partitions
             && finished
-            && partial.spans().stream().noneMatch(OffsetSpan::lossy);
+            && partial.spans().stream().noneMatch(span -> span.lossy() || span.voidsWindow());
     if (needless || !ids.add(partial.header().id())) {
       return false;
     }

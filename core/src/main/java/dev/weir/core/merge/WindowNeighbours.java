@@ -42,7 +42,6 @@ record WindowNeighbours(
     if (own.adjoins(after.apply(used.partition()))) {
       return used;
     }
-    var unclosed = new PartitionWindowOffsets(own.from(), own.to(), false);
-    return new Used(used.partition(), used.lossy(), unclosed, false, used.stragglers());
+    return new Used(used.partition(), used.lossy(), own.unclosed(), false, used.stragglers());
   }
 }

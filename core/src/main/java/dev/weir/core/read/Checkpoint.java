@@ -17,6 +17,7 @@ import java.util.regex.Pattern;
  *     tell that its log has since lost that record.
  * @param owedOffset how far the window at {@code owedFromMs} is reported, or {@link #UNLOCATED} if
  *     none of it is
+ * @param owedEpoch as {@code lastEpoch}, for that offset
  */
 public record Checkpoint(
     long windowMs,
@@ -25,18 +26,27 @@ public record Checkpoint(
     long owedFromMs,
     String topicId,
     int lastEpoch,
-    long owedOffset) {
+    long owedOffset,
+    int owedEpoch) {
 
   public static final long UNLOCATED = -1;
 
   private static final Pattern TEXT =
       Pattern.compile(
-          "\\d{1,18},-?\\d{1,18},(true|false),\\d{1,18},[\\w-]{0,64},-?\\d{1,9}(,\\d{1,18})?");
+          "\\d{1,18},-?\\d{1,18},(true|false),\\d{1,18},[\\w-]{0,64},-?\\d{1,9}(,\\d{1,18}(,\\d{1,9})?)?");
 
   /** A checkpoint for which nothing of the oldest unreported window has been reported yet. */
   public Checkpoint(
       long windowMs, long offset, boolean opens, long owedFromMs, String topicId, int lastEpoch) {
-    this(windowMs, offset, opens, owedFromMs, topicId, lastEpoch, UNLOCATED);
+    this(
+        windowMs,
+        offset,
+        opens,
+        owedFromMs,
+        topicId,
+        lastEpoch,
+        UNLOCATED,
+        EventBatch.UNKNOWN_EPOCH);
   }
 
   /** A checkpoint with no topic id or leader epoch. */
@@ -62,15 +72,21 @@ public record Checkpoint(
         older.windowMs,
         topic,
         lastEpoch,
-        isPartWay ? older.offset : UNLOCATED);
+        isPartWay ? older.offset : UNLOCATED,
+        isPartWay ? older.lastEpoch : EventBatch.UNKNOWN_EPOCH);
   }
 
   /** The checkpoint from which the backlog of older windows is read. */
   Checkpoint owed() {
     return owedOffset == UNLOCATED
         ? startOf(owedFromMs)
-        : new Checkpoint(
-            owedFromMs, owedOffset, false, owedFromMs, topicId, EventBatch.UNKNOWN_EPOCH);
+        : new Checkpoint(owedFromMs, owedOffset, false, owedFromMs, topicId, owedEpoch);
+  }
+
+  /** An offset before which all is reported as part of the windows that start before a time. */
+  public long readBefore(long timeMs) {
+    return Math.max(
+        0, Math.max(windowMs < timeMs ? offset : 0, owedFromMs < timeMs ? owedOffset : 0));
   }
 
   public String toText() {
@@ -85,7 +101,8 @@ public record Checkpoint(
         + topicId
         + ","
         + lastEpoch
-        + (owedOffset == UNLOCATED ? "" : "," + owedOffset);
+        + (owedOffset == UNLOCATED ? "" : "," + owedOffset)
+        + (owedEpoch < 0 ? "" : "," + owedEpoch);
   }
 
   /** Empty unless {@link #toText} wrote the text, as after an offset was reset by hand. */
@@ -102,6 +119,7 @@ public record Checkpoint(
             Long.parseLong(parts[3]),
             parts[4],
             Integer.parseInt(parts[5]),
-            parts.length > 6 ? Long.parseLong(parts[6]) : UNLOCATED));
+            parts.length > 6 ? Long.parseLong(parts[6]) : UNLOCATED,
+            parts.length > 7 ? Integer.parseInt(parts[7]) : EventBatch.UNKNOWN_EPOCH));
   }
 }

@@ -3,6 +3,7 @@ package dev.weir.core.read;
 import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.OffsetSpan.Doubt;
 
 /**
  * A position in one partition, and the window that it is in. It does no I/O: the host asks the log
@@ -63,6 +64,9 @@ public final class PartitionCursor {
 
   /** Windows that start at or before this may have had events before the log's start. */
   private long deletedUntilMs = -1;
+
+  /** Windows that end before this were closed by a stamp from the future. */
+  private long closedEarlyBeforeMs = -1;
 
   /**
    * The offset to which the log was last truncated. Batches before it do not show when the loss
@@ -467,6 +471,28 @@ public final class PartitionCursor {
     partials.sendAll();
   }
 
+  /**
+   * Withdraws the window's partials, because its end was recorded before offsets that went into
+   * them. The log is whole, so the window is left to a recount, and reading goes on after it.
+   */
+  public void ranPastEnd() {
+    seenEnd.doubt(position, lastEpoch);
+    partials.sendAll();
+    partials.add(
+        windowMs, new OffsetSpan(partition, 0, 0, true, true, suspectsLoss(), Doubt.WITHDRAWN));
+    startAt(Checkpoint.startOf(windowEndMs()));
+    partials.sendAll();
+  }
+
+  /**
+   * Tells it that its next batch is stamped in the future. Windows follow the log, so that batch
+   * closes them all the same. But what comes once the broker's clock is put right will be counted
+   * long after its time, so those that it closes far too soon are flagged.
+   */
+  public void expectStampAhead(long stampMs) {
+    closedEarlyBeforeMs = stampMs - EventBatch.MOST_SKEW_MS;
+  }
+
   private void close() {
     partials.add(windowMs, span(true));
     windowMs += windowLengthMs;
@@ -494,8 +520,15 @@ public final class PartitionCursor {
 
   private OffsetSpan span(boolean closes) {
     boolean isLossy = suspectsLoss();
-    boolean followsDeleted = opens && !isLossy && windowMs <= deletedUntilMs;
-    return new OffsetSpan(partition, from, position, opens, closes, isLossy, followsDeleted);
+    Doubt doubt = isLossy ? Doubt.NONE : doubt(closes);
+    return new OffsetSpan(partition, from, position, opens, closes, isLossy, doubt);
+  }
+
+  private Doubt doubt(boolean closes) {
+    if (closes && windowEndMs() < closedEarlyBeforeMs) {
+      return Doubt.CLOSED_EARLY;
+    }
+    return opens && windowMs <= deletedUntilMs ? Doubt.FOLLOWS_DELETED : Doubt.NONE;
   }
 
   private void beginSpan(boolean opensWindow) {

@@ -38,6 +38,11 @@ public final class SeenLogEnd {
     }
   }
 
+  /** Has it confirm a record that the cursor has read, and will not check with another fetch. */
+  void doubt(long nextOffset, int recordEpoch) {
+    unconfirmed = unconfirmed.or(() -> Optional.of(new Sighting(nextOffset, recordEpoch)));
+  }
+
   /** An end that the present leader must be asked about before any window is closed. */
   public Optional<Sighting> unconfirmed() {
     return unconfirmed;

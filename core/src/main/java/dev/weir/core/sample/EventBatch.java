@@ -10,11 +10,19 @@ public interface EventBatch {
 
   int UNKNOWN_EPOCH = -1;
 
+  /** A broker whose clock is further than this from the others is taken to be wrong. */
+  long MOST_SKEW_MS = 5000;
+
   long baseOffset();
 
   long nextOffset();
 
   long timestampMs();
+
+  /** Whether a broker stamped it so long after a time that its clock must have been wrong. */
+  default boolean isStampedLongAfter(long timeMs) {
+    return isSound() && timestampMs() > timeMs + MOST_SKEW_MS;
+  }
 
   /** How many events it holds; 0 for a transaction marker or an aborted batch. */
   int events();

@@ -2,6 +2,7 @@ package dev.weir.core.sample;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.List;
 
 /**
  * The offsets [from, to) of one partition that a partial accounts for, by reading or by skipping
@@ -10,43 +11,46 @@ import dev.weir.core.wire.WireWriter;
  * @param opens whether {@code from} is the window's first offset
  * @param closes whether {@code to} is proven to be the window's end
  * @param lossy whether an unknown number of the window's events were gone before they were read
- * @param followsDeleted whether it opens at the log's start, so that the deleted records before it
- *     may have been in the window
  */
 public record OffsetSpan(
-    int partition,
-    long from,
-    long to,
-    boolean opens,
-    boolean closes,
-    boolean lossy,
-    boolean followsDeleted) {
+    int partition, long from, long to, boolean opens, boolean closes, boolean lossy, Doubt doubt) {
 
-  // How a loss is written. Older mergers take any number but 0 for one.
+  /**
+   * Why a window may not be as a span says, though nothing shows that the log has lost input. Each
+   * is written as its place here, in the place of the flag for a loss. Older mergers read it as
+   * one.
+   */
+  public enum Doubt {
+    NONE,
+    /** It opens at the log's start, and the deleted records before that may be in the window. */
+    FOLLOWS_DELETED,
+    /** It was closed by a stamp from the future, so events may still come in its time. */
+    CLOSED_EARLY,
+    /** Earlier spans ran past the window's recorded end, and must not be used. */
+    WITHDRAWN
+  }
+
+  private static final List<Doubt> DOUBTS = List.of(Doubt.values());
   private static final int LOSSY = 1;
-  private static final int FOLLOWS_DELETED = 2;
 
-  /** One that follows no deleted records. */
+  /** One that is in no doubt. */
   public OffsetSpan(
       int partition, long from, long to, boolean opens, boolean closes, boolean lossy) {
-    this(partition, from, to, opens, closes, lossy, false);
+    this(partition, from, to, opens, closes, lossy, Doubt.NONE);
   }
 
   public long length() {
     return to - from;
   }
 
-  /**
-   * Whether this span reports that the log lost the window's input, which overrides what other
-   * spans say.
-   */
+  /** Whether this span overrides what other spans say of the window, since that cannot be used. */
   public boolean voidsWindow() {
-    return lossy && opens && closes && from == to;
+    return doubt == Doubt.WITHDRAWN || (lossy && opens && closes && from == to);
   }
 
   void write(WireWriter out) {
     out.number(partition).number(from).number(to).flag(opens).flag(closes);
-    out.number(lossy ? LOSSY : followsDeleted ? FOLLOWS_DELETED : 0);
+    out.number(lossy ? LOSSY : doubt == Doubt.NONE ? 0 : LOSSY + DOUBTS.indexOf(doubt));
   }
 
   static OffsetSpan read(WireReader in) {
@@ -55,9 +59,8 @@ public record OffsetSpan(
     long to = in.number();
     boolean opens = in.flag();
     boolean closes = in.flag();
-    long loss = in.number();
-    boolean followsDeleted = loss == FOLLOWS_DELETED;
-    return new OffsetSpan(
-        partition, from, to, opens, closes, loss != 0 && !followsDeleted, followsDeleted);
+    int code = in.integer();
+    Doubt doubt = DOUBTS.get(Math.max(0, code - LOSSY));
+    return new OffsetSpan(partition, from, to, opens, closes, code == LOSSY, doubt);
   }
 }

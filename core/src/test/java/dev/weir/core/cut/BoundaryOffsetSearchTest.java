@@ -3,6 +3,7 @@ package dev.weir.core.cut;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
@@ -56,6 +57,24 @@ class BoundaryOffsetSearchTest {
       assertThat(find(boundaryMs - 1000, boundaryMs).offset())
           .isBetween(boundaryMs - 3, boundaryMs);
     }
+  }
+
+  @Test
+  void aBatchFromTheFutureDoesNotPutOldRecordsInAJobsFirstWindow() {
+    Arrays.fill(stampsMs, 0, 100, WILD_MS);
+    BoundaryOffsetSearch search = new BoundaryOffsetSearch(this::read, stampsMs.length);
+    Stamp hint = new Stamp(0, WILD_MS);
+
+    assertThat(search.findFirst(0, 20_000, hint).offset()).isEqualTo(10_000);
+    assertThat(search.findFirst(0, 7000, hint).offset()).isEqualTo(7000);
+  }
+
+  @Test
+  void oldRecordsThatCameLateDoNotMoveAFirstCut() {
+    Arrays.fill(stampsMs, 8000, 10_000, 0);
+    BoundaryOffsetSearch search = new BoundaryOffsetSearch(this::read, stampsMs.length);
+
+    assertThat(search.findFirst(0, 1000, new Stamp(1000, 1000)).offset()).isEqualTo(1000);
   }
 
   @Test

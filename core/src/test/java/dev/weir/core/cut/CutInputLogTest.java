@@ -89,9 +89,12 @@ class CutInputLogTest {
     runUntil(window(1), 1);
     log.cuts = log.cuts.plus(read(1, 900));
     runUntil(window(1) + 1000, 1);
+    log.cuts = log.cuts.plus(read(2, 1100));
+    runUntil(window(2) + 200, 0);
 
-    assertThat(used(0).lossy()).isTrue();
+    assertThat(used(0).lossy()).as("the log is whole").isFalse();
     assertThat(used(0).extent()).isEqualTo(PartitionWindowOffsets.UNKNOWN);
+    assertThat(used(1)).isEqualTo(whole(900, 1100));
   }
 
   @Test

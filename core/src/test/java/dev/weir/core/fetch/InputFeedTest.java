@@ -105,6 +105,19 @@ class InputFeedTest {
     }
   }
 
+  @Test
+  void windowsThatAStampFromTheFutureClosesAreFlaggedButNotLost() {
+    append(0, 2, 3, 9, 4);
+    startReaderAt(0);
+    run(20);
+
+    assertThat(missing(1)).as("closed by a stamp that has passed").hasValue(0);
+    for (int n = 3; n < 8; n++) {
+      assertThat(missing(n)).isEmpty();
+      assertThat(used(n).lossy()).isFalse();
+    }
+  }
+
   private void hearOfFiftyOffsets() {
     append(0, 0, 1, 1, 1);
     startReaderAt(0);

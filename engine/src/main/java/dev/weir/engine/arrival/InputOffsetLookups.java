@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
 
 /**
@@ -63,6 +65,25 @@ final class InputOffsetLookups {
 
   Description description() {
     return description;
+  }
+
+  /** The text that a group has committed for each partition. Empty if that is not had at once. */
+  Map<Integer, String> committed(String group) {
+    Map<Integer, String> texts = new HashMap<>();
+    var soon = new ListConsumerGroupOffsetsOptions().timeoutMs(ANSWER_MS / 4);
+    try {
+      KafkaFutures.await(
+              admin.listConsumerGroupOffsets(group, soon).partitionsToOffsetAndMetadata())
+          .forEach(
+              (partition, at) -> {
+                if (at != null && partition.topic().equals(topic)) {
+                  texts.put(partition.partition(), at.metadata());
+                }
+              });
+    } catch (ApiException unanswered) {
+      return Map.of();
+    }
+    return texts;
   }
 
   /** Asks for a new description, and does not wait for it. */

@@ -5,21 +5,28 @@ import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.InputSourceContext;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.InputOffsetLookups.Description;
+import dev.weir.engine.group.GroupMembership;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.EpochEndLookups;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -50,6 +57,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private final class Behind {
     final WindowBoundaryCut.End end;
     final long start;
+    Optional<Checkpoint> reported = Optional.empty();
     long nextMs;
     boolean isFirstCut;
 
@@ -77,7 +85,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       if (found == null && !answers(partition)) {
         return false;
       }
-      long from = Math.max(start, at.offset());
+      long from = Math.max(Math.max(start, at.offset()), readBefore(nextMs));
       Stamp hint =
           found == null
               ? new Stamp(from, Long.MAX_VALUE)
@@ -85,7 +93,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       var search =
           new BoundaryOffsetSearch(o -> probe().read(partition, o, end.offset()), end.offset());
       try {
-        at = search.find(from, nextMs, hint);
+        at = isFirstCut ? search.findFirst(from, nextMs, hint) : search.find(from, nextMs, hint);
       } catch (TimeoutException | OffsetOutOfRangeException e) {
         if (!answers(partition)) {
           return false;
@@ -94,6 +102,11 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         at = search.byHintAlone(from, found == null ? null : hint);
       }
       return true;
+    }
+
+    /** How far readers have put offsets in the windows before a boundary. */
+    private long readBefore(long boundaryMs) {
+      return reported.map(at -> Math.min(end.offset(), at.readBefore(boundaryMs))).orElse(0L);
     }
 
     /**
@@ -207,6 +220,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       var checked = checked(ends, accepted);
       list(List.copyOf(checked.keySet()), OffsetSpec.earliest())
           .forEach((p, start) -> behind.add(new Behind(checked.get(p), start.offset(), accepted)));
+      Map<Integer, Checkpoint> reported = checkpoints(topic, behind);
+      behind.forEach(b -> b.reported = Optional.ofNullable(reported.get(b.end.partition())));
     }
     return behind;
   }
@@ -260,6 +275,32 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         topic.topicId(),
         topic.partitions(),
         due.stream().map(each -> each.cut(boundaryMs)).toList());
+  }
+
+  /**
+   * Timestamps that run ahead would place a cut before offsets that readers have already reported.
+   * If their checkpoints cannot be had, readers withdraw such a window, and it is recounted.
+   */
+  private Map<Integer, Checkpoint> checkpoints(Description topic, List<Behind> behind) {
+    JobHistory versions = history.get();
+    Map<Integer, Checkpoint> found = new HashMap<>();
+    behind.stream()
+        .filter(each -> !each.isFirstCut)
+        .map(each -> versions.at(each.nextMs - 1))
+        .distinct()
+        .sorted(Comparator.comparingInt(JobManifest::jobVersion))
+        .forEach(
+            version -> {
+              var names = new TopicNames(versions.job(version).namespace(), version.jobVersion());
+              offsets
+                  .committed(names.group())
+                  .forEach(
+                      (p, text) ->
+                          GroupMembership.checkpointIn(text, version)
+                              .ifPresent(at -> found.put(p, at)));
+            });
+    found.values().removeIf(at -> !at.topicId().equals(topic.topicId()));
+    return found;
   }
 
   private boolean answers(int partition) {

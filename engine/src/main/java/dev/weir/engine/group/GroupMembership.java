@@ -4,6 +4,7 @@ import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
@@ -92,9 +93,6 @@ public final class GroupMembership implements WorkerThread.Task {
 
   private final Map<Integer, Awaited> awaited = new HashMap<>();
 
-  /** Tells this job's checkpoints from those of an earlier one with the same names. */
-  private final String stamp;
-
   private KafkaConsumer<byte[], byte[]> consumer;
   private String topicId = "";
   private WorkPlacement.Share share = WorkPlacement.Share.NOTHING;
@@ -127,7 +125,6 @@ public final class GroupMembership implements WorkerThread.Task {
     this.warmUp = warmUp;
     balancer = new RebalancePlanner(context.manifest().shards());
     statuses = new NodeStatusFollower(context);
-    stamp = context.manifest().firstWindowMs() + "/" + context.manifest().seed() + " ";
     subscribe();
   }
 
@@ -291,11 +288,22 @@ public final class GroupMembership implements WorkerThread.Task {
   }
 
   private Checkpoint checkpointIn(String text) {
+    JobManifest version = context.manifest();
+    return checkpointIn(text, version).orElse(Checkpoint.startOf(version.firstWindowMs()));
+  }
+
+  /** Tells a job's checkpoints from those of an earlier one with the same names. */
+  private static String stampOf(JobManifest version) {
+    return version.firstWindowMs() + "/" + version.seed() + " ";
+  }
+
+  /** The checkpoint in the text of a committed offset, if this version of the job wrote one. */
+  public static Optional<Checkpoint> checkpointIn(String text, JobManifest version) {
+    String stamp = stampOf(version);
     return Optional.of(text)
         .filter(any -> any.startsWith(stamp))
         .flatMap(
-            own -> Checkpoint.parse(own.substring(stamp.length()).replaceFirst(LAST + ".*", "")))
-        .orElse(Checkpoint.startOf(context.manifest().firstWindowMs()));
+            own -> Checkpoint.parse(own.substring(stamp.length()).replaceFirst(LAST + ".*", "")));
   }
 
   /** Lets go of the partitions that have been given to others. */
@@ -332,7 +340,8 @@ public final class GroupMembership implements WorkerThread.Task {
   }
 
   private OffsetAndMetadata offsetOf(Checkpoint at, String mark) {
-    return new OffsetAndMetadata(Math.max(0, at.offset()), stamp + at.toText() + mark);
+    return new OffsetAndMetadata(
+        Math.max(0, at.offset()), stampOf(context.manifest()) + at.toText() + mark);
   }
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {

@@ -12,6 +12,7 @@ import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.InputSource;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -91,11 +92,31 @@ final class RecountInputReader implements AutoCloseable {
     for (long until = read.position() + EVENTS_AT_A_TIME;
         read.position() < until && !read.isDone() && !fetched.isEmpty(); ) {
       EventBatch batch = fetched.remove();
+      requireTimeOf(batch);
       lastEpoch = batch.leaderEpoch();
       read.take(batch);
       if (System.nanoTime() > untilNs) {
         return;
       }
+    }
+  }
+
+  /**
+   * Events that follow a stamp from the future belong to its window. An exact total without them
+   * would hide that they are still coming, so it waits until that time.
+   */
+  private void requireTimeOf(EventBatch batch) {
+    long timeMs = Math.max(log.nowMs(), read.range().toMs());
+    if (batch.isStampedLongAfter(timeMs) && !read.isAtKnownEnd()) {
+      throw new TimeoutException(
+          ("A broker stamped offset %d of partition %d of %s with %s, which is in the future. All"
+                  + " later events of that partition belong to that time. Wait until then, or"
+                  + " delete the partition's records up to its end.")
+              .formatted(
+                  batch.baseOffset(),
+                  read.range().partition(),
+                  topic,
+                  Instant.ofEpochMilli(batch.timestampMs())));
     }
   }
 

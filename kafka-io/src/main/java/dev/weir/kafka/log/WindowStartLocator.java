@@ -19,9 +19,6 @@ import org.apache.kafka.common.Node;
  */
 public final class WindowStartLocator {
 
-  /** No broker's clock is this far from the others. */
-  private static final long SKEW_MS = 5000;
-
   private static final long FIRST_STEP = 256;
 
   private final OffsetRequests offsets;
@@ -43,7 +40,8 @@ public final class WindowStartLocator {
           Map<Integer, Question> misled = new HashMap<>();
           for (Question question : questions) {
             Place place = found.get(question.partition());
-            if (place != null && (hasFailed(place) || place.stampMs() > nowMs + SKEW_MS)) {
+            if (place != null
+                && (hasFailed(place) || place.stampMs() > nowMs + EventBatch.MOST_SKEW_MS)) {
               misled.put(question.partition(), question);
             }
           }
@@ -63,7 +61,7 @@ public final class WindowStartLocator {
             if (hasFailed(place)) {
               bisect(broker, question, moved(place, place.logStart(), 0), place.visibleEnd(), done);
             } else {
-              stepBack(broker, question, place, FIRST_STEP, done);
+              stepBackUnlessSound(broker, question, place, done);
             }
           }
         });
@@ -91,6 +89,23 @@ public final class WindowStartLocator {
             bisect(broker, question, after(batch, low), high, handler);
           } else {
             bisect(broker, question, low, Math.min(middle, batch.baseOffset()), handler);
+          }
+        });
+  }
+
+  /** A broker's stamp places windows however wrong it is, or readers would disagree about them. */
+  private void stepBackUnlessSound(
+      Node broker, Question question, Place found, Consumer<Optional<Place>> handler) {
+    probe(
+        broker,
+        question,
+        found.offset(),
+        handler,
+        batch -> {
+          if (batch.isSound()) {
+            handler.accept(Optional.of(found));
+          } else {
+            stepBack(broker, question, found, FIRST_STEP, handler);
           }
         });
   }
@@ -140,7 +155,7 @@ public final class WindowStartLocator {
   }
 
   private static boolean isWellBefore(FetchedBatch batch, Question question) {
-    return batch.timestampMs() < question.timeMs() - SKEW_MS;
+    return batch.timestampMs() < question.timeMs() - EventBatch.MOST_SKEW_MS;
   }
 
   private static Place after(FetchedBatch batch, Place place) {
