@@ -24,7 +24,9 @@ Counting stragglers in the next window would have been less code, but a window w
 seen. A result is due 2 s after its close, and a clock can step back at any later time.
 
 **Still open.** Totals stay open, and are not wrong, if the window had been recounted before its stragglers came, or if
-the query is composed. In a job with only composed queries, a total that ends with the short window is still exact and short.
+the query is composed. In a job with only composed queries the next composed window carries the mark. So a total that ends with
+the short window is exact and short until that is published, and for good if no merger could see where the next pane began.
+`ShortWindowsTest` has a test for each, which is expected to fail.
 
 **Cost.** Two optional fields in a `window` record, and optional tails in a decision and in saved sums. A late window
 may wait up to 5 s for a neighbour's decision; one that can be on time never waits. An older coordinator or gateway

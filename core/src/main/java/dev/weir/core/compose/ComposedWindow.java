@@ -50,6 +50,11 @@ public record ComposedWindow(
     return nowMs > dueMs() - DeadlineSchedule.LATE_MARGIN_MS;
   }
 
+  /** Whether one of its panes follows stragglers, so that the window before it may be short. */
+  public boolean followsStragglers() {
+    return obstacle.equals(Optional.of(UnrecountableReason.AFTER_STRAGGLERS));
+  }
+
   /** For a window of exact and recounted panes, why it is not exact after all. */
   public Optional<UnrecountableReason> unrecountable() {
     if (obstacle.isPresent() || RecountResultBuilder.isExact(answer())) {

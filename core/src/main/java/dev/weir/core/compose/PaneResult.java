@@ -20,7 +20,7 @@ import java.util.Set;
  *
  * @param result with the answers to the composed queries alone
  * @param recounted whether it is a recount, or stands in for one
- * @param obstacle why it could not be recounted
+ * @param obstacle why it cannot be recounted
  */
 public record PaneResult(Result result, boolean recounted, Optional<UnrecountableReason> obstacle) {
 
@@ -37,11 +37,19 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
   private static final int IN_FULL = 1;
 
   public static PaneResult of(Result result) {
-    return new PaneResult(composedPart(result), false, Optional.empty());
+    return new PaneResult(composedPart(result), false, obstacleIn(result));
   }
 
   public static PaneResult ofRecount(Result result) {
-    return new PaneResult(composedPart(result), true, Optional.empty());
+    return obstacleIn(result)
+        .map(why -> unrecountable(result.windowMs(), result.shard(), why))
+        .orElseGet(() -> new PaneResult(composedPart(result), true, Optional.empty()));
+  }
+
+  /** Composers have taken the short pane before this one, so what holds both must stay open. */
+  private static Optional<UnrecountableReason> obstacleIn(Result result) {
+    return Optional.of(UnrecountableReason.AFTER_STRAGGLERS)
+        .filter(any -> result.stragglers().before() > 0);
   }
 
   /** Stands for a pane of which nothing is known, not even how many events it had. */

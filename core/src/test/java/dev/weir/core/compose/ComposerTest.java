@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -33,6 +35,24 @@ class ComposerTest {
     assertThat(closed.get(0).answer().rows().get(0).measures())
         .containsExactly(Bound.exact(86_400));
     assertThat(mostBytes).isLessThan(1000);
+  }
+
+  @Test
+  void theWindowAfterStragglersSaysSoAndIsNotRecounted() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(1000));
+    Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
+    add(job, composer, List.of("a"));
+    List<ComposedWindow> closed = new ArrayList<>();
+    for (Function<Result, PaneResult> pane :
+        List.<Function<Result, PaneResult>>of(PaneResult::of, PaneResult::ofRecount)) {
+      Result result = job.result(composer.nextPaneMs(), 0, List.of("a"), Bound.exact(1));
+      byte[] sent = pane.apply(result.withStragglers(new Stragglers(5, 0))).toBytes();
+      closed.addAll(composer.add(List.of(PaneResult.parse(job.compiled, sent).orElseThrow())));
+    }
+
+    assertThat(closed).hasSize(2).allMatch(ComposedWindow::followsStragglers);
+    assertThat(closed.get(1).unrecountable()).isPresent();
+    assertThat(add(job, composer, List.of("a"))).noneMatch(ComposedWindow::followsStragglers);
   }
 
   @Test

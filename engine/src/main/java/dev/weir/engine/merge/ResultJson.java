@@ -142,6 +142,11 @@ public final class ResultJson {
       writer.field("events_late").number(window.eventsLate());
       writer.field("events_wild").number(window.eventsWild());
     }
+    // A plain query's record says this more precisely, and gateways apply that to every query.
+    if (window.followsStragglers()
+        && job.queries().stream().allMatch(query -> query.composition().isPresent())) {
+      writer.field("stragglers_before").number(1);
+    }
     records.add(writer.end(writer.json, window.answer().reasons()).take());
     return records;
   }

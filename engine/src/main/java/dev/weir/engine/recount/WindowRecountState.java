@@ -170,12 +170,7 @@ final class WindowRecountState {
       }
     }
     followsStragglers = stragglers.before() > 0;
-    // The composer has taken the short pane before this one, so what holds both must stay open.
-    PaneResult pane =
-        followsStragglers
-            ? PaneResult.unrecountable(windowMs, shard, UnrecountableReason.INPUT_LOST)
-            : PaneResult.ofRecount(result);
-    return shardRecount(records, pane);
+    return shardRecount(records, PaneResult.ofRecount(result));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.

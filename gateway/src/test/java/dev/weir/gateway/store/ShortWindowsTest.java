@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows 0 and 1 had exact results of 100 each, and then stragglers came. */
 class ShortWindowsTest {
@@ -57,6 +58,30 @@ class ShortWindowsTest {
     store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());
 
     assertOpen(2, 202);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-5, stragglers that come after their window's one recount",
+      withExceptions = AssertionError.class)
+  void aTotalIsExactInTheEndThoughStragglersCameAfterTheRecount() {
+    store.addRecount(window(1, 100).recount());
+    store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());
+    store.addRecount(window(1, 105).with(INCLUDED, 5).recount());
+
+    assertExact(2, 205);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: COMPOSE-14, stragglers that only a composed window's recount meets",
+      withExceptions = AssertionError.class)
+  void aWindowThatCannotBeRecountedForStragglersOpensTheOneBefore() {
+    store.add(window(2, 0).missingInput().commit());
+    store.addRecount(
+        log.window(2, 0).missingInput().with("unrecountable", "after_stragglers").recount());
+
+    assertOpen(2, 200);
   }
 
   @Test
