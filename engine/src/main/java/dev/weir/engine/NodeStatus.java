@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  * @param rebalances how many assignments it has been given since it started
  * @param format the newest format of job that it can take part in; 0 from a build that has only 1
  * @param asksFor the earlier version of the job that it was started to bring back, or 0
+ * @param heapBytes the most that its heap can grow to; 0 from an older version
  */
 public record NodeStatus(
     String node,
@@ -47,7 +48,8 @@ public record NodeStatus(
     long backlogMs,
     long rebalances,
     int format,
-    int asksFor) {
+    int asksFor,
+    long heapBytes) {
 
   /** Empty for anything else that somebody has written to the status topic. */
   public static Optional<NodeStatus> parse(byte[] json) {

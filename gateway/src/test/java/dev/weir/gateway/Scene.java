@@ -150,7 +150,7 @@ final class Scene implements AutoCloseable {
         40,
         1,
         2,
-        0);
+        0, 1 << 30);
   }
 
   @Override

@@ -87,7 +87,7 @@ class JsonFuzzTest {
             1,
             1,
             1,
-            1);
+            1, 1 << 30);
     List<NodeStatus> read =
         junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
 

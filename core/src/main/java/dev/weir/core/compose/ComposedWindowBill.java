@@ -142,13 +142,7 @@ public final class ComposedWindowBill {
   }
 
   private List<JobVersions.Version> versionsIn(BilledWindows windows) {
-    List<JobVersions.Version> found = new ArrayList<>();
-    long atMs = windows.openMs();
-    while (atMs < windows.closeMs()) {
-      found.add(versions.at(atMs));
-      atMs = versions.at(atMs).endMs();
-    }
-    return found;
+    return versions.between(windows.openMs(), windows.closeMs());
   }
 
   /** Whether every version that publishes one of its windows has the query as a plain one. */
@@ -204,10 +198,7 @@ public final class ComposedWindowBill {
     long ownPaneMs = own.windowLengthMs();
     long fromMs = holdsTheOpening ? own.windowOf(windows.openMs()) : version.firstMs();
     long toMs = Math.min(version.endMs(), WindowArithmetic.ceiling(windows.closeMs(), ownPaneMs));
-    boolean splitsPanes =
-        !inEventTime
-            && (nearest.windows().sliceMs() % ownPaneMs != 0
-                || nearest.windows().offsetMs() % ownPaneMs != 0);
+    boolean splitsPanes = !inEventTime && !nearest.windows().fitsPanesOf(ownPaneMs);
     long paneMs = splitsPanes ? nearest.job().windowLengthMs() : ownPaneMs;
     return new Part(
         fromMs,

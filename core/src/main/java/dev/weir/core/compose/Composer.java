@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import java.util.Optional;
 import dev.weir.core.compose.JobVersions.Version;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
@@ -109,6 +110,20 @@ public final class Composer {
   public Version version() {
     advanceTo(nextPaneMs);
     return version;
+  }
+
+  /** A lead-in that some query needs before the version's first pane, if that is the next. */
+  Optional<LeadIn> neededLeadIn() {
+    return nextPaneMs() != version.firstMs()
+        ? Optional.empty()
+        : queries.values().stream()
+            .filter(query -> LeadIn.isNeeded(query, version, versions))
+            .findFirst()
+            .map(query -> new LeadIn(query, version));
+  }
+
+  void adopt(LeadIn finished) {
+    queries.put(finished.query().name(), finished.query());
   }
 
   /** Begins at a later pane. Only the windows that open from then on will be right. */

@@ -39,6 +39,12 @@ public interface ComposerLog {
    */
   boolean hasDeliveredAll(int feed, long versionMs);
 
+  /**
+   * Computes a pane from before a version of the job exactly, as that version would have, for one
+   * of its queries. It gives every shard's result, or nothing if it is too soon.
+   */
+  Optional<List<PaneResult>> recount(JobVersions.Version version, String query, long paneMs);
+
   /** Delivers what is new, and may wait up to the timeout for something to come. */
   void poll(long timeoutMs, Listener listener);
 

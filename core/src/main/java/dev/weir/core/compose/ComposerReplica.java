@@ -77,6 +77,7 @@ public final class ComposerReplica {
 
   private Composer composer;
   private PaneAssembler assembler;
+  private Optional<LeadIn> leadIn = Optional.empty();
 
   /** The windows that closed with the last pane. It takes no other until they are published. */
   private List<ComposedWindow> inHand = List.of();
@@ -193,6 +194,12 @@ public final class ComposerReplica {
     if (next.isEmpty()) {
       return false;
     }
+    if (leadIn.isEmpty() && wantsRecountsOfNextPane()) {
+      leadIn = composer.neededLeadIn();
+    }
+    if (leadIn.isPresent()) {
+      return addPaneOf(leadIn.get());
+    }
     panesSinceSnapshot++;
     bytesUntilSnapshot -= assembler.bytesOfNext();
     inHandClosedMs = composer.nextPaneMs() + composer.version().compiled().job().windowLengthMs();
@@ -202,6 +209,20 @@ public final class ComposerReplica {
     // write them.
     waitingSinceMs = 2 * log.nowMs() - beganMs;
     return true;
+  }
+
+  private boolean wantsRecountsOfNextPane() {
+    return setup.ofRecounts() && composer.version().compiled().job().recounts() != Job.Recounts.OFF;
+  }
+
+  private boolean addPaneOf(LeadIn begun) {
+    var panes = log.recount(composer.version(), begun.query().name(), begun.nextPaneMs());
+    panes.ifPresent(begun::add);
+    if (begun.isDone()) {
+      composer.adopt(begun);
+      leadIn = Optional.empty();
+    }
+    return panes.isPresent();
   }
 
   private boolean isWanted(long paneEndMs, boolean wasInexact) {

@@ -158,6 +158,12 @@ final class GroupTotalOverPanes {
     Arrays.setAll(allowances, m -> Math.max(allowances[m], other.allowances[m]));
   }
 
+  void widen(double factor) {
+    BoundAccumulator.widen(sums, factor);
+    Arrays.setAll(allowances, measure -> factor * allowances[measure]);
+    Arrays.setAll(moments, i -> factor * moments[i]);
+  }
+
   /**
    * A bound for each measure.
    *

@@ -1,5 +1,7 @@
 package dev.weir.core.compose;
 
+import java.util.List;
+import java.util.ArrayList;
 import dev.weir.core.job.CompiledJob;
 
 /** The versions that a job is known to have had. The latest may turn out to have an end. */
@@ -14,6 +16,15 @@ public interface JobVersions {
 
   /** The version that holds at a time. The first also stands for the time before the job began. */
   Version at(long timeMs);
+
+  /** The versions that hold at some time in [fromMs, toMs), oldest first. */
+  default List<Version> between(long fromMs, long toMs) {
+    List<Version> found = new ArrayList<>();
+    for (long atMs = fromMs; atMs < toMs; atMs = at(atMs).endMs()) {
+      found.add(at(atMs));
+    }
+    return found;
+  }
 
   /** For a job that is never changed. */
   static JobVersions of(CompiledJob compiled, long firstPaneMs) {

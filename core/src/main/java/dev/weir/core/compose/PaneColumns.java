@@ -27,8 +27,7 @@ final class PaneColumns {
   final ComposedQuery composition;
   final boolean breakdown;
 
-  /** The normal quantile for the query's confidence: the number of standard errors in an arm. */
-  final double z;
+  final ConfidenceConstants confidence;
 
   /** The measures that are sums or counts. */
   final int[] sums;
@@ -44,7 +43,7 @@ final class PaneColumns {
     query = output.query();
     composition = query.composition().orElseThrow();
     breakdown = output.breakdown();
-    z = ConfidenceConstants.stated(query.confidence()).z();
+    confidence = ConfidenceConstants.stated(query.confidence());
     List<Measure> measures = query.measures();
     sums = IntStream.range(0, measures.size()).filter(m -> measures.get(m).isAdditive()).toArray();
     extremes =

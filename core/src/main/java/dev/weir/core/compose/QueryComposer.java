@@ -25,6 +25,7 @@ final class QueryComposer {
   private final ComposedQuery composition;
   private final WindowSpec windows;
   private final int shards;
+  private final long mostBytes;
   private final long bytesPerSlice;
   private final ComposedWindowBuilder builder;
   private final NavigableMap<Long, SliceTotals> slices = new TreeMap<>();
@@ -51,6 +52,7 @@ final class QueryComposer {
     this.startedMs = startedMs;
     this.columns = columns;
     this.shards = shards;
+    this.mostBytes = mostBytes;
     this.sinceMs = sinceMs;
     composition = columns.composition;
     windows = composition.windows();
@@ -76,6 +78,10 @@ final class QueryComposer {
       long firstPaneMs = sinceMs;
       read(new WireReader(state.toBytes()));
       slices.values().forEach(SliceTotals::forgetShards);
+      double widening = columns.confidence.widthOver(before.columns.confidence);
+      if (widening > 1) {
+        slices.values().forEach(slice -> slice.widen(widening));
+      }
       if (bytesPerSlice < before.bytesPerSlice) {
         slices.replaceAll((startMs, slice) -> slice.withinLimit());
       }
@@ -84,6 +90,25 @@ final class QueryComposer {
       startedMs = Math.max(before.startedMs, sinceMs - before.composition.closeMs(0));
       nextEndMs = Math.min(nextEndMs, windows.endAfter(startedMs));
     }
+  }
+
+  long sinceMs() {
+    return sinceMs;
+  }
+
+  /** The start of the first pane that the first window which it publishes draws on. */
+  long openMs() {
+    return history.firstPaneMs(windows.endAfter(startedMs));
+  }
+
+  /** A new one that publishes the same windows, but is given panes from an earlier time on. */
+  QueryComposer beginningAt(long paneMs) {
+    return new QueryComposer(columns, shards, mostBytes, paneMs, startedMs);
+  }
+
+  /** As {@link #close}, but only the windows that it does not publish. */
+  void closeUnowed(long paneEndMs) {
+    close(Math.min(paneEndMs, composition.closeMs(startedMs)), Composer.Demand.ALL);
   }
 
   /** Passes over the windows that close by a time. */

@@ -98,7 +98,7 @@ final class ShardPaneAnswer {
     if (bound.isExact()) {
       return 0;
     }
-    return Double.isNaN(bound.standardError()) ? bound.arm() : columns.z * bound.standardError();
+    return Double.isNaN(bound.standardError()) ? bound.arm() : columns.confidence.z() * bound.standardError();
   }
 
   /**
@@ -110,7 +110,7 @@ final class ShardPaneAnswer {
     Bound bound = row.measures().get(measure);
     double[] ofGroup = spreads.isEmpty() ? null : spreads.get(columns.groupOf(row.group()));
     return ofGroup == null
-        ? columns.z * bound.standardError()
+        ? columns.confidence.z() * bound.standardError()
         : Math.sqrt(spread(bound) * ofGroup[measure]);
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import java.util.stream.Stream;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.merge.Result;
@@ -33,6 +34,7 @@ final class SliceTotals {
   private static final long LARGEST_BYTES = 64 << 20;
 
   private static final int BYTES_PER_VALUE = 48;
+  private static final int BYTES_PER_BOUND = 56;
 
   /** The most that a character takes, which is in a snapshot's UTF-8. */
   private static final int BYTES_PER_CHAR = 3;
@@ -53,7 +55,9 @@ final class SliceTotals {
   SliceTotals(PaneColumns columns, int shards, long mostBytes) {
     this.columns = columns;
     this.mostBytes = Math.min(mostBytes, LARGEST_BYTES);
-    bytesPerTotal = GroupTotalOverPanes.bytes(columns);
+    // Many columns may be computed from few sums. Rows then get twice the room of their totals.
+    int halfARow = BYTES_PER_BOUND * columns.composition.columns().size() / 2;
+    bytesPerTotal = Math.max(GroupTotalOverPanes.bytes(columns), halfARow);
     anyShard = shards;
     otherGroups = new GroupTotalOverPanes[shards + 1];
     Arrays.setAll(otherGroups, shard -> new GroupTotalOverPanes(columns, shard));
@@ -166,6 +170,13 @@ final class SliceTotals {
       otherGroups[shard] = new GroupTotalOverPanes(columns, shard);
       otherGroups[shard].add(otherGroups[anyShard]);
     }
+  }
+
+  /** Lengthens every arm by a factor, for a window that is to state a higher confidence. */
+  void widen(double factor) {
+    Stream.of(groups.values(), otherParts.values(), List.of(otherGroups))
+        .forEach(totals -> totals.forEach(total -> total.widen(factor)));
+    Arrays.setAll(dropped, measure -> factor * dropped[measure]);
   }
 
   /** This slice, or a copy with as many groups as fit if it was saved under a higher limit. */

@@ -169,6 +169,19 @@ public final class BoundAccumulator {
     sums[WIDTH * measure + INEXACT] += allowance > 0 ? 1 : 0;
   }
 
+  /** Lengthens the arms of all terms by a factor. Not for those that {@link #addSigned} took. */
+  public static void widen(double[] sums, double factor) {
+    for (int i = 0; i < sums.length; i++) {
+      sums[i] *=
+          switch (i % WIDTH) {
+            case BELOW, ABOVE, WORST_BELOW, WORST_ABOVE -> factor;
+            case SQUARES, SHARED_SQUARES -> square(factor);
+            case PHANTOMS_BELOW, PHANTOMS_ABOVE -> square(square(factor));
+            default -> 1;
+          };
+    }
+  }
+
   public static void addAll(double[] sums, double[] more) {
     for (int i = 0; i < sums.length; i++) {
       sums[i] += more[i];

@@ -30,6 +30,11 @@ public record ConfidenceConstants(double z, double phantoms) {
     return stated(1 - (1 - confidence) / 2);
   }
 
+  /** The most by which an arm at this confidence is longer than at another, as a factor. */
+  public double widthOver(ConfidenceConstants other) {
+    return Math.max(z / other.z, phantoms / other.phantoms);
+  }
+
   /**
    * The length of one arm, from the sample's variance and the {@link RatioEstimator#reach} of the
    * events that were not sampled.

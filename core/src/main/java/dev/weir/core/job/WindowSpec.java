@@ -88,6 +88,11 @@ public record WindowSpec(Kind kind, long sizeMs, long slideMs, long offsetMs) {
         : endAfter(timeMs + sizeMs - 1);
   }
 
+  /** Whether every slice is a whole number of panes of a length. */
+  public boolean fitsPanesOf(long paneMs) {
+    return sliceMs() % paneMs == 0 && offsetMs % paneMs == 0;
+  }
+
   public boolean isStart(long timeMs) {
     return floor(timeMs, kind == Kind.CUMULATE ? sizeMs : slideMs) == timeMs;
   }

@@ -1,5 +1,9 @@
 package dev.weir.core.compose;
 
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.stream.Stream;
+import java.util.stream.LongStream;
 import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static dev.weir.core.compose.CountingJob.PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +33,7 @@ class ComposerReplicaTest {
 
   private CountingJob job = new CountingJob(WindowSpec.hop(2000, 6000));
   private FaultyComposerLog.Topics topics;
+  private CountingJob nextJob = job;
   private long changedMs = Long.MAX_VALUE;
   private final PublicationLedger[] ledgers = new PublicationLedger[SHARDS];
 
@@ -44,7 +49,7 @@ class ComposerReplicaTest {
           timeMs ->
               timeMs < changedMs
                   ? new JobVersions.Version(FIRST_PANE_MS, changedMs, job.compiled)
-                  : new JobVersions.Version(changedMs, Long.MAX_VALUE, job.compiled);
+                  : new JobVersions.Version(changedMs, Long.MAX_VALUE, nextJob.compiled);
       var setup = new ComposerReplica.Setup(versions, SHARDS, ofRecounts, BUFFER_BYTES);
       replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this);
     }
@@ -245,6 +250,39 @@ class ComposerReplicaTest {
 
     assertThat(topics.published).hasSize(8);
     assertThat(topics.fenced).isLessThan(5);
+  }
+
+  static Stream<WindowSpec> otherWindows() {
+    return Stream.of(
+        WindowSpec.hop(1000, 5000), WindowSpec.tumble(4000), WindowSpec.cumulate(1000, 8000));
+  }
+
+  @ParameterizedTest
+  @MethodSource("otherWindows")
+  void theFirstWindowsOfAChangedQueryAreRecountedWithThePanesBeforeIt(WindowSpec windows) {
+    nextJob = new CountingJob(windows);
+    changedMs = FIRST_PANE_MS + 14 * PANE_MS;
+    begin(2 * SHARDS, 1);
+    topics.failureRate = 0.1;
+    topics.leadIn =
+        paneMs ->
+            IntStream.range(0, SHARDS)
+                .mapToObj(shard -> result((int) ((paneMs - FIRST_PANE_MS) / PANE_MS), shard, true))
+                .map(PaneResult::ofRecount)
+                .toList();
+    IntStream.range(0, 24 * SHARDS).forEach(i -> merge(result(i / SHARDS, i % SHARDS, true), true));
+
+    run(20_000, new Node(true));
+
+    assertThat(topics.published).isNotEmpty();
+    for (Published each : topics.published) {
+      long first = (each.window().result().windowMs() - FIRST_PANE_MS) / PANE_MS;
+      long end = (each.window().endMs() - FIRST_PANE_MS) / PANE_MS;
+      assertThat(14L).isStrictlyBetween(first, end);
+      assertThat(each.window().unrecountable()).isEmpty();
+      assertThat(each.window().answer().rows().get(0).measures())
+          .containsExactly(Bound.exact((double) LongStream.range(first, end).sum()));
+    }
   }
 
   @Test

@@ -145,6 +145,30 @@ class ComposerTest {
         .containsExactly(7L, 8L);
   }
 
+  @Test
+  void anOpenWindowIsWidenedWhenItsConfidenceIsRaised() {
+    assertThat(armAfterChangeTo(0.9)).isEqualTo(10);
+    assertThat(armAfterChangeTo(0.999)).isGreaterThan(10 * 3.29 / 1.64);
+  }
+
+  /** The window's only pane has an arm of 10 at 90%. */
+  private static double armAfterChangeTo(double confidence) {
+    CountingJob job = new CountingJob(WindowSpec.tumble(2000), 0.9);
+    QueryComposer before = composerOf(job, FIRST_PANE_MS);
+    Result pane = job.result(FIRST_PANE_MS, 0, List.of("a"), new Bound(100, 90, 110));
+    before.add(FIRST_PANE_MS, List.of(PaneResult.of(pane)));
+    long changedMs = FIRST_PANE_MS + 1000;
+    QueryComposer after = composerOf(new CountingJob(WindowSpec.tumble(2000), confidence), changedMs);
+    after.succeed(before);
+    Result.Answer answer = after.close(changedMs + 1000, Composer.Demand.ALL).get(0).answer();
+    return answer.rows().get(0).measures().get(0).arm();
+  }
+
+  private static QueryComposer composerOf(CountingJob job, long sinceMs) {
+    PaneColumns shape = new PaneColumns(job.compiled, job.compiled.outputs().get(0));
+    return new QueryComposer(shape, 1, 100_000, sinceMs, sinceMs);
+  }
+
   /** Six panes of one version, and six of the next. */
   private static List<ComposedWindow> acrossAChange(WindowSpec before, WindowSpec after) {
     long changedMs = FIRST_PANE_MS + 6000;

@@ -26,8 +26,12 @@ public final class CountingJob {
   public final CompiledJob compiled;
 
   public CountingJob(WindowSpec windows) {
+    this(windows, 0.95);
+  }
+
+  CountingJob(WindowSpec windows, double confidence) {
     Measure count = Measure.of("n", Aggregate.count(Condition.ALWAYS));
-    Query stated = new Query("q", List.of(0), Condition.ALWAYS, List.of(count), 0.01, 0.95, 2000);
+    Query stated = new Query("q", List.of(0), Condition.ALWAYS, List.of(count), 0.01, confidence, 2000);
     compiled =
         new CompiledJob(
             new Job(

@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import java.util.function.LongFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,7 @@ final class FaultyComposerLog implements ComposerLog {
     /** Runs while windows are being written. */
     Runnable whileWriting = () -> {};
 
+    LongFunction<List<PaneResult>> leadIn;
     long nowMs;
     long finishedBeforeMs;
     double failureRate;
@@ -110,6 +112,12 @@ final class FaultyComposerLog implements ComposerLog {
   @Override
   public boolean hasDeliveredAll(int feed, long versionMs) {
     return versionMs < topics.finishedBeforeMs && positions[feed] >= topics.feeds.get(feed).size();
+  }
+
+  @Override
+  public Optional<List<PaneResult>> recount(JobVersions.Version version, String query, long paneMs) {
+    mayFail();
+    return Optional.of(topics.leadIn.apply(paneMs));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.weir.engine.compose;
 
+import dev.weir.engine.recount.RecountThreads;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ComposerLedger;
@@ -33,6 +34,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
   private static final long QUIET_AFTER_WARNING_MS = 10_000;
 
   private final NodeContext context;
+  private final RecountThreads recounting;
   private final BooleanSupplier shouldRun;
   private final BooleanSupplier shouldLead;
   private final ComposerTopics topics;
@@ -45,10 +47,12 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
 
   ComposerTask(
       NodeContext context,
+ RecountThreads recounting,
       boolean ofRecounts,
       BooleanSupplier shouldRun,
       BooleanSupplier shouldLead) {
     this.context = context;
+    this.recounting = recounting;
     this.shouldRun = shouldRun;
     this.shouldLead = shouldLead;
     topics = new ComposerTopics(context.topics(), context.manifest().shards(), ofRecounts);
@@ -100,7 +104,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
             topics.shards(),
             topics.ofRecounts(),
             BUFFER_BYTES);
-    log = new KafkaComposerLog(context, topics);
+    log = new KafkaComposerLog(context, topics, recounting);
     replica = new ComposerReplica(setup, log, this);
   }
 

@@ -1,5 +1,8 @@
 package dev.weir.engine.compose;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.weir.engine.recount.RecountThreads;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
@@ -15,7 +18,10 @@ import java.util.function.BooleanSupplier;
  */
 public final class ComposerThreads implements AutoCloseable {
 
+  private static final Logger LOG = LoggerFactory.getLogger(ComposerThreads.class);
+
   private final NodeContext context;
+  private final RecountThreads recounting;
   private final BooleanSupplier mergesShardZero;
   private final BooleanSupplier publishesShardZero;
 
@@ -23,9 +29,12 @@ public final class ComposerThreads implements AutoCloseable {
   private WorkerThread ofResults;
   private WorkerThread ofRecounts;
 
+  private boolean hasWarned;
+
   public ComposerThreads(
-      NodeContext context, BooleanSupplier mergesShardZero, BooleanSupplier publishesShardZero) {
+      NodeContext context, RecountThreads recounting, BooleanSupplier mergesShardZero, BooleanSupplier publishesShardZero) {
     this.context = context;
+    this.recounting = recounting;
     this.mergesShardZero = mergesShardZero;
     this.publishesShardZero = publishesShardZero;
   }
@@ -33,7 +42,7 @@ public final class ComposerThreads implements AutoCloseable {
   /**
    * Starts each of them once some version of the job has work for it.
    *
-   * @throws SetupException if they could outgrow the heap
+   * @throws SetupException if those of the latest version could outgrow the heap
    */
   public synchronized void startAsNeeded(JobHistory history) {
     List<Job> composing =
@@ -42,33 +51,49 @@ public final class ComposerThreads implements AutoCloseable {
       return;
     }
     boolean recounts = composing.stream().anyMatch(job -> job.recounts() != Job.Recounts.OFF);
-    requireHeapFor(recounts ? 2 : 1);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    requireHeap(history.job(history.latest()), "this node", heapBytes);
+    if (heapBytes < neededBytes(recounts)) {
+      // It must still run, or going back to a version that it can run would not bring it back.
+      recounts = false;
+      if (!hasWarned) {
+        hasWarned = true;
+        LOG.warn("This node's heap is too small to finish all that earlier versions composed");
+      }
+    }
+    if (heapBytes < neededBytes(recounts)) {
+      return;
+    }
     if (ofResults == null) {
       ofResults =
           context.start(
-              "composer", new ComposerTask(context, false, mergesShardZero, publishesShardZero));
+              "composer", new ComposerTask(context, recounting, false, mergesShardZero, publishesShardZero));
     }
     if (ofRecounts == null && recounts) {
       ofRecounts =
           context.start(
               "recount-composer",
-              new ComposerTask(context, true, publishesShardZero, publishesShardZero));
+              new ComposerTask(context, recounting, true, publishesShardZero, publishesShardZero));
     }
   }
 
   /**
-   * Refuses a heap that is too small. Keeping fewer groups is not an option, since every node and
-   * every replay must keep the same ones. A fifth of the heap is left for the rest of the node.
+   * Refuses a merger's heap that is too small for a job. Keeping fewer groups is not an option, since
+   * every node and every replay must keep the same ones.
    */
-  private static void requireHeapFor(int composers) {
-    long neededBytes = composers * ComposerTask.PEAK_BYTES * 5 / 4;
-    long heapBytes = Runtime.getRuntime().maxMemory();
-    if (heapBytes < neededBytes) {
+  public static void requireHeap(Job job, String node, long heapBytes) {
+    long neededBytes = neededBytes(job.recounts() != Job.Recounts.OFF);
+    if (job.composes() && heapBytes < neededBytes) {
       throw new SetupException(
-          ("A merger of a job with composed windows needs a heap of at least %d MiB, and this node"
+          ("A merger of a job with composed windows needs a heap of at least %d MiB, and %s"
                   + " has %d MiB. Give it a larger one, such as WEIR_JAVA_OPTS=-Xmx1g.")
-              .formatted(neededBytes >> 20, heapBytes >> 20));
+              .formatted(neededBytes >> 20, node, heapBytes >> 20));
     }
+  }
+
+  /** A fifth of the heap is left for the rest of the node. */
+  private static long neededBytes(boolean recounts) {
+    return (recounts ? 2 : 1) * ComposerTask.PEAK_BYTES * 5 / 4;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.weir.engine.compose;
 
+import dev.weir.core.compose.PaneResult;
+import dev.weir.core.compose.JobVersions;
+import dev.weir.engine.recount.RecountThreads;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindow;
@@ -51,7 +54,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private static final String LEDGER_HEADER = "weir.composed";
 
   private final NodeContext context;
-
+  private final RecountThreads recounting;
   private final ComposerTopics topics;
   private final ComposerConsumer consumer;
   private final TransactionalId id;
@@ -70,8 +73,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   /** The first deadline among the windows last written that are not marked late. */
   private long unmarkedDueMs;
 
-  KafkaComposerLog(NodeContext context, ComposerTopics topics) {
+  KafkaComposerLog(NodeContext context, ComposerTopics topics, RecountThreads recounting) {
     this.context = context;
+    this.recounting = recounting;
     this.topics = topics;
 
     consumer = new ComposerConsumer(context.kafka(), topics, context.history());
@@ -126,6 +130,11 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private long end(TopicPartition feed) {
     var ends = context.admin().listOffsets(Map.of(feed, OffsetSpec.latest()));
     return KafkaFutures.await(ends.partitionResult(feed)).offset();
+  }
+
+  @Override
+  public Optional<List<PaneResult>> recount(JobVersions.Version version, String query, long paneMs) {
+    return recounting.leadIn(version.compiled().job(), query, paneMs).run();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import java.util.AbstractList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -130,25 +131,40 @@ public final class ResultJson {
     return records(job, shards, result, answer, false);
   }
 
-  /** A composed query's records for one window, which has one shard. */
+  /**
+   * A composed query's records for one window, which has one shard. Each row is written when it is
+   * asked for, since together they may be far larger than the window.
+   */
   public static List<byte[]> composed(Job job, ComposedWindow window, boolean late) {
     ResultJson writer = new ResultJson(job, window, late);
-    List<byte[]> records = new ArrayList<>();
-    for (Result.Row row : window.answer().rows()) {
-      records.add(writer.row(row, window.uncertain().get(records.size())));
-    }
-    writer.window(new SignedSumAnswer(window.answer(), window.leastUnlisted()), 1);
+    List<Result.Row> rows = window.answer().rows();
+    return new AbstractList<>() {
+      @Override
+      public byte[] get(int index) {
+        return index == rows.size()
+            ? writer.last(job, window)
+            : writer.row(rows.get(index), window.uncertain().get(index));
+      }
+
+      @Override
+      public int size() {
+        return rows.size() + 1;
+      }
+    };
+  }
+
+  private byte[] last(Job job, ComposedWindow window) {
+    window(new SignedSumAnswer(window.answer(), window.leastUnlisted()), 1);
     if (window.composition().eventTime().isPresent()) {
-      writer.field("events_late").number(window.eventsLate());
-      writer.field("events_wild").number(window.eventsWild());
+      field("events_late").number(window.eventsLate());
+      field("events_wild").number(window.eventsWild());
     }
     // A plain query's record says this more precisely, and gateways apply that to every query.
     if (window.followsStragglers()
         && job.queries().stream().allMatch(query -> query.composition().isPresent())) {
-      writer.field("stragglers_before").number(1);
+      field("stragglers_before").number(1);
     }
-    records.add(writer.end(writer.json, window.answer().reasons()).take());
-    return records;
+    return end(json, window.answer().reasons()).take();
   }
 
   /** The same for the recounts topic: the window if it is exact, and otherwise why it is not. */

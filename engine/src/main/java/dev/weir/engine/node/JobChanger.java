@@ -1,5 +1,7 @@
 package dev.weir.engine.node;
 
+import dev.weir.engine.compose.ComposerThreads;
+import java.util.Collection;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.compose.ChangeBoundary;
@@ -150,9 +152,9 @@ public final class JobChanger {
     }
     JobManifest last = history.latest();
     Job job = history.job(last);
-    requireUpgradedNodes();
     requireUnusedNames(topics.ofVersion(last.jobVersion() + 1).versionNamespace());
     Job nextJob = JobFile.parse(jobFile);
+    requireAbleNodes(RunningNodeFinder.read(kafka, topics, clock.getAsLong()), nextJob);
     // A change must be refused before it creates a topic or fences a publisher.
     long likelyMs = boundaryMs(job, nextJob, last.firstWindowMs() + 1);
     createTopics(last.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), nextJob);
@@ -209,9 +211,13 @@ public final class JobChanger {
         .orElseThrow(() -> new TimeoutException("Topic " + topics.job() + " has no job."));
   }
 
-  private void requireUpgradedNodes() {
+  /** Refuses a version that would make a running node exit. */
+  static void requireAbleNodes(Collection<NodeStatus> nodes, Job job) {
+    nodes.stream()
+        .filter(node -> node.roles().contains("merger") && node.heapBytes() > 0)
+        .forEach(node -> ComposerThreads.requireHeap(job, node.node(), node.heapBytes()));
     List<String> old =
-        RunningNodeFinder.read(kafka, topics, clock.getAsLong()).stream()
+        nodes.stream()
             .filter(status -> status.format() < JobManifest.FORMAT)
             .map(NodeStatus::node)
             .toList();

@@ -46,6 +46,7 @@ final class StartupJobFileHandler implements WorkerThread.Task {
   private final JobManifest latestAtStart;
   private final long startedMs;
   private final Supplier<JobHistory> history;
+  private final RollbackVote vote = new RollbackVote();
   private boolean isNew;
   private volatile int asksFor;
   private String obstacle = "";
@@ -113,7 +114,7 @@ final class StartupJobFileHandler implements WorkerThread.Task {
       return false;
     }
     Collection<NodeStatus> nodes = RunningNodeFinder.read(kafka, topics, nowMs);
-    return !nodes.isEmpty() && nodes.stream().allMatch(node -> node.asksFor() == asksFor);
+    return vote.isWon(asksFor, nodes.stream().map(NodeStatus::asksFor).toList());
   }
 
   private void change(Predicate<JobHistory> isDone) {

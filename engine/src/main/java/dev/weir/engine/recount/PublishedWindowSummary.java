@@ -43,7 +43,7 @@ record PublishedWindowSummary(
               Job job = history.jobAt(windowMs);
               boolean isPlausible =
                   windowMs > 0
-                      && (!job.composes() || isOfPlainQuery(json, job))
+                      && isOfPlainQuery(json, job)
                       && job.windowOf(windowMs) == windowMs
                       && windowMs < record.timestamp() + SKEW_MS - job.windowLengthMs();
               return isPlausible ? Optional.of(of(json, job)) : Optional.empty();

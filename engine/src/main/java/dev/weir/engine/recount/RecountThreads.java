@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.job.Job;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
@@ -19,6 +20,7 @@ public final class RecountThreads implements AutoCloseable {
   private final boolean merges;
   private final boolean reads;
   private final ReaderCpuBudget cpu;
+  private final RecountCpuThrottle throttle;
   private final Supplier<LivePipelineState> live;
 
   /** The same threads serve every version of the job. */
@@ -33,6 +35,12 @@ public final class RecountThreads implements AutoCloseable {
     this.reads = reads;
     this.cpu = cpu;
     this.live = live;
+    throttle = new RecountCpuThrottle(context.clock(), cpu, live);
+  }
+
+  /** The recount of a pane from before a version of the job, in the CPU that these threads share. */
+  public LeadInRecount leadIn(Job ofVersion, String query, long paneMs) {
+    return new LeadInRecount(context, throttle, ofVersion, query, paneMs);
   }
 
   /** Starts them, unless they are running. */
@@ -40,7 +48,6 @@ public final class RecountThreads implements AutoCloseable {
     if (!workers.isEmpty()) {
       return;
     }
-    RecountCpuThrottle throttle = new RecountCpuThrottle(context.clock(), cpu, live);
     FunctionCounter.builder("weir.recount.cpu.seconds", cpu, ReaderCpuBudget::backgroundSeconds)
         .description("CPU time spent on recounts")
         .register(context.meters());

@@ -1,5 +1,7 @@
 package dev.weir.engine.compose;
 
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.compose.ComposedWindow;
@@ -69,6 +71,23 @@ class GroupsWithoutARowTest {
 
     assertThat(stream.results(OrderStream.FIRST_PANE_MS, Reading.EXACT))
         .anyMatch(result -> result.answers().get(0).reasons().contains(Result.Reason.ACCURACY));
+  }
+
+  @Test
+  void theRowsOfAQueryWithManyColumnsTakeNoMoreThanTwiceTheRoomOfItsTable() {
+    String columns =
+        IntStream.range(0, 60).mapToObj(i -> "COUNT(*) + " + i).collect(Collectors.joining(", "));
+    String sql = "SELECT shop, %s FROM orders GROUP BY shop, HOP(log_time, %s, %s)";
+    String length = "INTERVAL '2' SECOND";
+    OrderStream stream = new OrderStream(sql.formatted(columns, length, length), true, 1, 500, 1);
+    stream.composerBytes = 100_000;
+    stream.rewrite = any -> order("s" + stream.orders.size(), "i", 0);
+
+    Result.Answer answer = stream.run(1, pane -> Reading.EXACT).get(0).answer();
+
+    int bytesPerBound = 52;
+    assertThat(answer.rows().size() * 60 * bytesPerBound).isBetween(100_000, 200_000);
+    assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
   }
 
   @ParameterizedTest

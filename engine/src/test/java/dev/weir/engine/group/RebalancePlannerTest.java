@@ -162,7 +162,7 @@ class RebalancePlannerTest {
         0,
         rebalances,
         2,
-        0);
+        0, 1 << 30);
   }
 
   private void place() {

@@ -1,0 +1,42 @@
+package dev.weir.engine.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.job.Job;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.NodeStatus;
+import dev.weir.query.JobFile;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class JobChangerTest {
+
+  private static List<NodeStatus> node(String role, long heapMebibytes) {
+    String json =
+        """
+        {"node":"small","roles":["%s"],"partitions":[],"shards":[],"publishing":[],
+         "format":%d,"heap_bytes":%d}"""
+            .formatted(role, JobManifest.FORMAT, heapMebibytes << 20);
+    return List.of(NodeStatus.parse(json.getBytes(UTF_8)).orElseThrow());
+  }
+
+  @Test
+  void aComposedQueryIsRefusedWhileAMergerHasNoRoomForIt() {
+    Job hopping =
+        JobFile.parse(
+            """
+            topic: t
+            fields: {g: {type: text}}
+            queries:
+              q:
+                sql: SELECT COUNT(*) FROM t GROUP BY HOP(INTERVAL '2' SECOND, INTERVAL '8' SECOND)
+            """);
+
+    JobChanger.requireAbleNodes(node("merger", 512), JobFile.parse(JobFile.defaultText()));
+    JobChanger.requireAbleNodes(node("reader", 512), hopping);
+    JobChanger.requireAbleNodes(node("merger", 1024), hopping);
+    assertThatThrownBy(() -> JobChanger.requireAbleNodes(node("merger", 512), hopping))
+        .hasMessageContaining("small has 512 MiB");
+  }
+}
