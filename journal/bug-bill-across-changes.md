@@ -18,8 +18,7 @@ Applying the newest version to every pane was simpler, and lost: an added column
 field, without which all the earlier events would be invalid, and the bill short. So a column that earlier
 versions cannot give is left out, and named, as it is for a plain query.
 
-**Cost.** A changed constant applies to the whole range, and the command says so. The *results* beside
-such a change are still flagged and not recounted where the window could not end at the boundary: in event
-time, under `HOP` and `CUMULATE`, and for a new query.
+**Cost.** A changed constant applies to the whole range, and the command says so. For the results beside such a change, see
+[the first windows](bug-first-windows-never-recounted.md).
 
 **Tests.** `BillAcrossChangesTest`, `CsvFormatTest`.

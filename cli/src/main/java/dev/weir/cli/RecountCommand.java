@@ -58,7 +58,7 @@ final class RecountCommand implements Callable<Integer> {
     JobHistory history = RunningJobOptions.history(settings, jobOptions.topics());
     String name =
         queryName != null ? queryName : history.jobAt(askedToMs - 1).queries().get(0).name();
-    if (history.versions().stream().noneMatch(version -> history.job(version).composes(name))) {
+    if (history.versions().stream().noneMatch(version -> history.outline(version).composes(name))) {
       return print(
           settings, new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs));
     }

@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -42,11 +41,9 @@ public final class JobHistory {
   private final List<JobManifest> versions;
   private final Set<Integer> finished;
 
-  /** By the text of the file, since parsing its SQL is slow. */
-  private final Map<String, Job> jobs;
+  private final ParsedJobs jobs;
 
-  private JobHistory(
-      Map<Integer, JobManifest> byNumber, Set<Integer> finished, Map<String, Job> jobs) {
+  private JobHistory(Map<Integer, JobManifest> byNumber, Set<Integer> finished, ParsedJobs jobs) {
     this.byNumber = byNumber;
     this.finished = finished;
     this.jobs = jobs;
@@ -56,7 +53,7 @@ public final class JobHistory {
   /** The history of a job that has never changed. */
   public static JobHistory of(JobManifest only, Job job) {
     JobHistory history = empty().plus(only);
-    history.jobs.put(only.jobFile(), job);
+    history.jobs.whole(only.jobFile(), () -> job);
     return history;
   }
 
@@ -84,7 +81,7 @@ public final class JobHistory {
   }
 
   private static JobHistory empty() {
-    return new JobHistory(Map.of(), Set.of(), new ConcurrentHashMap<>());
+    return new JobHistory(Map.of(), Set.of(), new ParsedJobs());
   }
 
   /** This history with one more record of the job topic. */
@@ -186,7 +183,20 @@ public final class JobHistory {
 
   /** As {@link JobManifest#job}, and quick after the first time. */
   public Job job(JobManifest version) {
-    return jobs.computeIfAbsent(version.jobFile(), text -> version.job());
+    return jobs.whole(version.jobFile(), version::job);
+  }
+
+  /**
+   * A version's {@linkplain Job#outline outline}, for whoever looks at many and decodes nothing.
+   */
+  public Job outline(JobManifest version) {
+    return jobs.summary(version).outline();
+  }
+
+  /** The whole job of which {@link #outline} gave this very object. */
+  @SuppressWarnings("ReferenceEquality") // Versions that differ in their rows have equal outlines.
+  public Job jobOf(Job outline) {
+    return job(versions.stream().filter(each -> outline(each) == outline).findAny().orElseThrow());
   }
 
   /** The start of the window that ends at a time, which may be another version's. */
@@ -200,10 +210,11 @@ public final class JobHistory {
 
   /** The latest version that is this job, whatever the comments and layout of its file. */
   public Optional<JobManifest> find(String jobFile) {
-    Job job = jobs.computeIfAbsent(jobFile, JobFile::parse);
+    Job job = jobs.whole(jobFile, () -> JobFile.parse(jobFile));
+    int hash = job.hashCode();
     return IntStream.range(0, versions.size())
         .mapToObj(back -> versions.get(versions.size() - 1 - back))
-        .filter(version -> job(version).equals(job))
+        .filter(version -> jobs.summary(version).hash() == hash && job(version).equals(job))
         .findFirst();
   }
 

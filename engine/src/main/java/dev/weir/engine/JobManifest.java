@@ -61,6 +61,8 @@ public record JobManifest(
   /** A manifest from before versions is of the first. */
   public JobManifest {
     jobVersion = Math.max(1, jobVersion);
+    // The job topic is read again now and then, and its files may be large.
+    jobFile = jobFile == null ? null : jobFile.intern();
   }
 
   /** The first version of a new job. */
@@ -82,7 +84,8 @@ public record JobManifest(
 
   /** Differs from that of any other version, and of any other job that has had the namespace. */
   public String id() {
-    String text = List.of(jobVersion, firstWindowMs, seed, shards) + inputId + jobFile;
+    // It is asked for each record, and a string remembers its hash code however long it is.
+    String text = List.of(jobVersion, firstWindowMs, seed, shards, jobFile.hashCode()) + inputId;
     return Long.toHexString(UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getMostSignificantBits());
   }
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
@@ -73,6 +74,36 @@ class JobHistoryTest {
 
     assertThat(history.find("# A comment.\n" + FILE)).contains(FIRST);
     assertThat(history.find(FILE.replace("deadline: 2s", "deadline: 3s"))).isEmpty();
+  }
+
+  @Test
+  void theRowsOfOldLookupTablesAreNotAllKept() {
+    String file =
+        """
+        topic: t
+        fields: {ad: {type: text}}
+        tables:
+          ads:
+            columns: {ad: {type: text}, owner: {type: text}}
+            csv: "ad,owner\\na,owner-%d"
+        queries:
+          q:
+            sql: >
+              SELECT a.owner, COUNT(*) FROM t AS e JOIN ads AS a ON e.ad = a.ad
+              GROUP BY TUMBLE(INTERVAL '1' SECOND), a.owner
+        """;
+    for (int day = 1; day <= 40; day++) {
+      append(history.latest().next(file.formatted(day), day * 60_000L, JobManifest.FORMAT, true));
+    }
+    JobManifest old = history.versions().get(1);
+    Job parsed = history.job(old);
+
+    history.versions().forEach(history::job);
+
+    assertThat(history.job(old)).isEqualTo(parsed).isNotSameAs(parsed);
+    assertThat(history.outline(old).toString()).doesNotContain("owner-1");
+    assertThat(history.jobOf(history.outline(old))).isEqualTo(parsed);
+    assertThat(history.find(file.formatted(1))).contains(old);
   }
 
   @Test

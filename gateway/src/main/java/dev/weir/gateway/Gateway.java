@@ -146,7 +146,8 @@ public final class Gateway implements AutoCloseable {
     known
         .versions()
         .forEach(
-            each -> store.addJobVersion(each.jobVersion(), known.job(each), each.firstWindowMs()));
+            each ->
+                store.addJobVersion(each.jobVersion(), known.outline(each), each.firstWindowMs()));
     store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();

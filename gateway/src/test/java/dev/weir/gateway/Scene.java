@@ -150,7 +150,8 @@ final class Scene implements AutoCloseable {
         40,
         1,
         2,
-        0, 1 << 30);
+        0,
+        1 << 30);
   }
 
   @Override

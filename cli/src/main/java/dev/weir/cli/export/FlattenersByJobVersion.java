@@ -39,11 +39,11 @@ public final class FlattenersByJobVersion {
   }
 
   private Optional<ResultFlattener> of(JobHistory known, JobManifest version) {
-    Job job = known.job(version);
+    Job job = known.outline(version);
     // The first windows after a change may start where other windows of the query did.
     boolean hadOtherWindows =
         known.versions().subList(0, version.jobVersion()).stream()
-                .map(known::job)
+                .map(known::outline)
                 .flatMap(
                     then -> queryIn(then).map(q -> ResultSchedule.of(then, q).windows()).stream())
                 .distinct()

@@ -87,7 +87,8 @@ class JsonFuzzTest {
             1,
             1,
             1,
-            1, 1 << 30);
+            1,
+            1 << 30);
     List<NodeStatus> read =
         junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
 

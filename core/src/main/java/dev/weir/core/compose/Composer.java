@@ -1,6 +1,5 @@
 package dev.weir.core.compose;
 
-import java.util.Optional;
 import dev.weir.core.compose.JobVersions.Version;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Adds panes into the windows of all a job's composed queries. It takes them in order, so that the

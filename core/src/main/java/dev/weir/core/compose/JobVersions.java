@@ -1,8 +1,8 @@
 package dev.weir.core.compose;
 
-import java.util.List;
-import java.util.ArrayList;
 import dev.weir.core.job.CompiledJob;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The versions that a job is known to have had. The latest may turn out to have an end. */
 public interface JobVersions {

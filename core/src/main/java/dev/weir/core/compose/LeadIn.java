@@ -28,7 +28,9 @@ final class LeadIn {
   static boolean isNeeded(QueryComposer query, JobVersions.Version version, JobVersions versions) {
     long openMs = query.openMs();
     long earliestMs = Math.max(versions.at(0).firstMs(), version.firstMs() - LONGEST_MS);
-    if (query.sinceMs() != version.firstMs() || openMs >= version.firstMs() || openMs < earliestMs) {
+    if (query.sinceMs() != version.firstMs()
+        || openMs >= version.firstMs()
+        || openMs < earliestMs) {
       return false;
     }
     // Under other fields, events that were valid when they came might be taken for invalid.

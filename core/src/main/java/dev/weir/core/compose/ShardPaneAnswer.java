@@ -98,7 +98,9 @@ final class ShardPaneAnswer {
     if (bound.isExact()) {
       return 0;
     }
-    return Double.isNaN(bound.standardError()) ? bound.arm() : columns.confidence.z() * bound.standardError();
+    return Double.isNaN(bound.standardError())
+        ? bound.arm()
+        : columns.confidence.z() * bound.standardError();
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.weir.core.compose;
 
-import java.util.stream.Stream;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.merge.Result;
@@ -12,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The groups' totals for a stretch of a query's time.

@@ -101,6 +101,12 @@ public record Field(
     return new Field(name, List.of(), type, scale, min, max, values, optional, Optional.of(how));
   }
 
+  Field withoutRows() {
+    return computation
+        .map(how -> computedBy(new FieldComputation(how.formula().withoutRows(), how.needed())))
+        .orElse(this);
+  }
+
   public boolean isText() {
     return type == Type.TEXT;
   }

@@ -18,4 +18,9 @@ public interface FieldFormula {
    * @throws RuntimeException if it has no value, as after a division by zero
    */
   Object evaluate(Object[] fields);
+
+  /** The same without the rows of any lookup table. It must not be evaluated. */
+  default FieldFormula withoutRows() {
+    return this;
+  }
 }

@@ -87,10 +87,19 @@ public record Job(
 
   /** The same input with other queries, and another limit on a stratum's labels. */
   public Job with(List<Query> otherQueries, int labels) {
+    return with(fields, otherQueries, labels);
+  }
+
+  /** The same without its lookup tables' rows. It describes results, but cannot decode events. */
+  public Job outline() {
+    return with(fields.stream().map(Field::withoutRows).toList(), queries, labelsPerStratum);
+  }
+
+  private Job with(List<Field> otherFields, List<Query> otherQueries, int labels) {
     return new Job(
         namespace,
         topic,
-        fields,
+        otherFields,
         strata,
         keySeparator,
         windowLengthMs,

@@ -1,9 +1,5 @@
 package dev.weir.core.compose;
 
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.stream.Stream;
-import java.util.stream.LongStream;
 import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static dev.weir.core.compose.CountingJob.PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -21,7 +17,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComposerReplicaTest {
 
@@ -262,17 +263,8 @@ class ComposerReplicaTest {
   void theFirstWindowsOfAChangedQueryAreRecountedWithThePanesBeforeIt(WindowSpec windows) {
     nextJob = new CountingJob(windows);
     changedMs = FIRST_PANE_MS + 14 * PANE_MS;
-    begin(2 * SHARDS, 1);
-    topics.failureRate = 0.1;
-    topics.leadIn =
-        paneMs ->
-            IntStream.range(0, SHARDS)
-                .mapToObj(shard -> result((int) ((paneMs - FIRST_PANE_MS) / PANE_MS), shard, true))
-                .map(PaneResult::ofRecount)
-                .toList();
-    IntStream.range(0, 24 * SHARDS).forEach(i -> merge(result(i / SHARDS, i % SHARDS, true), true));
 
-    run(20_000, new Node(true));
+    recountAcrossTheChange(24);
 
     assertThat(topics.published).isNotEmpty();
     for (Published each : topics.published) {
@@ -283,6 +275,34 @@ class ComposerReplicaTest {
       assertThat(each.window().answer().rows().get(0).measures())
           .containsExactly(Bound.exact((double) LongStream.range(first, end).sum()));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: COMPOSE-8, only an hour before a change is read again",
+      withExceptions = AssertionError.class)
+  void aWindowThatOpenedHoursBeforeItsQueryIsRecounted() {
+    int panes = 2 * 3600;
+    job = new CountingJob(WindowSpec.tumble(2 * PANE_MS));
+    nextJob = new CountingJob(WindowSpec.tumble(panes * PANE_MS));
+    changedMs = FIRST_PANE_MS + (panes - 2) * PANE_MS;
+    recountAcrossTheChange(panes);
+
+    assertThat(topics.published).singleElement().matches(p -> p.window().unrecountable().isEmpty());
+  }
+
+  private void recountAcrossTheChange(int panes) {
+    begin(2 * SHARDS, 1);
+    topics.failureRate = 0.1;
+    topics.leadIn =
+        paneMs ->
+            IntStream.range(0, SHARDS)
+                .mapToObj(shard -> result((int) ((paneMs - FIRST_PANE_MS) / PANE_MS), shard, true))
+                .map(PaneResult::ofRecount)
+                .toList();
+    IntStream.range(0, panes * SHARDS)
+        .forEach(i -> merge(result(i / SHARDS, i % SHARDS, true), true));
+    run(panes * PANE_MS, new Node(true));
   }
 
   @Test

@@ -158,7 +158,8 @@ class ComposerTest {
     Result pane = job.result(FIRST_PANE_MS, 0, List.of("a"), new Bound(100, 90, 110));
     before.add(FIRST_PANE_MS, List.of(PaneResult.of(pane)));
     long changedMs = FIRST_PANE_MS + 1000;
-    QueryComposer after = composerOf(new CountingJob(WindowSpec.tumble(2000), confidence), changedMs);
+    QueryComposer after =
+        composerOf(new CountingJob(WindowSpec.tumble(2000), confidence), changedMs);
     after.succeed(before);
     Result.Answer answer = after.close(changedMs + 1000, Composer.Demand.ALL).get(0).answer();
     return answer.rows().get(0).measures().get(0).arm();

@@ -31,7 +31,8 @@ public final class CountingJob {
 
   CountingJob(WindowSpec windows, double confidence) {
     Measure count = Measure.of("n", Aggregate.count(Condition.ALWAYS));
-    Query stated = new Query("q", List.of(0), Condition.ALWAYS, List.of(count), 0.01, confidence, 2000);
+    Query stated =
+        new Query("q", List.of(0), Condition.ALWAYS, List.of(count), 0.01, confidence, 2000);
     compiled =
         new CompiledJob(
             new Job(

@@ -1,10 +1,10 @@
 package dev.weir.core.compose;
 
-import java.util.function.LongFunction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 
 /** One replica's view of a log in memory. Any request may fail, before or after it takes effect. */
@@ -115,7 +115,8 @@ final class FaultyComposerLog implements ComposerLog {
   }
 
   @Override
-  public Optional<List<PaneResult>> recount(JobVersions.Version version, String query, long paneMs) {
+  public Optional<List<PaneResult>> recount(
+      JobVersions.Version version, String query, long paneMs) {
     mayFail();
     return Optional.of(topics.leadIn.apply(paneMs));
   }

@@ -8,7 +8,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
 
-/** A job's history as a composer needs it. One thread owns an instance. */
+/** A job's history as a composer needs it, with each job's outline. One thread owns an instance. */
 public final class CompiledJobVersions implements JobVersions {
 
   private final Supplier<JobHistory> history;
@@ -24,7 +24,7 @@ public final class CompiledJobVersions implements JobVersions {
     JobManifest version = known.at(timeMs);
     CompiledJob compiled =
         compiledJobs.computeIfAbsent(
-            version.jobVersion(), n -> new CompiledJob(known.job(version)));
+            version.jobVersion(), n -> new CompiledJob(known.outline(version)));
     return new Version(version.firstWindowMs(), known.endMs(version), compiled);
   }
 }

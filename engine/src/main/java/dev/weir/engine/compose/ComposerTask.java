@@ -1,6 +1,5 @@
 package dev.weir.engine.compose;
 
-import dev.weir.engine.recount.RecountThreads;
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ComposerLedger;
@@ -8,6 +7,7 @@ import dev.weir.core.compose.ComposerReplica;
 import dev.weir.core.job.Job;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.recount.RecountThreads;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
@@ -47,7 +47,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
 
   ComposerTask(
       NodeContext context,
- RecountThreads recounting,
+      RecountThreads recounting,
       boolean ofRecounts,
       BooleanSupplier shouldRun,
       BooleanSupplier shouldLead) {

@@ -1,15 +1,15 @@
 package dev.weir.engine.compose;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import dev.weir.engine.recount.RecountThreads;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.recount.RecountThreads;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's two composers, which serve every version of the job. They run beside the mergers of
@@ -32,7 +32,10 @@ public final class ComposerThreads implements AutoCloseable {
   private boolean hasWarned;
 
   public ComposerThreads(
-      NodeContext context, RecountThreads recounting, BooleanSupplier mergesShardZero, BooleanSupplier publishesShardZero) {
+      NodeContext context,
+      RecountThreads recounting,
+      BooleanSupplier mergesShardZero,
+      BooleanSupplier publishesShardZero) {
     this.context = context;
     this.recounting = recounting;
     this.mergesShardZero = mergesShardZero;
@@ -46,7 +49,7 @@ public final class ComposerThreads implements AutoCloseable {
    */
   public synchronized void startAsNeeded(JobHistory history) {
     List<Job> composing =
-        history.versions().stream().map(history::job).filter(Job::composes).toList();
+        history.versions().stream().map(history::outline).filter(Job::composes).toList();
     if (composing.isEmpty()) {
       return;
     }
@@ -67,7 +70,8 @@ public final class ComposerThreads implements AutoCloseable {
     if (ofResults == null) {
       ofResults =
           context.start(
-              "composer", new ComposerTask(context, recounting, false, mergesShardZero, publishesShardZero));
+              "composer",
+              new ComposerTask(context, recounting, false, mergesShardZero, publishesShardZero));
     }
     if (ofRecounts == null && recounts) {
       ofRecounts =
@@ -78,8 +82,8 @@ public final class ComposerThreads implements AutoCloseable {
   }
 
   /**
-   * Refuses a merger's heap that is too small for a job. Keeping fewer groups is not an option, since
-   * every node and every replay must keep the same ones.
+   * Refuses a merger's heap that is too small for a job. Keeping fewer groups is not an option,
+   * since every node and every replay must keep the same ones.
    */
   public static void requireHeap(Job job, String node, long heapBytes) {
     long neededBytes = neededBytes(job.recounts() != Job.Recounts.OFF);

@@ -1,13 +1,12 @@
 package dev.weir.engine.compose;
 
-import dev.weir.core.compose.PaneResult;
-import dev.weir.core.compose.JobVersions;
-import dev.weir.engine.recount.RecountThreads;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerLog;
+import dev.weir.core.compose.JobVersions;
+import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.MessageFragments;
@@ -17,6 +16,7 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TransactionalPublisher;
+import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
@@ -133,8 +133,10 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   @Override
-  public Optional<List<PaneResult>> recount(JobVersions.Version version, String query, long paneMs) {
-    return recounting.leadIn(version.compiled().job(), query, paneMs).run();
+  public Optional<List<PaneResult>> recount(
+      JobVersions.Version version, String query, long paneMs) {
+    Job job = context.history().get().jobAt(version.firstMs());
+    return recounting.leadIn(job, query, paneMs).run();
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.weir.engine.merge;
 
-import java.util.AbstractList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -14,6 +13,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.signed.SignedSumAnswer;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.IdentityHashMap;

@@ -1,7 +1,5 @@
 package dev.weir.engine.node;
 
-import dev.weir.engine.compose.ComposerThreads;
-import java.util.Collection;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.compose.ChangeBoundary;
@@ -12,6 +10,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.merge.JobVersionSealer;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.engine.transaction.TransactionalId;
@@ -19,6 +18,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +27,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.Producer;
@@ -57,6 +58,9 @@ public final class JobChanger {
 
   private static final long LONGEST_JITTER_MS = 1000;
   private static final int MOST_ATTEMPTS = 20;
+
+  /** A quarter of the default heap. */
+  private static final long MOST_BYTES_OF_FILES = 256 << 20;
 
   private final KafkaSettings kafka;
   private final Admin admin;
@@ -153,6 +157,7 @@ public final class JobChanger {
     JobManifest last = history.latest();
     Job job = history.job(last);
     requireUnusedNames(topics.ofVersion(last.jobVersion() + 1).versionNamespace());
+    requireRoomFor(history, jobFile);
     Job nextJob = JobFile.parse(jobFile);
     requireAbleNodes(RunningNodeFinder.read(kafka, topics, clock.getAsLong()), nextJob);
     // A change must be refused before it creates a topic or fences a publisher.
@@ -209,6 +214,20 @@ public final class JobChanger {
   private JobHistory history() {
     return JobHistory.read(kafka, topics)
         .orElseThrow(() -> new TimeoutException("Topic " + topics.job() + " has no job."));
+  }
+
+  private static void requireRoomFor(JobHistory history, String jobFile) {
+    long bytes =
+        Stream.concat(history.versions().stream().map(JobManifest::jobFile), Stream.of(jobFile))
+            .distinct()
+            .mapToLong(String::length)
+            .sum();
+    if (bytes > MOST_BYTES_OF_FILES) {
+      throw new SetupException(
+          ("Every node keeps the files of all the job's versions, and they may take at most %d MiB."
+                  + " Go on under a new `namespace:`.")
+              .formatted(MOST_BYTES_OF_FILES >> 20));
+    }
   }
 
   /** Refuses a version that would make a running node exit. */

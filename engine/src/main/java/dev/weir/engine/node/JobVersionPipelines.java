@@ -97,7 +97,8 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
     recounts = new RecountThreads(node, offer.merges(), offer.reads(), cpu, this::current);
     composers =
         new ComposerThreads(
-            node, recounts,
+            node,
+            recounts,
             () -> running.stream().anyMatch(each -> each.replicas().shards().contains(0)),
             () -> current().replicas().publishing().contains(0));
     reconcile();

@@ -175,7 +175,8 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         Math.round(1e3 * backlogSeconds()),
         pipelines.total(Total.ASSIGNMENTS),
         JobManifest.FORMAT,
-        asksFor.getAsInt(), Runtime.getRuntime().maxMemory());
+        asksFor.getAsInt(),
+        Runtime.getRuntime().maxMemory());
   }
 
   private double backlogSeconds() {

@@ -107,7 +107,8 @@ public final class LeadInRecount {
             && !query.isInEventTime()
             && !query.composition().orElseThrow().windows().fitsPanesOf(lengthMs);
     if (lacksCuts
-        || !LongStream.iterate(firstMs, ms -> ms < endMs, ms -> ms + lengthMs).allMatch(known::has)) {
+        || !LongStream.iterate(firstMs, ms -> ms < endMs, ms -> ms + lengthMs)
+            .allMatch(known::has)) {
       return Optional.of(UnrecountableReason.NO_DECISION);
     }
     if (!known.lostWindows().isEmpty()) {
@@ -116,7 +117,9 @@ public final class LeadInRecount {
     try (var input = new RecountInputReader(context.source(), job.topic(), PATIENCE_MS)) {
       return IntStream.range(0, known.input().partitions())
           .mapToObj(
-              p -> new CompletenessCheckedRead.Range(p, firstMs, endMs, lengthMs, w -> known.of(w, p)))
+              p ->
+                  new CompletenessCheckedRead.Range(
+                      p, firstMs, endMs, lengthMs, w -> known.of(w, p)))
           .map(range -> read(input, range))
           .filter(Optional::isPresent)
           .findFirst()

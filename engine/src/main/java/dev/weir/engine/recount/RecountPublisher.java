@@ -165,7 +165,7 @@ final class RecountPublisher implements AutoCloseable {
   private void followPanesIfAny() {
     JobHistory history = context.history().get();
     if (followed.size() == shards
-        && history.versions().stream().map(history::job).anyMatch(Job::composes)) {
+        && history.versions().stream().map(history::outline).anyMatch(Job::composes)) {
       List<TopicPartition> panes =
           IntStream.range(0, shards).mapToObj(s -> new TopicPartition(topics.panes(), s)).toList();
       followed = Stream.concat(results.stream(), panes.stream()).toList();

@@ -38,7 +38,9 @@ public final class RecountThreads implements AutoCloseable {
     throttle = new RecountCpuThrottle(context.clock(), cpu, live);
   }
 
-  /** The recount of a pane from before a version of the job, in the CPU that these threads share. */
+  /**
+   * The recount of a pane from before a version of the job, in the CPU that these threads share.
+   */
   public LeadInRecount leadIn(Job ofVersion, String query, long paneMs) {
     return new LeadInRecount(context, throttle, ofVersion, query, paneMs);
   }

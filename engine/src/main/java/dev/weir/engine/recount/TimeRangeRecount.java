@@ -115,7 +115,7 @@ public final class TimeRangeRecount {
   TimeRangeRecount(
       KafkaSettings kafka, JobHistory history, ComposedWindowBill.Part part, long longestWaitMs) {
     this(kafka, history, part.query(), part.fromMs(), part.toMs());
-    readingJob = part.job();
+    readingJob = history.jobOf(part.job());
     paneMs = part.paneMs();
     classifier = part.classifier();
     patienceMs = longestWaitMs;

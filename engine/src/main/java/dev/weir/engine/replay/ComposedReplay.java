@@ -39,7 +39,7 @@ final class ComposedReplay {
     this.listener = listener;
     compositions =
         history.versions().stream()
-            .flatMap(version -> history.job(version).queries().stream())
+            .flatMap(version -> history.outline(version).queries().stream())
             .flatMap(query -> query.composition().stream())
             .toList();
     composer = new Composer(new CompiledJobVersions(() -> history), history.first().shards());

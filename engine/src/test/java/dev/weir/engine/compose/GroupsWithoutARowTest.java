@@ -1,7 +1,5 @@
 package dev.weir.engine.compose;
 
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.compose.ComposedWindow;
@@ -10,6 +8,8 @@ import dev.weir.core.merge.Result;
 import dev.weir.engine.compose.OrderStream.Reading;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;

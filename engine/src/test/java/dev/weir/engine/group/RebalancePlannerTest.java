@@ -162,7 +162,8 @@ class RebalancePlannerTest {
         0,
         rebalances,
         2,
-        0, 1 << 30);
+        0,
+        1 << 30);
   }
 
   private void place() {

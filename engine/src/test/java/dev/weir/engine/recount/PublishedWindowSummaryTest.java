@@ -22,7 +22,17 @@ class PublishedWindowSummaryTest {
             .getBytes(UTF_8);
     var record =
         new ConsumerRecord<byte[], byte[]>(
-            "results", 0, 0, endMs, TimestampType.LOG_APPEND_TIME, 0, json.length, null, json, new RecordHeaders(), Optional.empty());
+            "results",
+            0,
+            0,
+            endMs,
+            TimestampType.LOG_APPEND_TIME,
+            0,
+            json.length,
+            null,
+            json,
+            new RecordHeaders(),
+            Optional.empty());
     return PublishedWindowSummary.of(record, JobHistory.of(plain, plain.job()));
   }
 

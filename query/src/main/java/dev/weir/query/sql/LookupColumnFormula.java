@@ -43,6 +43,11 @@ record LookupColumnFormula(int rowField, Field column, List<Object> values, bool
   }
 
   @Override
+  public FieldFormula withoutRows() {
+    return new LookupColumnFormula(rowField, column, List.of(), outer);
+  }
+
+  @Override
   public Object evaluate(Object[] fields) {
     return fields[rowField] instanceof Long row ? values.get(row.intValue()) : null;
   }

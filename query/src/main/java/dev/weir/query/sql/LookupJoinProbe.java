@@ -70,6 +70,11 @@ record LookupJoinProbe(List<Integer> inputs, Map<Object, Long> rowByKey) impleme
   }
 
   @Override
+  public FieldFormula withoutRows() {
+    return new LookupJoinProbe(inputs, Map.of());
+  }
+
+  @Override
   public Object evaluate(Object[] fields) {
     int length = inputs.size();
     return rowByKey.get(

@@ -1,0 +1,14 @@
+# Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)
+
+| | How it showed | Cause | Fix |
+|---|---|---|---|
+| COMPOSE-9 | A composed query of 40 columns over 95,000 groups killed the node at each start | Rows were taken to be no larger than their sums, and all their JSON was held at once | Rows are written one at a time, and a group's room counts its columns |
+| COMPOSE-12 | No node could start after 400 refreshes of a lookup table | Every version's parsed table stayed in every heap, and each reading of the job topic copied every file | Only 16 jobs are kept whole, and the rest as outlines without rows (`ParsedJobs`). Files are shared. A change is refused once they would take over 256 MiB |
+| KNOWN-10 | Adding a `HOP` made each merger under 800 MiB exit, and going back did not help | Nobody asked the mergers, and any version ever composed counted | Nodes report `heap_bytes`, and a change is refused while a merger has too little. Only the latest version makes a node exit |
+
+**Cost.** A query with over about 20 columns from few sums holds fewer groups: about 55,000 with 40 columns. Each version's
+file is still in every heap, and is parsed once at each start. A small merger leaves an earlier version's last composed
+windows to a larger one.
+
+**Tests.** `GroupsWithoutARowTest.theRowsOfAQueryWithManyColumnsTakeNoMoreThanTwiceTheRoomOfItsTable`,
+`JobHistoryTest.theRowsOfOldLookupTablesAreNotAllKept`, `JobChangerTest`.
