@@ -48,6 +48,7 @@ final class ApiError extends RuntimeException {
   static ApiError of(UnanswerableException cause) {
     return switch (cause.why()) {
       case CATCHING_UP -> catchingUp(cause.getMessage());
+      case TOO_LARGE -> badRequest(cause.getMessage());
       case FORGOTTEN -> new ApiError(410, "too_old", cause.getMessage());
     };
   }

@@ -23,7 +23,8 @@ record ApiRoutes(
           "/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|stream|dashboard)");
   private static final Pattern BUTTON = Pattern.compile("/api/demo/(burst|kill-node)");
 
-  Reply answer(String path, Request request, AccessRights access) {
+  /** Large totals are added up only if it runs {@code alone}, on the thread for slow requests. */
+  Reply answer(String path, Request request, AccessRights access, boolean alone) {
     Matcher button = BUTTON.matcher(path);
     if (button.matches() && demo.isPresent()) {
       Router.requireMethod(request, "POST");
@@ -33,7 +34,7 @@ record ApiRoutes(
     Matcher question = QUERY.matcher(path);
     if (question.matches()) {
       Router.requireMethod(request, "GET");
-      return results(question.group(1), question.group(2), request, access);
+      return results(question.group(1), question.group(2), request, access, alone);
     }
     if (path.equals("/api/job")) {
       Router.requireMethod(request, "GET");
@@ -48,7 +49,8 @@ record ApiRoutes(
     throw Router.noSuchPath();
   }
 
-  private Reply results(String queryName, String question, Request request, AccessRights access) {
+  private Reply results(
+      String queryName, String question, Request request, AccessRights access, boolean alone) {
     QueryParameters params = new QueryParameters(request);
     Job job = job(params);
     if (question.equals("stream") && request.getHeaders().contains("Last-Event-ID")) {
@@ -56,7 +58,8 @@ record ApiRoutes(
     }
     Query query = query(job, queryName);
     ResultStore store = store();
-    ResultsApi results = new ResultsApi(store, job, params, access, source.clock().getAsLong());
+    ResultsApi results =
+        new ResultsApi(store, job, params, access, source.clock().getAsLong(), alone);
     return switch (question) {
       case "latest" -> Reply.of(results.latest(query));
       case "history" -> Reply.of(results.history(query));

@@ -6,6 +6,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.TopN;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.GroupKeyValues;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -91,6 +92,13 @@ record AuthorizedGroupFilter(
 
   static List<String> names(Job job, Query query) {
     return fields(job, query).stream().map(Field::name).toList();
+  }
+
+  /** Roughly the memory of its values and its token's, each with its entry in a set. */
+  long bytes() {
+    return Stream.concat(filter.values(), access.only().values().stream().flatMap(Set::stream))
+        .mapToLong(value -> 40 + GroupKeyValues.bytesOf(value))
+        .sum();
   }
 
   /** The same groups, in another version of the query. */

@@ -48,6 +48,7 @@ final class ChunkedBody {
   private JsonGenerator generator;
   private int index;
   private long items;
+  private long otherBytes;
   private int bytesPerItem = Integer.BYTES;
 
   ChunkedBody(String contentType) {
@@ -79,9 +80,15 @@ final class ChunkedBody {
     return this;
   }
 
+  /** Declares memory that its pieces share. */
+  ChunkedBody owning(long bytes) {
+    otherBytes = bytes;
+    return this;
+  }
+
   /** Roughly the memory that it keeps until it is finished. */
   long heldBytes() {
-    return BUFFER_BYTES + 64L * rest.size() + items * bytesPerItem;
+    return BUFFER_BYTES + otherBytes + 64L * rest.size() + items * bytesPerItem;
   }
 
   String contentType() {

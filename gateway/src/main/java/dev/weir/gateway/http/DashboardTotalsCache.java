@@ -5,6 +5,7 @@ import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.TotalsAccumulator;
+import dev.weir.gateway.store.TotalsMemory;
 import dev.weir.gateway.store.UnanswerableException;
 import dev.weir.gateway.store.WindowCountsByCertainty;
 import java.util.HashMap;
@@ -32,11 +33,14 @@ final class DashboardTotalsCache {
 
   private static final Logger LOG = LoggerFactory.getLogger(DashboardTotalsCache.class);
 
-  /** Each takes about 600 bytes for each group. */
+  /** Fewer if they are large, since together they get the memory of one large total. */
   private static final int MOST_STARTS = 24;
 
   /** While recounts keep coming, it rests this many times as long as a refresh took. */
   private static final int REST_FACTOR = 100;
+
+  private static final DashboardSummaryRenderer TOO_LARGE =
+      DashboardSummaryRenderer.refusing(ApiError.of(TotalsMemory.tooLarge()));
 
   private record Key(String query, GroupFilter limits, long fromMs, boolean clipped) {}
 
@@ -55,22 +59,46 @@ final class DashboardTotalsCache {
    * The summary of a view up to at least a window's end. The future never fails, but its value may
    * be a refusal.
    */
-  synchronized CompletableFuture<DashboardSummaryRenderer> upTo(
-      DashboardSelection view, long toMs) {
-    return startOf(view, toMs)
+  CompletableFuture<DashboardSummaryRenderer> upTo(DashboardSelection view, long toMs) {
+    // Where the groups of all are too many, a token for a few of them gets totals of its own.
+    return upTo(view, view.otherLimits(), toMs)
+        .thenCompose(
+            shared ->
+                shared.equals(TOO_LARGE)
+                    ? upTo(view, view.covered().filter(), toMs)
+                    : CompletableFuture.completedFuture(shared));
+  }
+
+  private synchronized CompletableFuture<DashboardSummaryRenderer> upTo(
+      DashboardSelection view, GroupFilter limits, long toMs) {
+    return startOf(view, limits, toMs)
         .map(start -> start.upTo(toMs, view))
         .orElseGet(() -> CompletableFuture.completedFuture(tooMany()));
   }
 
   /** Empty if there is no room for another. */
-  private Optional<Start> startOf(DashboardSelection view, long toMs) {
+  private Optional<Start> startOf(DashboardSelection view, GroupFilter limits, long toMs) {
     RequestedWindowRange range = view.range(store, toMs);
     Query query = view.covered().query();
-    Key key = new Key(store.keyOf(query), view.otherLimits(), range.fromMs(), range.clipped());
-    if (!byKey.containsKey(key) && keys.offer(view.covered().access().caller(), key)) {
-      byKey.put(key, new Start(key, query));
+    Object caller = view.covered().access().caller();
+    Key key = new Key(store.keyOf(query), limits, range.fromMs(), range.clipped());
+    if (!byKey.containsKey(key) && keys.offer(caller, key)) {
+      byKey.put(key, new Start(key, query, caller));
     }
     return Optional.ofNullable(byKey.get(key));
+  }
+
+  /** For the totals from one start. */
+  private long mostBytes() {
+    return store.totalsMemory().mostBytes() / 4;
+  }
+
+  /** Counts a start as several if it is large, which may evict it or others. */
+  private synchronized void weigh(Start start, long bytes) {
+    long weight = 1 + bytes * MOST_STARTS / store.totalsMemory().mostBytes();
+    if (weight > 1 && start.equals(byKey.get(start.key))) {
+      keys.add(start.caller, start.key, weight);
+    }
   }
 
   /** Adds up in advance the periods whose start will move with the next window. */
@@ -78,7 +106,7 @@ final class DashboardTotalsCache {
     long toMs = start.wantedToMs;
     for (DashboardSelection view : List.copyOf(start.views.values())) {
       var unused =
-          startOf(view, toMs + start.slideMs)
+          startOf(view, start.key.limits, toMs + start.slideMs)
               .filter(next -> next.key.fromMs < toMs)
               .map(next -> next.upTo(toMs, view));
     }
@@ -102,6 +130,7 @@ final class DashboardTotalsCache {
   private final class Start {
     final Key key;
     final Query query;
+    final Object caller;
     final long slideMs;
 
     // Guarded by the outer lock.
@@ -117,7 +146,8 @@ final class DashboardTotalsCache {
     private boolean refreshing;
     private long restsUntilNs = System.nanoTime();
 
-    Start(Key key, Query query) {
+    Start(Key key, Query query, Object caller) {
+      this.caller = caller;
       this.key = key;
       this.query = query;
       this.slideMs = store.schedule(query).slideMs();
@@ -149,16 +179,29 @@ final class DashboardTotalsCache {
         runningToMs = Math.max(runningToMs, toMs);
         refreshLater();
         RequestedWindowRange range = new RequestedWindowRange(key.fromMs, runningToMs, key.clipped);
+        long bytes = running.bytes();
+        requireMemory(bytes);
+        weigh(this, bytes);
         return DashboardSummaryRenderer.of(store, query, range, running, audit);
       } catch (RuntimeException failure) {
         running = null;
-        return DashboardSummaryRenderer.refusing(explain(failure));
+        boolean tooLarge =
+            failure instanceof UnanswerableException cause
+                && cause.why() == UnanswerableException.Why.TOO_LARGE;
+        return tooLarge ? TOO_LARGE : DashboardSummaryRenderer.refusing(explain(failure));
       }
     }
 
     private TotalsAccumulator addUp(long toMs) {
       int[] by = query.stated().groupBy().isEmpty() ? new int[0] : new int[] {0};
+      requireMemory(store.bytesToTotal(query, key.fromMs, toMs, key.limits, by));
       return store.span(query, key.fromMs, toMs).running(key.limits, by);
+    }
+
+    private void requireMemory(long bytes) {
+      if (bytes > mostBytes()) {
+        throw TotalsMemory.tooLarge();
+      }
     }
 
     /** All refreshes count as one caller, so they always leave a worker free for requests. */

@@ -41,7 +41,17 @@ final class ResultsApi {
   private final AccessRights access;
   private final long nowMs;
 
-  ResultsApi(ResultStore store, Job job, QueryParameters params, AccessRights access, long nowMs) {
+  /** Whether it runs on the one thread that may add up large totals. */
+  private final boolean alone;
+
+  ResultsApi(
+      ResultStore store,
+      Job job,
+      QueryParameters params,
+      AccessRights access,
+      long nowMs,
+      boolean alone) {
+    this.alone = alone;
     this.nowMs = nowMs;
     this.store = store;
     this.job = job;
@@ -55,7 +65,8 @@ final class ResultsApi {
     WindowResult window = store.latest(query).orElseThrow(ResultsApi::noResultsYet);
     return csv
         ? CsvFormat.windows(List.of(window), selection.of(window.query()))
-        : JsonFormat.window(new ChunkedBody(ChunkedBody.JSON), window, selection);
+        : JsonFormat.window(
+            new ChunkedBody(ChunkedBody.JSON).owning(selection.bytes()), window, selection);
   }
 
   ChunkedBody history(Query query) {
@@ -79,7 +90,8 @@ final class ResultsApi {
     }
     return csv
         ? CsvFormat.windows(windows, selection)
-        : JsonFormat.history(windows, range, windowsIn(range, query) - windows.size(), selection);
+        : JsonFormat.history(windows, range, windowsIn(range, query) - windows.size(), selection)
+            .owning(selection.bytes());
   }
 
   ChunkedBody totals(Query query) {
@@ -144,6 +156,7 @@ final class ResultsApi {
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
     Comparator<GroupTotal> order = sort.map(key -> order(key, by, measures)).orElse(LARGEST_FIRST);
     RequestedWindowRange range = resolve(asked, query);
+    requireMemory(selection, range, positions);
     Sum sum = add(selection, range, positions);
     List<GroupTotal> all =
         sum.totals.stream()
@@ -196,6 +209,7 @@ final class ResultsApi {
       throw ApiError.badRequest(
           "That is over %d points. Lengthen 'step' or shorten the range.".formatted(MOST_POINTS));
     }
+    requireMemory(selection, range, new int[0]);
     CumulativeSeries series = store.series(query, range.fromMs(), range.toMs(), stepMs);
     return JsonFormat.cumulative(
         query,
@@ -215,6 +229,13 @@ final class ResultsApi {
     CoverageAudit audit = store.audit(query, range.fromMs(), range.toMs());
     return JsonFormat.audit(
         query, range, access.readsEveryGroup() ? audit : audit.withoutAmounts());
+  }
+
+  private void requireMemory(
+      AuthorizedGroupFilter selection, RequestedWindowRange range, int[] by) {
+    long bytes =
+        store.bytesToTotal(selection.query(), range.fromMs(), range.toMs(), selection.filter(), by);
+    store.totalsMemory().require(bytes, alone);
   }
 
   private record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts) {}

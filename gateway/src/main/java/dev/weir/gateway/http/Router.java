@@ -41,7 +41,7 @@ public final class Router extends Handler.Abstract {
   private static final int MOST_READS = 3;
 
   private static final String TOO_MANY_OLD_RANGES =
-      "You have too many requests waiting for old windows. Send fewer, or begin and end ranges on"
+      "You have too many requests waiting for old windows or large totals. Send fewer, or begin and end ranges on"
           + " quarters of an hour.";
 
   private static final HttpFields ALWAYS =
@@ -216,12 +216,12 @@ public final class Router extends Handler.Abstract {
   }
 
   /**
-   * A request that needs old rows releases its worker, and queues for the threads that read the
-   * archive.
+   * A request that needs old rows, or much memory, releases its worker, and queues for the threads
+   * that read the archive.
    */
   private Reply answer(String path, Request request, AccessRights access) {
     try {
-      return api().answer(path, request, access);
+      return api().answer(path, request, access, false);
     } catch (UnanswerableException notYet) {
       if (!notYet.needsRead()) {
         throw notYet;
@@ -241,7 +241,7 @@ public final class Router extends Handler.Abstract {
   private Reply readAndAnswer(String path, Request request, AccessRights access) {
     for (int reads = 0; ; reads++) {
       try {
-        return api().answer(path, request, access);
+        return api().answer(path, request, access, true);
       } catch (UnanswerableException notYet) {
         Optional<UnanswerableException> failure =
             reads < MOST_READS ? notYet.read() : Optional.of(notYet);

@@ -10,6 +10,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.eclipse.jetty.http.HttpHeader;
 
 /** All open streams, shared between two {@link SseThread}s. */
@@ -22,6 +23,10 @@ final class SseStreams implements AutoCloseable {
   private final long patienceMs;
   private final Counter dropped;
   private final FairShareResourceLimiter<SseSubscriber> open;
+
+  /** The same streams, by the memory of their requests and filters. */
+  private final FairShareResourceLimiter<SseSubscriber> memory;
+
   private final List<SseThread> streamThreads;
 
   SseStreams(
@@ -35,13 +40,13 @@ final class SseStreams implements AutoCloseable {
             .description("Streams that were cut because the client was too slow")
             .register(meters);
     Counter evictions = ConnectionLimiter.evictions(meters, "streams");
-    open =
-        new FairShareResourceLimiter<>(
-            MOST_SUBSCRIBERS,
-            subscriber -> {
-              evictions.increment();
-              subscriber.evict();
-            });
+    Consumer<SseSubscriber> evictor =
+        subscriber -> {
+          evictions.increment();
+          subscriber.evict();
+        };
+    open = new FairShareResourceLimiter<>(MOST_SUBSCRIBERS, evictor);
+    memory = new FairShareResourceLimiter<>(source.store().totalsMemory().mostBytes() / 2, evictor);
     Gauge.builder("weir.gateway.subscribers", open::size)
         .description("Open streams")
         .register(meters);
@@ -91,6 +96,7 @@ final class SseStreams implements AutoCloseable {
       throw ApiError.tooMany(
           "This gateway has all the streams that it takes, and you have your share. Try another.");
     }
+    memory.add(channel.caller(), subscriber, subscriber.bytes());
     channel.connections().handOver(channel.connection());
     channel.hangUpAfterwards();
     channel.response().getHeaders().put(HttpHeader.CONTENT_TYPE, SseSubscriber.CONTENT_TYPE);
@@ -108,8 +114,13 @@ final class SseStreams implements AutoCloseable {
     summaries.forgetUnused();
   }
 
+  private void forget(SseSubscriber ended) {
+    open.remove(ended);
+    memory.remove(ended);
+  }
+
   private void sweep(SseThread streamThread) {
-    streamThread.subscribers.stream().filter(SseSubscriber::ended).forEach(open::remove);
+    streamThread.subscribers.stream().filter(SseSubscriber::ended).forEach(this::forget);
     streamThread.subscribers.removeIf(SseSubscriber::ended);
     long nowMs = System.currentTimeMillis();
     boolean current = source.current().getAsBoolean();

@@ -6,6 +6,7 @@ import dev.weir.gateway.store.UnanswerableException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Callback;
 import org.eclipse.jetty.util.thread.Invocable;
 
@@ -204,6 +205,17 @@ final class SseSubscriber {
     ConnectionLimiter.cut(channel.connection());
     streamThread.execute(
         () -> end(ApiError.tooMany("Others needed the room."))); // The write fails.
+  }
+
+  /** The memory that its client chose for it. The server keeps a few copies of a request's text. */
+  long bytes() {
+    Request request = channel.response().getRequest();
+    long characters =
+        (long) request.getHttpURI().getPathQuery().length()
+            + request.getHeaders().asString().length();
+    return 3 * characters
+        + selection.bytes()
+        + dashboard.map(its -> its.view.covered().bytes()).orElse(0L);
   }
 
   boolean ended() {

@@ -10,7 +10,6 @@ import java.lang.ref.WeakReference;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Objects;
 
 /**
  * Lets all results share one object for each group, for as long as any of them is held. Without it
@@ -34,11 +33,8 @@ public final class GroupInterner {
   private final Map<Long, Entry> known = new HashMap<>();
   private final ReferenceQueue<GroupKeyValues> collected = new ReferenceQueue<>();
 
-  /**
-   * Returns the equal group that is already in use. If there is none it returns null, and shares
-   * this one from now on.
-   */
-  synchronized GroupKeyValues share(GroupKeyValues group) {
+  /** The equal group that is already in use or, if there is none, this one from now on. */
+  synchronized GroupKeyValues intern(GroupKeyValues group) {
     for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
       known.remove(((Entry) gone).hash, gone);
     }
@@ -49,12 +45,7 @@ public final class GroupInterner {
       return shared;
     }
     known.put(hash, new Entry(group, hash, collected));
-    return null;
-  }
-
-  /** The object to use for a group. */
-  GroupKeyValues intern(GroupKeyValues group) {
-    return Objects.requireNonNullElse(share(group), group);
+    return group;
   }
 
   private long hashOf(GroupKeyValues group) {

@@ -234,12 +234,7 @@ public final class ShardResultParser {
       bounds.add(measures[measure]);
     }
     ShardRows.Builder rows = begun(shape.query, offset).rows;
-    GroupKeyValues fresh = new GroupKeyValues(values);
-    GroupKeyValues shared = groups.share(fresh);
-    rows.add(shared == null ? fresh : shared, bounds, errors, basis, uncertain, reasons);
-    if (shared == null) {
-      rows.own(fresh);
-    }
+    rows.add(groups.intern(new GroupKeyValues(values)), bounds, errors, basis, uncertain, reasons);
   }
 
   private void endWindow(ShardWindowRecord summary, long offset) throws IOException {

@@ -4,6 +4,7 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,13 +39,14 @@ final class ColumnarTable {
   private final long bytes;
 
   /** Packs rows that are all of one width, and in the order of their groups. */
-  static ColumnarTable of(List<GroupKeyValues> groups, List<double[]> rows) {
-    if (rows.isEmpty()) {
+  static ColumnarTable of(List<GroupKeyValues> groups, Iterator<double[]> rows) {
+    if (groups.isEmpty()) {
       return EMPTY;
     }
-    double[][] values = new double[rows.get(0).length][rows.size()];
-    for (int row = 0; row < rows.size(); row++) {
-      double[] cells = rows.get(row);
+    double[][] values = null;
+    for (int row = 0; row < groups.size(); row++) {
+      double[] cells = rows.next();
+      values = row == 0 ? new double[cells.length][groups.size()] : values;
       for (int column = 0; column < values.length; column++) {
         values[column][row] = cells[column];
       }
@@ -121,6 +123,12 @@ final class ColumnarTable {
 
   long bytes() {
     return bytes;
+  }
+
+  /** What it takes while it is being built or written. */
+  long unpackedBytes() {
+    return (long) Double.BYTES * columns.length * groups.length
+        + 2L * Arrays.stream(groups).mapToLong(GroupKeyValues::characters).sum();
   }
 
   GroupKeyValues group(int row) {

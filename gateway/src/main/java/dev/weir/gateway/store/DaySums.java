@@ -3,10 +3,12 @@ package dev.weir.gateway.store;
 import dev.weir.core.job.Job;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -23,6 +25,11 @@ final class DaySums {
   private final long windowMs;
   private final long horizonMs;
   private final NavigableMap<Long, QuarterHourSums> byStart = new TreeMap<>();
+  private final HeldGroups groups = new HeldGroups();
+
+  /** The starts of the periods that have changed since their size was last checked. */
+  private final Set<Long> grown = new HashSet<>();
+
   private long bytes;
 
   DaySums(Job job, TotalsRules rules, int shards, ShortWindows shortWindows) {
@@ -54,8 +61,9 @@ final class DaySums {
   void put(ShardQuarterHourSums sums) {
     long startMs = sums.key().periodMs();
     replace(startMs, period(startMs).with(sums));
+    grown.add(startMs);
     while (byStart.firstKey() < byStart.lastKey() - horizonMs - QuarterHourSums.LENGTH_MS) {
-      bytes -= byStart.pollFirstEntry().getValue().bytes();
+      forgetOldest();
     }
   }
 
@@ -67,6 +75,34 @@ final class DaySums {
   private void replace(long startMs, QuarterHourSums period) {
     QuarterHourSums before = byStart.put(startMs, period);
     bytes += period.bytes() - (before == null ? 0 : before.bytes());
+    List<ColumnarTable> old = before == null ? new ArrayList<>() : new ArrayList<>(before.tables());
+    for (ColumnarTable table : period.tables()) {
+      if (!old.remove(table)) {
+        groups.hold(table);
+      }
+    }
+    old.forEach(groups::release);
+  }
+
+  private void forgetOldest() {
+    QuarterHourSums oldest = byStart.pollFirstEntry().getValue();
+    bytes -= oldest.bytes();
+    oldest.tables().forEach(groups::release);
+  }
+
+  /** Gives up the rollups of any period in which one takes more than this to add to or to save. */
+  void limitRollupsTo(long mostBytes) {
+    for (long startMs : grown) {
+      QuarterHourSums period = period(startMs);
+      if (period.tables().stream().anyMatch(table -> table.unpackedBytes() > mostBytes)) {
+        replace(startMs, period.withoutSums());
+      }
+    }
+    grown.clear();
+  }
+
+  int groups() {
+    return groups.size();
   }
 
   /**
@@ -85,12 +121,13 @@ final class DaySums {
   }
 
   void clear() {
-    byStart.clear();
-    bytes = 0;
+    while (!byStart.isEmpty()) {
+      forgetOldest();
+    }
   }
 
   long bytes() {
-    return bytes;
+    return bytes + groups.bytes();
   }
 
   Stream<ShardQuarterHourSums> all() {

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Picks groups: each restricted position of a group must hold one of the allowed values. */
 public final class GroupFilter {
@@ -68,6 +69,10 @@ public final class GroupFilter {
 
   public Optional<NavigableSet<String>> allowedAt(int position) {
     return Optional.ofNullable(allowed.get(position));
+  }
+
+  public Stream<String> values() {
+    return allowed.values().stream().flatMap(Collection::stream);
   }
 
   int restrictedPositions() {

@@ -58,13 +58,28 @@ public final class GroupKeyValues implements Comparable<GroupKeyValues> {
     return new GroupKeyValues(values);
   }
 
+  long characters() {
+    long characters = 0;
+    for (String value : values) {
+      characters += value == null ? 0 : value.length();
+    }
+    return characters;
+  }
+
   /** Roughly the heap that this object and its strings take. */
   public long bytes() {
     long bytes = 48;
     for (String value : values) {
-      bytes += value == null ? 4 : 48 + value.length();
+      bytes += bytesOf(value);
     }
     return bytes;
+  }
+
+  /** The same for one value. A string takes two bytes a character unless all are Latin-1. */
+  public static long bytesOf(String value) {
+    return value == null
+        ? 4
+        : 48L + value.length() * (value.chars().allMatch(c -> c < 256) ? 1L : 2L);
   }
 
   @Override

@@ -121,6 +121,10 @@ final class QuarterHourSums {
     return counts;
   }
 
+  List<ColumnarTable> tables() {
+    return shards.stream().flatMap(ShardQuarterHourSums::tables).toList();
+  }
+
   long bytes() {
     return shards.stream().mapToLong(ShardQuarterHourSums::bytes).sum();
   }

@@ -105,6 +105,11 @@ final class QueryAcrossVersions {
     return last().endPositionMs() < Long.MAX_VALUE;
   }
 
+  /** About how many different groups it holds. */
+  long groups() {
+    return versions.stream().mapToLong(QueryResultHistory::groups).sum();
+  }
+
   /** The end of the newest complete window in the sums. */
   Optional<Long> summedToMs() {
     return versions.stream()

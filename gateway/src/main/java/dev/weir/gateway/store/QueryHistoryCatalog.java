@@ -27,6 +27,8 @@ final class QueryHistoryCatalog {
    */
   private static final int BREAKDOWN_WEIGHT = 8;
 
+  private static final long LEAST_ROLLUP_BYTES = 8 << 20;
+
   private record Version(Job job, long firstWindowMs) {}
 
   private final int shards;
@@ -164,6 +166,7 @@ final class QueryHistoryCatalog {
 
   /** Evicts from the heaviest histories until all fit in a budget, or none can shrink further. */
   void shrinkTo(long budgetBytes) {
+    all().forEach(history -> history.limitRollupsTo(Math.max(LEAST_ROLLUP_BYTES, budgetBytes / 2)));
     boolean shrunk = true;
     while (shrunk && bytes() > budgetBytes) {
       shrunk =

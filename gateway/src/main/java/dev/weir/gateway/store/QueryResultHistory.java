@@ -37,10 +37,11 @@ final class QueryResultHistory {
   private final List<NavigableMap<Long, ShardResult>> byOffset = new ArrayList<>();
   private final DaySums periods;
   private final List<ShardResult> notRolledUp = new ArrayList<>();
+  private final HeldGroups groups = new HeldGroups();
   private WindowResult latest;
   private boolean longOver;
   private long newestCommitMs;
-  private long resultBytes;
+  private long rowBytes;
 
   // Nothing after these has been forgotten.
   private ResultsCursor forgotten;
@@ -174,7 +175,8 @@ final class QueryResultHistory {
         byWindow.computeIfAbsent(result.positionMs(), start -> new ShardResult[shards]);
     parts[shard] = result;
     byOffset.get(shard).put(result.offset(), result);
-    resultBytes += result.bytes();
+    rowBytes += result.bytes();
+    groups.hold(result.rows().table());
     Optional<WindowResult> window = whole(parts);
     if (window.isPresent() && (latest == null || window.get().endMs() > latest.endMs())) {
       latest = window.get();
@@ -222,7 +224,7 @@ final class QueryResultHistory {
    */
   boolean shrink() {
     Optional<ShardResult> oldest = oldestResult();
-    if ((oldest.isEmpty() || periods.bytes() > 4 * resultBytes) && periods.shrink()) {
+    if ((oldest.isEmpty() || periods.bytes() > 4 * resultBytes()) && periods.shrink()) {
       return true;
     }
     oldest.ifPresent(this::forget);
@@ -248,7 +250,8 @@ final class QueryResultHistory {
     if (Arrays.stream(parts).allMatch(Objects::isNull)) {
       byWindow.remove(result.positionMs());
     }
-    resultBytes -= result.bytes();
+    rowBytes -= result.bytes();
+    groups.release(result.rows().table());
     markForgotten(result.location());
   }
 
@@ -259,7 +262,20 @@ final class QueryResultHistory {
   }
 
   long bytes() {
-    return resultBytes + periods.bytes();
+    return resultBytes() + periods.bytes();
+  }
+
+  private long resultBytes() {
+    return rowBytes + groups.bytes();
+  }
+
+  /** About how many different groups it holds. */
+  int groups() {
+    return Math.max(groups.size(), periods.groups());
+  }
+
+  void limitRollupsTo(long bytes) {
+    periods.limitRollupsTo(bytes);
   }
 
   Optional<WindowResult> latest() {

@@ -1,7 +1,9 @@
 package dev.weir.gateway.store;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**
@@ -78,7 +80,23 @@ public final class RangeContributions {
     return running(filter, by).totals();
   }
 
-  /** The same, in a form to which later spans can be added. */
+  /** The memory that {@link #totals} needs. It stops counting once that is over a limit. */
+  long bytesToTotal(GroupFilter filter, int[] by, long limit) {
+    Set<GroupKeyValues> groups = new HashSet<>();
+    Set<GroupKeyValues> keys = new HashSet<>();
+    long bytes = 0;
+    for (ShardContribution piece : stretches.stream().flatMap(List::stream).toList()) {
+      for (int row : piece.select(filter)) {
+        if (bytes <= limit && groups.add(piece.group(row))) {
+          keys.add(piece.group(row).project(by));
+          bytes = TotalsMemory.bytesFor(rules, groups.size(), keys.size());
+        }
+      }
+    }
+    return bytes;
+  }
+
+  /** The totals, in a form to which later spans can be added. */
   public TotalsAccumulator running(GroupFilter filter, int... by) {
     TotalsAccumulator running = new TotalsAccumulator(rules, filter, by);
     running.add(this);

@@ -418,7 +418,24 @@ public final class ResultStore {
     return spans(query, List.of(fromMs, toMs)).get(0);
   }
 
-  /** The totals of that span. It is quicker for a long range that is asked about again. */
+  public TotalsMemory totalsMemory() {
+    return TotalsMemory.beside(budgetBytes);
+  }
+
+  /** About the most memory that any total of a query needs. */
+  private synchronized long mostBytesToTotal(Query query) {
+    long groups = catalog.lineage(query).groups() + cache.groups();
+    return TotalsMemory.bytesFor(catalog.history(query).rules(), groups, groups);
+  }
+
+  /** The memory that totals of a span need, or 0 if it is too little to be worth counting. */
+  public long bytesToTotal(Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
+    return mostBytesToTotal(query) <= totalsMemory().smallBytes()
+        ? 0
+        : span(query, fromMs, toMs).bytesToTotal(filter, by, totalsMemory().mostBytes());
+  }
+
+  /** The totals of a span. It is quicker for a long range that is asked about again. */
   public TotalsAccumulator totals(
       Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
     long cutMs = roundUp(query, RepeatedTotalsCache.cutMs(fromMs, toMs, filter));

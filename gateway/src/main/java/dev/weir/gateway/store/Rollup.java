@@ -6,6 +6,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -50,75 +51,80 @@ final class Rollup implements ShardContribution {
     besideColumn = peaksColumn + rules.slots();
   }
 
-  /** A row while windows are being added to it. */
-  private final class Line {
-    final GroupKeyValues group;
-    final double[] sums = rules.zero();
-    final double[] peaks = rules.noCeilings();
-    UnlistedAllowance beside;
+  /** A piece's rows, which are sorted by group, while they are being added to a new rollup's. */
+  private static final class Source {
+    final ShardContribution piece;
+    final UnlistedAllowance unlisted;
+    final int rows;
+    int next;
 
-    Line(GroupKeyValues group, UnlistedAllowance beside) {
-      this.group = group;
-      this.beside = beside;
+    Source(ShardContribution piece) {
+      this.piece = piece;
+      unlisted = piece.unlisted();
+      rows = piece.select(GroupFilter.ALL).length;
     }
 
-    Line owing(UnlistedAllowance more) {
-      beside = beside.plus(more);
-      return this;
-    }
-
-    double[] cells() {
-      double[] cells = Arrays.copyOf(sums, besideColumn + beside.width());
-      System.arraycopy(peaks, 0, cells, peaksColumn, peaks.length);
-      beside.copyTo(cells, besideColumn);
-      return cells;
+    boolean isAt(GroupKeyValues group) {
+      return next < rows && piece.group(next).compareTo(group) == 0;
     }
   }
 
   Rollup plus(List<ShardResult> results) {
-    List<Line> lines = new ArrayList<>();
-    for (int row = 0; row < table.size(); row++) {
-      Line line = new Line(group(row), unlistedBeside(row));
-      addRow(line.sums, line.peaks, row);
-      lines.add(line);
+    List<Source> sources = new ArrayList<>(List.of(new Source(this)));
+    results.forEach(result -> sources.add(new Source(new Single(result, certainty, rules))));
+    List<GroupKeyValues> groups = List.of();
+    Set<String> allReasons = new HashSet<>();
+    boolean anyUnseen = false;
+    UnlistedAllowance allUnlisted = rules.noneUnlisted();
+    for (Source source : sources) {
+      groups = union(groups, source);
+      allReasons.addAll(source.piece.reasons());
+      anyUnseen |= source.piece.hasUnseen();
+      allUnlisted = allUnlisted.plus(source.unlisted);
     }
-    Set<String> allReasons = new HashSet<>(reasons);
-    boolean anyUnseen = hasUnseen;
-    UnlistedAllowance allUnlisted = unlisted();
-    for (ShardResult result : results) {
-      ShardContribution window = new Single(result, certainty, rules);
-      lines = merge(lines, allUnlisted, window);
-      allReasons.addAll(window.reasons());
-      anyUnseen |= window.hasUnseen();
-      allUnlisted = allUnlisted.plus(window.unlisted());
-    }
-    ColumnarTable packed =
-        ColumnarTable.of(
-            lines.stream().map(line -> line.group).toList(),
-            lines.stream().map(Line::cells).toList());
-    return new Rollup(rules, certainty, allReasons, anyUnseen, allUnlisted, packed);
+    // One row at a time, since a quarter of an hour can have far more groups than any window.
+    Iterator<double[]> rows = groups.stream().map(group -> takeRow(group, sources)).iterator();
+    return new Rollup(
+        rules, certainty, allReasons, anyUnseen, allUnlisted, ColumnarTable.of(groups, rows));
   }
 
   /** Both are sorted by group, so one pass pairs them. */
-  private List<Line> merge(
-      List<Line> lines, UnlistedAllowance unlistedSoFar, ShardContribution window) {
-    UnlistedAllowance windowUnlisted = window.unlisted();
-    List<Line> merged = new ArrayList<>(lines.size());
+  private static List<GroupKeyValues> union(List<GroupKeyValues> groups, Source source) {
+    List<GroupKeyValues> both = new ArrayList<>(Math.max(groups.size(), source.rows));
     int old = 0;
-    for (int row : window.select(GroupFilter.ALL)) {
-      GroupKeyValues group = window.group(row);
-      for (; old < lines.size() && lines.get(old).group.compareTo(group) < 0; old++) {
-        merged.add(lines.get(old).owing(windowUnlisted));
+    for (int row = 0; row < source.rows; row++) {
+      GroupKeyValues group = source.piece.group(row);
+      while (old < groups.size() && groups.get(old).compareTo(group) < 0) {
+        both.add(groups.get(old++));
       }
-      boolean known = old < lines.size() && lines.get(old).group.compareTo(group) == 0;
-      Line line = known ? lines.get(old++) : new Line(group, unlistedSoFar);
-      window.addRow(line.sums, line.peaks, row);
-      merged.add(line.owing(window.unlistedBeside(row)));
+      boolean known = old < groups.size() && groups.get(old).compareTo(group) == 0;
+      both.add(known ? groups.get(old++) : group);
     }
-    for (; old < lines.size(); old++) {
-      merged.add(lines.get(old).owing(windowUnlisted));
+    both.addAll(groups.subList(old, groups.size()));
+    return both;
+  }
+
+  /** Adds up the next group, and moves past it in the sources that have it. */
+  private double[] takeRow(GroupKeyValues group, List<Source> sources) {
+    double[] sums = rules.zero();
+    double[] peaks = rules.noCeilings();
+    UnlistedAllowance beside = rules.noneUnlisted();
+    for (Source source : sources) {
+      if (source.isAt(group)) {
+        source.piece.addRow(sums, peaks, source.next);
+        beside = beside.plus(source.piece.unlistedBeside(source.next++));
+      } else {
+        beside = beside.plus(source.unlisted);
+      }
     }
-    return merged;
+    double[] cells = Arrays.copyOf(sums, besideColumn + beside.width());
+    System.arraycopy(peaks, 0, cells, peaksColumn, peaks.length);
+    beside.copyTo(cells, besideColumn);
+    return cells;
+  }
+
+  ColumnarTable table() {
+    return table;
   }
 
   @Override

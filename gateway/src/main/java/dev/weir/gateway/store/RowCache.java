@@ -23,7 +23,8 @@ final class RowCache {
       new LinkedHashMap<>(16, 0.75f, true);
   private final Lock reading = new ReentrantLock(true);
   private volatile EvictedRowReader archive = EvictedRowReader.NONE;
-  private long bytes;
+  private final HeldGroups groups = new HeldGroups();
+  private long rowBytes;
 
   /**
    * The rows of the last read. They are kept even beyond the budget, or their caller would read
@@ -42,15 +43,32 @@ final class RowCache {
 
   synchronized void put(ShardResult result) {
     ShardResult before = leastRecentFirst.put(result.location(), result);
-    bytes += result.bytes() - (before == null ? 0 : before.bytes());
+    rowBytes += result.bytes();
+    groups.hold(result.rows().table());
+    if (before != null) {
+      release(before);
+    }
     var oldest = leastRecentFirst.values().iterator();
-    while (bytes > budgetBytes && oldest.hasNext()) {
+    while (bytes() > budgetBytes && oldest.hasNext()) {
       ShardResult candidate = oldest.next();
       if (!pinned.contains(candidate.location())) {
-        bytes -= candidate.bytes();
+        release(candidate);
         oldest.remove();
       }
     }
+  }
+
+  private void release(ShardResult result) {
+    rowBytes -= result.bytes();
+    groups.release(result.rows().table());
+  }
+
+  private long bytes() {
+    return rowBytes + groups.bytes();
+  }
+
+  synchronized int groups() {
+    return groups.size();
   }
 
   /**
@@ -103,7 +121,7 @@ final class RowCache {
 
   private synchronized void putWithinReason(ShardResult result) {
     put(result);
-    if (bytes / 4 > budgetBytes) {
+    if (bytes() / 4 > budgetBytes) {
       pinned = Set.of();
       put(result);
       throw tooMuch();

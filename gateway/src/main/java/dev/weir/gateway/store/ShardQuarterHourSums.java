@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * All that is kept of one query and shard for one {@link QuarterHourSums}: a {@link
@@ -167,6 +168,10 @@ public final class ShardQuarterHourSums {
             checks,
             old.stragglers().max(recount.summary().stragglers())));
     return new ShardQuarterHourSums(totalling, key, changed, sums);
+  }
+
+  Stream<ColumnarTable> tables() {
+    return rollups.values().stream().map(Rollup::table);
   }
 
   long bytes() {

@@ -39,7 +39,7 @@ public final class ShardRows {
     table =
         ColumnarTable.of(
             List.copyOf(builder.rows.keySet()),
-            builder.rows.values().stream().map(cells -> Arrays.copyOf(cells, width)).toList());
+            builder.rows.values().stream().map(cells -> Arrays.copyOf(cells, width)).iterator());
     reasons = List.copyOf(builder.reasons);
     // Not Set.copyOf, which searches one by one through names that have the same hash code.
     uncertain = builder.uncertain.isEmpty() ? Set.of() : new HashSet<>(builder.uncertain);
@@ -50,7 +50,6 @@ public final class ShardRows {
             : builder.rows.keySet().stream().mapToInt(builder.places::get).toArray();
     bytes =
         table.bytes()
-            + builder.newGroupBytes
             + (long) Long.BYTES * uncertain.size()
             + (places == null ? 0 : (long) Integer.BYTES * places.length);
     offTarget = builder.offTarget;
@@ -119,6 +118,11 @@ public final class ShardRows {
     return column < table.width() ? table.get(row, column) : Double.NaN;
   }
 
+  ColumnarTable table() {
+    return table;
+  }
+
+  /** Without its groups, which are {@link HeldGroups}. */
   long bytes() {
     return bytes;
   }
@@ -131,7 +135,6 @@ public final class ShardRows {
     private final Set<GroupKeyValues> uncertain = new HashSet<>();
     private final Map<GroupKeyValues, Integer> places;
     private boolean anyExtrapolated;
-    private long newGroupBytes;
     private int offTarget;
     private int measures;
     private boolean hasErrors;
@@ -176,11 +179,6 @@ public final class ShardRows {
       anyExtrapolated |= basis == Basis.EXTRAPOLATED;
       offTarget += rowReasons.stream().allMatch(GroupTotal.INVALID_INPUT::equals) ? 0 : 1;
       return this;
-    }
-
-    /** Counts a group toward these rows' size, because no earlier result shares it. */
-    public void own(GroupKeyValues group) {
-      newGroupBytes += group.bytes();
     }
 
     public ShardRows build() {

@@ -81,6 +81,12 @@ public final class TotalsAccumulator {
     return copy;
   }
 
+  /** The memory that it and its totals take. */
+  public long bytes() {
+    long totals = byGroup.values().stream().map(parts -> parts.key).distinct().count();
+    return TotalsMemory.bytesFor(rules, byGroup.size(), totals);
+  }
+
   int groups() {
     return byGroup.size();
   }

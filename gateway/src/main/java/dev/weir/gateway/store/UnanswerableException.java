@@ -13,7 +13,8 @@ public final class UnanswerableException extends RuntimeException {
   /** Whether asking again can help. */
   public enum Why {
     CATCHING_UP,
-    FORGOTTEN
+    FORGOTTEN,
+    TOO_LARGE
   }
 
   private final Why why;
