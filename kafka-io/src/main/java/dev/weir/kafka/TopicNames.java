@@ -211,6 +211,11 @@ public record TopicNames(String namespace, int jobVersion) {
         deadLetters());
   }
 
+  /** The topics whose records may be as large as {@link #LARGEST_RECORD_BYTES}. */
+  public List<String> withLargeRecords() {
+    return List.of(partials(), recountPartials(), decisions(), plan(), ledger());
+  }
+
   /** The topics that are of no use once every window of this version is published. */
   public List<String> scratch() {
     return List.of(partials(), plan(), rescue());

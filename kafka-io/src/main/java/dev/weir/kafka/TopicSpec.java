@@ -22,6 +22,9 @@ public record TopicSpec(
   /** With the value 1, each replica has a record on disk before it is acknowledged. */
   public static final String FLUSH = "flush.messages";
 
+  /** The largest batch that a topic accepts. Kafka's default is too small for a partial. */
+  public static final String MAX_BATCH = "max.message.bytes";
+
   /** Brokers stamp every topic, since they refuse a producer's stamp that is an hour ahead. */
   public TopicSpec {
     required = new TreeMap<>(required);

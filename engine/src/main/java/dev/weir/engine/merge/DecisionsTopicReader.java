@@ -10,6 +10,7 @@ import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -65,30 +66,44 @@ public final class DecisionsTopicReader implements AutoCloseable {
     admin = kafka.admin();
   }
 
-  /** The mergers' decisions, by window. */
-  public NavigableMap<Long, List<MergeDecision>> results(long fromMs, long toMs) {
+  /** How many decisions the mergers have made about each window. It keeps none of them. */
+  public NavigableMap<Long, Integer> countResults(long fromMs, long toMs) {
+    NavigableMap<Long, Integer> counts = new TreeMap<>();
+    readResults(fromMs, toMs, () -> false, d -> counts.merge(d.windowMs(), 1, Integer::sum));
+    return counts;
+  }
+
+  /** The decisions about a run of those windows, oldest window first. */
+  public Collection<List<MergeDecision>> results(NavigableMap<Long, Integer> counts) {
     NavigableMap<Long, List<MergeDecision>> byWindow = new TreeMap<>();
+    int[] left = {counts.values().stream().mapToInt(count -> count).sum()};
+    readResults(
+        counts.firstKey(),
+        counts.lastKey() + 1,
+        () -> left[0] <= 0,
+        decision -> {
+          byWindow.computeIfAbsent(decision.windowMs(), w -> new ArrayList<>()).add(decision);
+          left[0]--;
+        });
+    return byWindow.values();
+  }
+
+  private void readResults(
+      long fromMs, long toMs, BooleanSupplier enough, Consumer<MergeDecision> each) {
     read(
         fromMs,
         TopicNames.resultKey(),
-        () -> false,
+        enough,
         bytes ->
             MergeDecision.parse(bytes)
                 .filter(decision -> decision.windowMs() >= fromMs && decision.windowMs() < toMs)
-                .ifPresent(
-                    d -> byWindow.computeIfAbsent(d.windowMs(), w -> new ArrayList<>()).add(d)));
-    return byWindow;
+                .ifPresent(each));
   }
 
   /** The first decision that it finds about one window. */
   Optional<MergeDecision> result(long windowMs) {
     List<MergeDecision> found = new ArrayList<>();
-    read(
-        windowMs,
-        TopicNames.resultKey(),
-        () -> !found.isEmpty(),
-        bytes ->
-            MergeDecision.parse(bytes).filter(d -> d.windowMs() == windowMs).ifPresent(found::add));
+    readResults(windowMs, windowMs + 1, () -> !found.isEmpty(), found::add);
     return found.stream().findFirst();
   }
 
@@ -136,7 +151,8 @@ public final class DecisionsTopicReader implements AutoCloseable {
     while (!enough.getAsBoolean()
         && ends.keySet().stream().anyMatch(p -> consumer.position(p) < ends.get(p))) {
       for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
-        if (Arrays.equals(record.key(), key)) {
+        long end = ends.get(new TopicPartition(record.topic(), record.partition()));
+        if (Arrays.equals(record.key(), key) && record.offset() < end) {
           each.accept(record.value());
         }
       }

@@ -100,8 +100,7 @@ final class JobBootstrap {
     existing = existingHistory();
     byArrival = checkInput();
     int replicas = input.get(0).replicas().size();
-    ownTopics =
-        new JobTopicMaintainer(admin, kafka.bootstrap(), awaitBrokers(), replicas, !byArrival);
+    ownTopics = new JobTopicMaintainer(admin, kafka.bootstrap(), awaitBrokers(), replicas);
   }
 
   private List<Integer> awaitBrokers() {

@@ -261,11 +261,7 @@ public final class JobChanger {
     var results = await(admin.describeTopics(List.of(topics.results())).allTopicNames());
     int replicas = results.get(topics.results()).partitions().get(0).replicas().size();
     new JobTopicMaintainer(
-            admin,
-            kafka.bootstrap(),
-            kafka.liveBrokers(admin, Duration.ofSeconds(3)),
-            replicas,
-            !next.byArrival())
+            admin, kafka.bootstrap(), kafka.liveBrokers(admin, Duration.ofSeconds(3)), replicas)
         .ensure(next, job);
   }
 

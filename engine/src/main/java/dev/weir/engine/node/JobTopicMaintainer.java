@@ -40,19 +40,15 @@ final class JobTopicMaintainer {
 
   private static final Logger LOG = LoggerFactory.getLogger(JobTopicMaintainer.class);
 
+  private static final String MAX_BATCH = Integer.toString(TopicNames.LARGEST_RECORD_BYTES);
+
   private final Admin admin;
   private final String bootstrap;
   private final List<Integer> brokers;
   private final int inputReplicas;
-  private final boolean choosesReplicas;
+  private final Map<String, String> shortcomings = new TreeMap<>();
 
-  JobTopicMaintainer(
-      Admin admin,
-      String bootstrap,
-      List<Integer> brokers,
-      int inputReplicas,
-      boolean choosesReplicas) {
-    this.choosesReplicas = choosesReplicas;
+  JobTopicMaintainer(Admin admin, String bootstrap, List<Integer> brokers, int inputReplicas) {
     this.admin = admin;
     this.bootstrap = bootstrap;
     this.brokers = brokers;
@@ -68,12 +64,12 @@ final class JobTopicMaintainer {
    */
   void ensure(TopicNames topics, List<TopicSpec> specs) {
     TopicReplicaPlacement placement =
-        new TopicReplicaPlacement(admin, topics, brokers, inputReplicas, choosesReplicas);
+        new TopicReplicaPlacement(admin, topics, brokers, inputReplicas);
     Set<String> existing = await(admin.listTopics().names());
     List<TopicSpec> absent = specs.stream().filter(s -> !existing.contains(s.name())).toList();
     create(placement, absent.stream().filter(spec -> !placement.followsLedger(spec)).toList());
     create(placement, absent.stream().filter(placement::followsLedger).toList());
-    check(specs.stream().filter(spec -> existing.contains(spec.name())).toList());
+    check(topics, specs.stream().filter(spec -> existing.contains(spec.name())).toList());
   }
 
   /** The same for the topics that a version of a job needs. */
@@ -106,10 +102,12 @@ final class JobTopicMaintainer {
       if (refusal.isPresent()) {
         NewTopic least = left.get(left.size() - 1);
         String options = "--create --partitions " + least.numPartitions() + " --config ";
+        Map<String, String> settings = new HashMap<>(spec.required());
+        settings.put(TopicSpec.MAX_BATCH, MAX_BATCH);
         throw refused(
             "create " + describe(least),
             refusal.get(),
-            command("topics", spec, options + text(spec.required(), " --config ")));
+            command("topics", spec, options + text(settings, " --config ")));
       }
     }
   }
@@ -122,7 +120,7 @@ final class JobTopicMaintainer {
     Map<String, String> all = new HashMap<>();
     all.put("min.insync.replicas", Integer.toString(placement.leastInSync()));
     all.put("unclean.leader.election.enable", "false");
-    all.put("max.message.bytes", Integer.toString(TopicNames.LARGEST_RECORD_BYTES));
+    all.put(TopicSpec.MAX_BATCH, MAX_BATCH);
     all.putAll(spec.preferred());
     all.putAll(spec.required());
     Map<Integer, List<Integer>> homes = placement.homesOf(spec);
@@ -138,7 +136,7 @@ final class JobTopicMaintainer {
     return forms;
   }
 
-  private void check(List<TopicSpec> specs) {
+  private void check(TopicNames topics, List<TopicSpec> specs) {
     if (specs.isEmpty()) {
       return;
     }
@@ -151,11 +149,57 @@ final class JobTopicMaintainer {
       if (!unmet.isEmpty()) {
         set(spec, unmet);
       }
-      if (await(described.topicNameValues().get(spec.name())).partitions().size()
-          < spec.partitions()) {
+      var partitions = await(described.topicNameValues().get(spec.name())).partitions();
+      if (partitions.size() < spec.partitions()) {
         grow(spec);
       }
+      shortcomings.remove(spec.name());
+      setWhatWasLeftOut(topics, spec, config);
+      int replicas = partitions.get(0).replicas().size();
+      int wanted = Math.min(TopicReplicaPlacement.MOST_REPLICAS, inputReplicas);
+      if (replicas < wanted && !spec.name().equals(topics.clock())) {
+        shortcomings.put(
+            spec.name(),
+            "Topic %s has only %d of the %d replicas that it should. Add some with kafka-reassign-partitions.sh."
+                .formatted(spec.name(), replicas, wanted));
+      }
     }
+  }
+
+  /**
+   * For a topic that somebody else made, or a broker on demand. A hosted cluster may refuse these
+   * settings, and most jobs can do without them, so a refusal stops nothing.
+   */
+  private void setWhatWasLeftOut(TopicNames topics, TopicSpec spec, Config config) {
+    Map<String, String> wanted = new TreeMap<>();
+    ConfigEntry limit = config.get(TopicSpec.MAX_BATCH);
+    if (topics.withLargeRecords().contains(spec.name())
+        && limit != null
+        && Long.parseLong(limit.value()) < TopicNames.LARGEST_RECORD_BYTES) {
+      wanted.put(TopicSpec.MAX_BATCH, MAX_BATCH);
+    }
+    ConfigEntry flush = config.get(TopicSpec.FLUSH);
+    if (spec.isFlushed()
+        && flush != null
+        && flush.source() != ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG
+        && !flush.value().equals("1")) {
+      wanted.put(TopicSpec.FLUSH, "1");
+    }
+    wanted.forEach(
+        (name, value) -> {
+          try {
+            set(spec, Map.of(name, value));
+          } catch (SetupException refusal) {
+            shortcomings.putIfAbsent(spec.name(), refusal.getMessage());
+          }
+        });
+  }
+
+  /** What it has found wrong since the last call and could not put right, though a job can run. */
+  List<String> takeShortcomings() {
+    List<String> found = List.copyOf(shortcomings.values());
+    shortcomings.clear();
+    return found;
   }
 
   private void set(TopicSpec spec, Map<String, String> unmet) {

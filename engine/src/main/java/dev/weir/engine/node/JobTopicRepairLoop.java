@@ -66,13 +66,17 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
           context.topics(), TopicSpec.unsharded(context.topics(), context.manifest().byArrival()));
       JobHistory history = context.history().get();
       history.unfinished().forEach(version -> ownTopics.ensure(version, history.job(version)));
-      fault = "";
+      report(String.join(" ", ownTopics.takeShortcomings()));
     } catch (SetupException refusal) {
-      if (!refusal.getMessage().equals(fault)) {
-        fault = refusal.getMessage();
-        LOG.error(fault);
-      }
+      report(refusal.getMessage());
     }
+  }
+
+  private void report(String found) {
+    if (!found.isEmpty() && !found.equals(fault)) {
+      LOG.error(found);
+    }
+    fault = found;
   }
 
   /** Reads the topic only if it is a new one, or records have been deleted from it. */

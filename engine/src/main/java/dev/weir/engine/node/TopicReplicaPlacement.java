@@ -20,19 +20,15 @@ import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
  */
 final class TopicReplicaPlacement {
 
-  private static final int MOST_REPLICAS = 3;
+  static final int MOST_REPLICAS = 3;
   private static final int TRANSACTION_LOG_ATTEMPTS = 20;
 
   private final Admin admin;
   private final TopicNames topics;
   private final List<Integer> brokers;
   private final int replicas;
-  private final boolean chooses;
 
-  /** Unless it {@code chooses}, it only says how many replicas there should be. */
-  TopicReplicaPlacement(
-      Admin admin, TopicNames topics, List<Integer> brokers, int inputReplicas, boolean chooses) {
-    this.chooses = chooses;
+  TopicReplicaPlacement(Admin admin, TopicNames topics, List<Integer> brokers, int inputReplicas) {
     this.admin = admin;
     this.topics = topics;
     this.brokers = brokers;
@@ -61,9 +57,7 @@ final class TopicReplicaPlacement {
   /** Each partition's replicas; empty if Kafka may choose. */
   Map<Integer, List<Integer>> homesOf(TopicSpec spec) {
     Map<Integer, List<Integer>> homes = new HashMap<>();
-    if (!chooses) {
-      return homes;
-    } else if (spec.name().equals(topics.clock())) {
+    if (spec.name().equals(topics.clock())) {
       brokers.forEach(broker -> homes.put(homes.size(), List.of(broker)));
     } else if (spec.name().equals(topics.ledger()) && topics.jobVersion() > 1) {
       partitionsOf(topics.results()).forEach(each -> homes.put(each.partition(), replicasOf(each)));

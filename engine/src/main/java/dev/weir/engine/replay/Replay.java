@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -42,7 +43,7 @@ public final class Replay implements AutoCloseable {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
-  /** Sampling records are loaded for this many windows at a time. */
+  /** Decisions and sampling records are loaded for this many windows at a time. */
   private static final int WINDOWS_AT_ONCE = 30;
 
   /** Hears of each window, oldest first. */
@@ -97,11 +98,20 @@ public final class Replay implements AutoCloseable {
   private void run(long askedFromMs, long askedToMs, Listener listener) {
     long fromMs = Math.max(askedFromMs, manifest.firstWindowMs());
     long toMs = Math.min(askedToMs, endMs);
-    NavigableMap<Long, List<MergeDecision>> left = decisions.results(fromMs, toMs);
+    NavigableMap<Long, Integer> left = decisions.countResults(fromMs, toMs);
     reportExpired(fromMs, toMs, left, listener);
     while (!left.isEmpty()) {
-      List<List<MergeDecision>> windows = left.values().stream().limit(WINDOWS_AT_ONCE).toList();
-      windows.forEach(shards -> left.remove(shards.get(0).windowMs()));
+      long lastMs = left.keySet().stream().limit(WINDOWS_AT_ONCE).reduce(0L, Math::max);
+      NavigableMap<Long, Integer> counts = left.headMap(lastMs, true);
+      Collection<List<MergeDecision>> windows = decisions.results(counts);
+      if (windows.size() < counts.size()) {
+        listener.impossible(
+            counts.firstKey(), "some decisions from here on have just been deleted");
+      }
+      counts.clear();
+      if (windows.isEmpty()) {
+        continue;
+      }
       Map<Long, SamplingRecord> samplingRecords =
           decisions.samplingRecords(windows.stream().flatMap(List::stream).toList());
       windows.forEach(shards -> replay(shards, samplingRecords, listener));
@@ -109,8 +119,7 @@ public final class Replay implements AutoCloseable {
   }
 
   /** Tells once of all the results that the ledger lists and that have no decision. */
-  private void reportExpired(
-      long fromMs, long toMs, Map<Long, List<MergeDecision>> found, Listener listener) {
+  private void reportExpired(long fromMs, long toMs, Map<Long, Integer> found, Listener listener) {
     long lengthMs = compiled.job().windowLengthMs();
     long firstMs = compiled.job().windowOf(fromMs + lengthMs - 1);
     long untilMs =
@@ -119,7 +128,7 @@ public final class Replay implements AutoCloseable {
     for (long windowMs = firstMs; windowMs < Math.min(toMs, untilMs); windowMs += lengthMs) {
       long start = windowMs;
       long published = ledgers.values().stream().filter(ledger -> ledger.has(start)).count();
-      if (found.getOrDefault(windowMs, List.of()).size() < published) {
+      if (found.getOrDefault(windowMs, 0) < published) {
         expired.accept(windowMs);
       }
     }

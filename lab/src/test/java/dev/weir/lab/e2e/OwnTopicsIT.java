@@ -19,11 +19,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,10 @@ class OwnTopicsIT {
 
     assertThat(windows().map(window -> window.query() + window.windowStart()))
         .doesNotHaveDuplicates();
+    var handMade = new ConfigResource(ConfigResource.Type.TOPIC, topics.ledger());
+    Config settings = admin.describeConfigs(List.of(handMade)).all().get().get(handMade);
+    assertThat(settings.get("max.message.bytes").value()).isEqualTo("16777216");
+    assertThat(settings.get("flush.messages").value()).isEqualTo("1");
   }
 
   @Test

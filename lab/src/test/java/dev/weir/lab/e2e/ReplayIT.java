@@ -5,10 +5,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.MergeDecision.Used;
+import dev.weir.core.merge.PartitionWindowOffsets;
+import dev.weir.core.merge.PastStratumRates;
+import dev.weir.core.merge.PriorWindowEvidence;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,6 +60,60 @@ class ReplayIT {
 
       assertThat(windows).anyMatch(ReplayIT::wasSampled);
       assertThat(records(site, site.input() + "_again")).isEqualTo(original);
+    }
+  }
+
+  /** The decisions are of another method, so that no input is needed. */
+  @Test
+  void aRangeWhoseDecisionsOutgrowTheHeapIsWorkedThrough() throws Exception {
+    int windows = 1500;
+    try (Site site = new Site(folder);
+        Admin admin = site.kafka().admin();
+        var producer = site.kafka().producer(Map.of("compression.type", "lz4"))) {
+      TopicNames topics = site.topics();
+      List<String> names = List.of(topics.job(), topics.decisions(), topics.ledger());
+      admin
+          .createTopics(names.stream().map(n -> new NewTopic(n, 1, (short) 1)).toList())
+          .all()
+          .get();
+      Job job = JobFile.parse(site.jobText());
+      producer.send(new JobManifest(site.jobText(), 0, 1, 1, "id").toRecord(job)).get();
+      var extent = new PartitionWindowOffsets(0, 0, true);
+      List<Used> used =
+          IntStream.range(0, 1500).mapToObj(p -> new Used(p, false, extent, false)).toList();
+      var none = PriorWindowEvidence.none(new CompiledJob(job));
+      long firstMs = job.windowOf(System.currentTimeMillis()) - windows * Site.WINDOW_MS;
+      for (int n = 0; n < windows; n++) {
+        long windowMs = firstMs + n * Site.WINDOW_MS;
+        byte[] decision =
+            new MergeDecision(
+                    windowMs,
+                    0,
+                    MergeDecision.METHOD + 1,
+                    "id",
+                    used,
+                    List.of(),
+                    1,
+                    none,
+                    PastStratumRates.NONE,
+                    List.of(false))
+                .toBytes();
+        long endMs = windowMs + Site.WINDOW_MS;
+        var unused =
+            producer.send(
+                new ProducerRecord<>(
+                    topics.decisions(), 0, endMs, TopicNames.resultKey(), decision));
+      }
+      producer.flush();
+      site.limitHeap("96m");
+
+      ChildProcess replay =
+          site.start(
+              "replay", "--namespace", topics.namespace(), "--into", site.input() + "_again");
+
+      assertThat(replay.awaitExit(Site.PATIENCE)).isEqualTo(1);
+      assertThat(replay.output().lines().filter(line -> line.contains("another version")))
+          .hasSize(windows);
     }
   }
 

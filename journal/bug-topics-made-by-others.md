@@ -1,0 +1,19 @@
+# Own topics that were made or placed badly
+
+**PUBLISH-11.** A partials topic made with the command that Weir printed took 1 MB a record, so large partials were
+refused (`publish/topics_made_as_told`). A broker re-created a deleted ledger with one replica, unflushed
+(`recreated_by_broker`). Both counted as fit, since those settings were only given at creation.
+
+Nodes now raise `max.message.bytes`, print it in the command, and set `flush.messages` where a topic has no value of its
+own. A refusal, or too few replicas, sets `weir_topics_unfit` and names the remedy. Requiring the settings would have
+stopped jobs on hosted clusters that cap them. Weir does not add replicas itself: that needs rights on the cluster.
+
+**PUBLISH-10.** With windows by arrival, Kafka chose the replicas of each topic apart, and a split between two brokers
+stalled shards for as long as it lasted (`split_from_coordinator`). They are now placed as for any other job; a refusal
+already fell back.
+
+**Still open, with KNOWN-20.** A changed job has other transactional ids, and so other coordinators, but the same results
+topic. Ids that hash alike need a new job format, since two builds must agree on them. A rebalancer can also move a
+shard away. Results stay right, and are marked late.
+
+It costs nothing. **Tests:** `PlacementIT`, `OwnTopicsIT`, and `TopicNamesTest` for what is open.

@@ -1,0 +1,30 @@
+package dev.weir.kafka;
+
+import static dev.weir.kafka.log.KafkaInternalRules.transactionLogPartition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class TopicNamesTest {
+
+  private static final TopicNames FIRST = new TopicNames("weir");
+
+  @Test
+  void onlyTheNamespaceOfALaterVersionResemblesOne() {
+    assertThat(new TopicNames(FIRST.ofVersion(12).versionNamespace()).resemblesVersionOf())
+        .contains("weir");
+    assertThat(new TopicNames("weir.v1").resemblesVersionOf()).isEmpty();
+    assertThat(new TopicNames("weir-v2").resemblesVersionOf()).isEmpty();
+  }
+
+  /** All versions share the results topic, which is placed beside the first one's coordinator. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: PUBLISH-10 and KNOWN-20, a shard can be away from its coordinator",
+      withExceptions = AssertionError.class)
+  void aShardKeepsItsTransactionCoordinatorWhenTheJobChanges() {
+    assertThat(transactionLogPartition(FIRST.ofVersion(2).transactionalId(0), 50))
+        .isEqualTo(transactionLogPartition(FIRST.transactionalId(0), 50));
+  }
+}

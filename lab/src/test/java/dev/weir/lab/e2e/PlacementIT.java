@@ -1,0 +1,72 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.JobFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Where the replicas of a job's own topics are, on three brokers. */
+class PlacementIT {
+
+  private static final TopicNames TOPICS = new TopicNames("weir");
+
+  @TempDir private Path folder;
+
+  @Test
+  void aJobByArrivalKeepsEachShardTogetherAndReportsATopicWithTooFewReplicas() throws Exception {
+    Path job = Files.writeString(folder.resolve("job.yaml"), JobFile.defaultText() + "\nshards: 8");
+    try (LocalKafka kafka = LocalKafka.in(folder).brokers(3).heap("400m").start();
+        Admin admin = kafka.settings().admin()) {
+      var input = new NewTopic("impressions", 1, (short) 3);
+      input.configs(Map.of("message.timestamp.type", "CreateTime"));
+      var handMade = new NewTopic(TOPICS.recounts(), 8, (short) 1);
+      admin.createTopics(List.of(input, handMade)).all().get();
+      admin.describeTransactions(List.of("any")); // So that the transaction log is made.
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .until(() -> !replicas(admin, TopicNames.TRANSACTION_LOG).isEmpty());
+      List<String> run =
+          InstallDirectory.weir(
+              "run",
+              "--bootstrap=" + kafka.bootstrap(),
+              "--job=" + job,
+              "--roles=reader",
+              "--http-port=0",
+              "--data-dir=" + folder.resolve("node"));
+
+      try (ChildProcess node = ChildProcess.start(run, folder.resolve("node.log"))) {
+        await()
+            .atMost(Site.PATIENCE)
+            .until(() -> node.output().contains("weir.recounts has only 1 of the 3 replicas"));
+      }
+
+      for (String topic : List.of(TOPICS.results(), TOPICS.decisions(), TOPICS.partials())) {
+        assertThat(replicas(admin, topic)).isEqualTo(replicas(admin, TOPICS.ledger()));
+      }
+    }
+  }
+
+  private static List<List<Node>> replicas(Admin admin, String topic) {
+    return KafkaFutures.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
+        .partitions()
+        .stream()
+        .map(TopicPartitionInfo::replicas)
+        .toList();
+  }
+}
