@@ -14,12 +14,13 @@ PUBLISH-3.
   manifest (`JobIdHeader`), and readers of those topics pass over any other.
 - A node exits when the job topic defines another job. It looks every 10 s, and whenever a ledger, pane or result is not
   its own job's, so a merger of the old job stops before it publishes.
+- A partial whose sums cannot be parsed is corrupt, and its input missing, where it used to end the node.
 - A new job cannot be named `j.v2` beside `j`, and `j` cannot be changed while a job has that name. To refuse all such
   names would have stopped jobs that work.
 
 **What it costs.** About 30 bytes a record. Until the old node exits it may hold partitions, whose windows are flagged.
 
 **What is left.** A record without the header is believed, so that a job can be upgraded one node at a time. A forgotten
-node of an older build can still do the harm.
+node of an older build can still add sums of the same shape.
 
-**Tests.** `ShardConsumerTest`, `JobHistoryTest` and `OwnTopicsIT`.
+**Tests.** `ShardConsumerTest`, `JobHistoryTest`, `MergerReplicaTest` and `OwnTopicsIT`.

@@ -1,4 +1,4 @@
-# Four ways in which a shard stopped for good
+# Ways in which a shard stopped for good
 
 | Id, case | Cause | Fix | Cost | Test |
 |---|---|---|---|---|
@@ -6,6 +6,8 @@
 | PUBLISH-8, `damaged_ledger`, `damaged_partials` | Kafka's consumer throws for ever at a batch that it cannot unpack | `DamagedBatches` seeks past it, for mergers, composers, plans, rescue, status, decisions and recounts. A skip puts a ledger in doubt | Checksums are now checked, so damage loses its whole batch | `ShardConsumerTest`, `OwnTopicsIT` |
 | PUBLISH-5, `many_groups_fill_heap` | A stratum was charged 3,000 bytes, though in 16 queries it took 24,000 | `WindowRoom` charges for its sums, and for each group that it begins | With the default heap, 16 queries of 8 measures over the same groups have room for about 7,000 of them. More go to `unlisted`, flagged | `LargeResultsTest` |
 | PUBLISH-6, `slow_result_stalls_shard` | A result that took over 10 s to write was tried again as it was | From the second slow failure on, its room is halved, down to 10,000 rows. The decision records the room | Such a result is flagged, and has fewer rows | `LargeResultsTest` |
+| Found by reading | The merger's thread sent plans, and a producer blocks while its topic is absent | `PlanSender` has a thread of its own | A thread for each shard | `PlanSenderTest` |
+| Found by reading | A group coordinator that demanded a longer session than the broker first asked ended the node | The node doubles its session timeout, and joins again | Its death is noticed later | `StricterCoordinatorIT` |
 
 Room could have been worked out from the job alone. That would have charged a job with one fine-grained query and ten
 coarse ones elevenfold, and flagged results that were exact before.

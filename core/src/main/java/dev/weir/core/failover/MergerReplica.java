@@ -17,6 +17,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.UnreadablePartialException;
 import dev.weir.core.sample.Partial;
 import java.util.List;
 import java.util.Optional;
@@ -139,7 +140,7 @@ public final class MergerReplica {
   public void step() {
     switch (state) {
       case CATCHING_UP -> catchUp();
-      case STANDBY, BACKING_OFF, LEADER -> serve();
+      case STANDBY, BACKING_OFF, LEADER -> unlessUnreadable(this::serve);
       case CLAIMING -> reply.value().ifPresent(this::claimWasSaved);
       case WRITING -> reply.value().ifPresent(this::commitOrAbort);
       case COMMITTING -> reply.value().ifPresent(done -> committed());
@@ -155,6 +156,15 @@ public final class MergerReplica {
       backoff.requestFailed(log.nowMs());
       merger.wasInterrupted(log.nowMs());
       backOff();
+    }
+  }
+
+  /** A partial's sums are parsed only when they are added, which may be long after it came. */
+  private void unlessUnreadable(Runnable adding) {
+    try {
+      adding.run();
+    } catch (UnreadablePartialException e) {
+      observer.corruptPartial(merger.discard(e.partial()));
     }
   }
 
@@ -456,7 +466,7 @@ public final class MergerReplica {
     @Override
     public void partial(Optional<Partial> partial, long offset) {
       if (partial.isPresent()) {
-        merger.accept(partial.get(), offset, log.nowMs());
+        unlessUnreadable(() -> merger.accept(partial.get(), offset, log.nowMs()));
       } else {
         observer.corruptPartial(offset);
       }

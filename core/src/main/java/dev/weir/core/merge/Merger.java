@@ -181,6 +181,16 @@ public final class Merger {
     }
   }
 
+  /**
+   * Forgets the partial of an {@link UnreadablePartialException}, so that its input is missing, and
+   * gives its offset.
+   */
+  public long discard(Partial partial) {
+    running.forget(partial.windowMs());
+    bytesHeld -= partial.bytes();
+    return pending(partial.windowMs()).discard(partial);
+  }
+
   /** The offset from which the host must now feed it the partials again, if it dropped any. */
   public OptionalLong rewind(long nowMs) {
     long oldest = ledger.settledBeforeMs();

@@ -5,7 +5,6 @@ import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +19,7 @@ final class PendingWindow {
   private static final int COVERED_PER_MISSING = 10;
 
   private final List<Partial> partials = new ArrayList<>();
-  private final Set<Long> ids = new HashSet<>();
+  private final Map<Long, Long> offsetsById = new HashMap<>();
   private final Map<Integer, LeaderWindowOffsets> edges = new HashMap<>();
 
   /**
@@ -69,7 +68,7 @@ final class PendingWindow {
         finishedFor == partitions
             && finished
             && partial.spans().stream().noneMatch(span -> span.lossy() || span.voidsWindow());
-    if (needless || !ids.add(partial.header().id())) {
+    if (needless || offsetsById.putIfAbsent(partial.header().id(), offset) != null) {
       return false;
     }
     partials.add(partial);
@@ -78,10 +77,22 @@ final class PendingWindow {
         .forEach(span -> closed.set(span.partition()));
     firstOffset = Math.min(firstOffset, offset);
     bytes += partial.bytes();
+    partialsChanged();
+    return true;
+  }
+
+  /** Takes a partial out for good, and gives its offset. */
+  long discard(Partial partial) {
+    partials.remove(partial);
+    bytes -= partial.bytes();
+    partialsChanged();
+    return offsetsById.get(partial.header().id());
+  }
+
+  private void partialsChanged() {
     selection = null;
     finishedFor = -1;
     draft = null;
-    return true;
   }
 
   /** Whether readers have reached its end in every partition, and so have moved on. */

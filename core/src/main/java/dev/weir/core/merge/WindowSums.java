@@ -119,8 +119,15 @@ public final class WindowSums {
     counts = counts.plus(partial.counts());
     invalidHere += partial.invalidHere();
     WireReader in = partial.sums();
-    for (int i = 0; i < partial.strata(); i++) {
-      addCell(in, partial);
+    try {
+      for (int i = 0; i < partial.strata(); i++) {
+        addCell(in, partial);
+      }
+    } catch (RuntimeException malformed) {
+      throw new UnreadablePartialException(partial, malformed);
+    }
+    if (in.remaining() > 0) {
+      throw new UnreadablePartialException(partial, null);
     }
     partials.add(partial);
   }

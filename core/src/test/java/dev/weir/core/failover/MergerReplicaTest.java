@@ -10,7 +10,9 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
+import dev.weir.core.sample.MisshapenPartials;
 import dev.weir.core.sample.OffsetSpan;
+import dev.weir.core.sample.Partial;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -22,6 +24,8 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Times count from the first window's end. Its deadline is 2 s later. */
@@ -29,6 +33,7 @@ class MergerReplicaTest {
 
   private static final long END_MS = window(1);
 
+  private final List<Long> corruptOffsets = new ArrayList<>();
   private final List<Long> publishedAfterAll = new ArrayList<>();
   private final Log log = new Log();
   private final List<ReplicaState> states = new ArrayList<>();
@@ -176,6 +181,22 @@ class MergerReplicaTest {
     assertThat(publishedAfterAll).containsExactly(window(0));
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-500, 5000})
+  void aPartialWhoseSumsCannotBeReadIsCorruptWhetherItIsLiveOrLate(long atMs) {
+    OffsetSpan span = new OffsetSpan(0, 0, 10, true, true, false);
+    Partial good = Toy.partial(7, window(0), span);
+    Partial bad = MisshapenPartials.withSumsCutShort(good);
+    clockMs = atMs;
+    log.unread.add(listener -> listener.partial(Optional.of(bad), 5));
+    runUntil(atMs + 100);
+    finish(0);
+    runUntil(atMs + 3000);
+
+    assertThat(corruptOffsets).containsExactly(5L);
+    assertThat(log.visible).hasSize(1);
+  }
+
   @Test
   void aLeaderWhoseBrokerIsReplacedClaimsAgainWithoutBackingOff() {
     log.holdsClaim = false;
@@ -231,7 +252,9 @@ class MergerReplicaTest {
     }
 
     @Override
-    public void corruptPartial(long offset) {}
+    public void corruptPartial(long offset) {
+      corruptOffsets.add(offset);
+    }
   }
 
   /** Answers at once. Only polling and writing take time. */

@@ -27,6 +27,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidSessionTimeoutException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.WakeupException;
 import org.slf4j.Logger;
@@ -51,6 +52,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private static final long POLL_MS = 250;
   private static final long POLL_IN_HANDOVER_MS = 40;
   private static final long HANDOVER_PATIENCE_MS = 2000;
+  private static final int LONGEST_SESSION_MS = 60_000;
 
   /**
    * A node that never sheds waits longer for a handover, since overlapping partials would leave
@@ -94,6 +96,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private final Map<Integer, Awaited> awaited = new HashMap<>();
 
   private KafkaConsumer<byte[], byte[]> consumer;
+  private int sessionTimeoutMs;
   private String topicId = "";
   private WorkPlacement.Share share = WorkPlacement.Share.NOTHING;
   private int generation = -1;
@@ -125,6 +128,7 @@ public final class GroupMembership implements WorkerThread.Task {
     this.warmUp = warmUp;
     balancer = new RebalancePlanner(context.manifest().shards());
     statuses = new NodeStatusFollower(context);
+    sessionTimeoutMs = offer.sessionTimeoutMs();
     subscribe();
   }
 
@@ -141,11 +145,11 @@ public final class GroupMembership implements WorkerThread.Task {
                     "partition.assignment.strategy",
                     PlacementAssignor.class.getName(),
                     "session.timeout.ms",
-                    offer.sessionTimeoutMs(),
+                    sessionTimeoutMs,
                     "heartbeat.interval.ms",
                     (int) POLL_MS,
                     "max.poll.interval.ms",
-                    Math.max(10_000, offer.sessionTimeoutMs()),
+                    Math.max(10_000, sessionTimeoutMs),
                     "metadata.max.age.ms",
                     5000,
                     // This is how often both of its threads wake when idle. Retries are
@@ -236,6 +240,8 @@ public final class GroupMembership implements WorkerThread.Task {
       consumer.poll(Duration.ofMillis(isHandingOver ? POLL_IN_HANDOVER_MS : POLL_MS));
     } catch (WakeupException e) {
       // An assignment has come, and should not wait for the rest of the poll.
+    } catch (InvalidSessionTimeoutException refusal) {
+      lengthenSession(refusal);
     }
     try {
       release();
@@ -257,12 +263,26 @@ public final class GroupMembership implements WorkerThread.Task {
   private void followInput() {
     String current = context.input().topicId();
     if (!topicId.isEmpty() && !topicId.equals(current)) {
-      consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
-      committing = false;
-      uncommitted.clear();
-      subscribe();
+      joinAgain();
     }
     topicId = current;
+  }
+
+  /** The coordinator may demand more than the broker that was asked, or than it did then. */
+  private void lengthenSession(InvalidSessionTimeoutException refusal) {
+    if (sessionTimeoutMs >= LONGEST_SESSION_MS) {
+      throw refusal;
+    }
+    sessionTimeoutMs *= 2;
+    LOG.warn("The group's coordinator wants a longer session, so {} ms is tried", sessionTimeoutMs);
+    joinAgain();
+  }
+
+  private void joinAgain() {
+    consumer.close(CloseOptions.timeout(Duration.ofSeconds(1)));
+    committing = false;
+    uncommitted.clear();
+    subscribe();
   }
 
   private void apply() {

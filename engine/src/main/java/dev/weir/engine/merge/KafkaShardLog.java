@@ -53,6 +53,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   /** Watched since a change of job that Kafka forgot halfway would keep the ledger unreadable. */
   private final TransactionalId changersId;
 
+  private final PlanSender plans = new PlanSender(this::sendPlan);
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
   private Node broker;
   private TransactionalPublisher publisher;
@@ -60,7 +61,6 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private boolean holdsClaim;
   private int staleEpochs;
   private Rendered rendered;
-  private volatile byte[] lastPlan;
 
   /** The ledger as it was last checked, so that a long recovery need not be repeated. */
   private PublicationLedger recovered;
@@ -351,23 +351,23 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public void announce(SamplePlan plan) {
-    lastPlan = plan.toBytes();
-    sendLastPlan();
+    plans.announce(plan.toBytes());
   }
 
   /** For any thread. */
-  @SuppressWarnings("FutureReturnValueIgnored") // A lost plan costs only accuracy.
   void sendLastPlan() {
-    byte[] plan = lastPlan;
-    if (plan == null) {
-      return;
-    }
+    plans.repeat();
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // A lost plan costs only accuracy.
+  private void sendPlan(byte[] plan) {
     context.producer().send(context.record(context.topics().plan(), shard, new byte[1], plan));
   }
 
   @Override
   public void close() {
     resign();
+    plans.close();
     consumer.close();
   }
 }

@@ -1,0 +1,32 @@
+package dev.weir.engine.merge;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class PlanSenderTest {
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void nobodyWaitsForAnAbsentPlanTopicAndTheLatestPlanGoesOnceItIsBack() {
+    CompletableFuture<Void> topicIsBack = new CompletableFuture<>();
+    CompletableFuture<Byte> lastSent = new CompletableFuture<>();
+    try (PlanSender plans =
+        new PlanSender(
+            plan -> {
+              topicIsBack.join();
+              if (plan[0] == 9) {
+                lastSent.complete(plan[0]);
+              }
+            })) {
+      for (byte number = 0; number <= 9; number++) {
+        plans.announce(new byte[] {number});
+      }
+      topicIsBack.complete(null);
+
+      assertThat(lastSent.join()).isEqualTo((byte) 9);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.LocalKafka;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.MemberDescription;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RemoveMembersFromConsumerGroupOptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class StricterCoordinatorIT {
+
+  @TempDir private Path folder;
+
+  @Test
+  void aNodeJoinsAgainWhenItsCoordinatorComesToDemandALongerSession() throws Exception {
+    List<Map<String, String>> settings = new ArrayList<>();
+    var builder = LocalKafka.in(folder.resolve("kafka")).configure((at, own) -> settings.add(own));
+    try (Site site = new Site(folder);
+        LocalKafka kafka = builder.start();
+        Admin admin = kafka.settings().admin()) {
+      admin.createTopics(List.of(new NewTopic(site.input(), 1, (short) 1))).all().get();
+      site.connectWith("--bootstrap", kafka.bootstrap());
+      ChildProcess node = site.startNode("--roles", "reader");
+      String group = site.topics().group();
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .until(() -> !members(admin, group).isEmpty());
+      List<String> before = members(admin, group);
+
+      kafka.broker(0).kill();
+      settings.get(0).put("group.min.session.timeout.ms", "6000");
+      kafka.broker(0).start();
+
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .until(
+              () -> {
+                List<String> now = members(admin, group);
+                if (now.equals(before)) {
+                  var all = new RemoveMembersFromConsumerGroupOptions();
+                  admin.removeMembersFromConsumerGroup(group, all).all().get();
+                }
+                return !node.isAlive() || (!now.isEmpty() && !now.equals(before));
+              });
+      assertThat(node.isAlive()).as(node::output).isTrue();
+      assertThat(node.output()).contains("wants a longer session");
+    }
+  }
+
+  private static List<String> members(Admin admin, String group) throws Exception {
+    return admin.describeConsumerGroups(List.of(group)).all().get().get(group).members().stream()
+        .map(MemberDescription::consumerId)
+        .toList();
+  }
+}
