@@ -1,5 +1,6 @@
 package dev.weir.cli;
 
+import dev.weir.engine.recount.MissingSchemaCheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindowBill;
@@ -50,6 +51,11 @@ final class RecountCommand implements Callable<Integer> {
   @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
   private String queryName;
 
+  @Option(
+      names = "--unknown-schemas-are-invalid",
+      description = "Take events whose schema the registry lacks for junk, even if no result shows that they were.")
+  private boolean unknownSchemasAreInvalid;
+
   @Override
   public Integer call() {
     long askedFromMs = TimeArguments.parseMs("--from", from);
@@ -60,16 +66,17 @@ final class RecountCommand implements Callable<Integer> {
         queryName != null ? queryName : history.jobAt(askedToMs - 1).queries().get(0).name();
     if (history.versions().stream().noneMatch(version -> history.outline(version).composes(name))) {
       return print(
-          settings, new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs));
+          settings, history, new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs));
     }
     var bill =
         new ComposedWindowBill(
             new CompiledJobVersions(() -> history), name, askedFromMs, askedToMs);
     if (bill.isPlain()) {
       return print(
-          settings, new RecountRangeByJobVersion(history, name, bill.fromMs(), bill.toMs()));
+          settings, history, new RecountRangeByJobVersion(history, name, bill.fromMs(), bill.toMs()));
     }
     List<ExactTotals> totals = ComposedRangeRecount.recount(settings, history, bill);
+    requireSchemas(settings, history, totals);
     if (bill.spansAnEdit()) {
       System.err.println(
           "weir: The query was edited in this time. Its columns are computed as in the last window.");
@@ -78,14 +85,21 @@ final class RecountCommand implements Callable<Integer> {
     return print(bill.groupFields(), bill.columns(), bill.periods(totals), totals);
   }
 
-  private static int print(KafkaSettings settings, RecountRangeByJobVersion bill) {
+  private int print(KafkaSettings settings, JobHistory history, RecountRangeByJobVersion bill) {
     ExactTotals totals = bill.recount(settings);
+    requireSchemas(settings, history, List.of(totals));
     noteLeftOut(bill.leftOut());
     return print(
         bill.job().groupFields(bill.query()),
         bill.query().measures().stream().map(Measure::name).toList(),
         List.of(new Period(bill.fromMs(), bill.toMs(), totals.rows())),
         List.of(totals));
+  }
+
+  private void requireSchemas(KafkaSettings settings, JobHistory history, List<ExactTotals> totals) {
+    if (!unknownSchemasAreInvalid) {
+      MissingSchemaCheck.require(settings, history, totals);
+    }
   }
 
   private static void noteLeftOut(List<String> columns) {

@@ -13,6 +13,12 @@ public interface Decoder {
 
   int PADDING = 32;
 
+  /** How the reason begins for an event whose schema is not in the registry, at least for now. */
+  String NO_SCHEMA = "the registry has no schema ";
+
+  /** How long a schema may take to reach the registry, or the replica of it that Weir asks. */
+  long SCHEMA_LAG_MS = 30_000;
+
   /** The record in hand, for a decoder that needs more of it than its value. */
   interface KafkaRecord {
     /** What Kafka gives for a record that has no timestamp. */

@@ -1,5 +1,8 @@
 package dev.weir.core.recount;
 
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.Collections;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -65,6 +68,7 @@ public final class ExactTotals {
 
   private long events;
   private long invalid;
+  private final NavigableMap<Long, Long> eventsWithoutSchema = new TreeMap<>();
 
   public ExactTotals(CompiledJob compiled, Query query, Decoder decoder) {
     this(compiled, query, decoder, Classifier.ALL_ALIKE);
@@ -100,8 +104,12 @@ public final class ExactTotals {
 
   private void addEvent(long paneStartMs, EventBatch.Events at) {
     events++;
-    boolean valid = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event) == null;
+    String problem = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event);
+    boolean valid = problem == null;
     if (!valid) {
+      if (problem.startsWith(Decoder.NO_SCHEMA)) {
+        eventsWithoutSchema.merge(paneStartMs, 1L, Long::sum);
+      }
       invalid++;
       event.clear();
     }
@@ -168,6 +176,7 @@ public final class ExactTotals {
   public ExactTotals absorb(ExactTotals other) {
     events += other.events;
     invalid += other.invalid;
+    other.eventsWithoutSchema.forEach((paneMs, more) -> eventsWithoutSchema.merge(paneMs, more, Long::sum));
     other.groups.forEach((key, group) -> groups.merge(key, group, Group::absorb));
     return this;
   }
@@ -217,6 +226,11 @@ public final class ExactTotals {
 
   public long events() {
     return events;
+  }
+
+  /** By the start of their pane, the invalid events whose schema the registry did not have. */
+  public NavigableMap<Long, Long> eventsWithoutSchema() {
+    return Collections.unmodifiableNavigableMap(eventsWithoutSchema);
   }
 
   public long invalid() {

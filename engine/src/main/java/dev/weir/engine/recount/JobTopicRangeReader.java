@@ -131,21 +131,22 @@ final class JobTopicRangeReader implements AutoCloseable {
   /** Shard 0's results, for those of some windows that have one. */
   NavigableMap<Long, PublishedWindowSummary> results(
       JobHistory history, NavigableSet<Long> windowsMs) {
-    return summaries(TopicNames::results, history, windowsMs);
+    return summaries(TopicNames::results, 0, history, windowsMs);
   }
 
   /** Whether the recounts topic has a record of a window. */
   boolean isRecounted(JobHistory history, long windowMs) {
-    return !summaries(TopicNames::recounts, history, new TreeSet<>(Set.of(windowMs))).isEmpty();
+    return !summaries(TopicNames::recounts, 0, history, new TreeSet<>(Set.of(windowMs))).isEmpty();
   }
 
-  private NavigableMap<Long, PublishedWindowSummary> summaries(
-      Function<TopicNames, String> topic, JobHistory history, NavigableSet<Long> windowsMs) {
+  /** One shard's results or recounts, for those of some windows that have one. */
+  NavigableMap<Long, PublishedWindowSummary> summaries(
+      Function<TopicNames, String> topic, int shard, JobHistory history, NavigableSet<Long> windowsMs) {
     NavigableMap<Long, PublishedWindowSummary> found = new TreeMap<>();
     if (!windowsMs.isEmpty()) {
       Job job = history.jobAt(windowsMs.first());
       readSince(
-          new TopicPartition(topic.apply(new TopicNames(job.namespace())), 0),
+          new TopicPartition(topic.apply(new TopicNames(job.namespace())), shard),
           windowsMs.first() + job.windowLengthMs(),
           record -> {
             PublishedWindowSummary.of(record, history)

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  * @param isCounted false if it misses input and does not know how much
  * @param isLast whether it ends its shard's result, being of the last query
  * @param allListed whether it is certain that groups without a row have nothing
+ * @param missing 0 if their number is not known
  */
 record PublishedWindowSummary(
     long windowMs,
@@ -25,7 +26,9 @@ record PublishedWindowSummary(
     boolean missingInput,
     boolean degraded,
     boolean allListed,
-    boolean followsStragglers) {
+    boolean followsStragglers,
+ long invalid,
+ long missing) {
 
   /** A result is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 60_000;
@@ -66,7 +69,9 @@ record PublishedWindowSummary(
         json.path("events_missing").asLong(1) > 0,
         json.path("degraded").asBoolean(),
         json.path("unlisted").valueStream().allMatch(most -> most.path("high").asDouble(1) == 0),
-        json.path("stragglers_before").asLong() > 0);
+        json.path("stragglers_before").asLong() > 0,
+ json.path("events_invalid").asLong(),
+ json.path("events_missing").asLong());
   }
 
   /** Rows are many, so they are searched and not parsed. Quotes inside names are escaped. */

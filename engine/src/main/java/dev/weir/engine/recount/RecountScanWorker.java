@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.ExactPartitionScan;
@@ -39,6 +40,7 @@ final class RecountScanWorker implements WorkerThread.Task {
   private static final Logger LOG = LoggerFactory.getLogger(RecountScanWorker.class);
 
   private static final long PATIENCE_MS = 10_000;
+  private static final long SCHEMA_PAUSE_MS = 200;
 
   private final NodeContext context;
   private final Supplier<LivePipelineState> live;
@@ -57,6 +59,9 @@ final class RecountScanWorker implements WorkerThread.Task {
   private NodeRecountQueue.Task task;
   private ExactPartitionScan scan;
   private long spanId;
+  private boolean lacksSchema;
+  private long schemasSettledMs;
+  private long begunMs;
 
   RecountScanWorker(
       NodeContext context,
@@ -91,6 +96,8 @@ final class RecountScanWorker implements WorkerThread.Task {
     try {
       if (scan == null) {
         begin();
+      } else if (lacksSchema && begunMs < schemasSettledMs) {
+        awaitSchemas();
       } else if (!scan.read().isDone()) {
         input.step();
       } else {
@@ -100,6 +107,17 @@ final class RecountScanWorker implements WorkerThread.Task {
     } catch (KafkaException e) {
       LOG.info("A recount will be tried again: {}", e.getMessage());
       endTask();
+      finish();
+    }
+  }
+
+  /** A recount is final, so it is begun again once a missing schema has had time to come. */
+  private void awaitSchemas() {
+    if (context.clock().nowMs() < schemasSettledMs) {
+      WorkerThread.rest(SCHEMA_PAUSE_MS);
+    } else {
+      unacknowledged.clear();
+      scan = null;
       finish();
     }
   }
@@ -116,12 +134,15 @@ final class RecountScanWorker implements WorkerThread.Task {
               Decoders.of(compiled.job()),
               version.seed(),
               version.shards(),
-              (p, offset, why) -> {});
+              (p, offset, why) -> lacksSchema |= why.startsWith(Decoder.NO_SCHEMA));
     }
     if (input == null) {
       producer = context.kafka().producer(RecountPublisher.PRODUCER);
       input = new RecountInputReader(context.source(), job.topic(), PATIENCE_MS);
     }
+    lacksSchema = false;
+    begunMs = context.clock().nowMs();
+    schemasSettledMs = task.windowMs() + job.windowLengthMs() + Decoder.SCHEMA_LAG_MS;
     spanId = random.nextLong();
     scan = new ExactPartitionScan(scanning, task, spanId, this::send);
     input.begin(scan.read());

@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.job.Decoder;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
@@ -144,7 +145,9 @@ public final class TimeRangeRecount {
                 "recount",
                 new CompletableFuture<>());
         try (InputSource source = InputSourceFactory.open(setup)) {
-          return addUp(reader, source, clock);
+          long startedMs = clock.nowMs();
+          ExactTotals totals = addUp(reader, source, clock);
+          return awaitSchemas(totals, startedMs, clock) ? addUp(reader, source, clock) : totals;
         }
       } finally {
         ticking.abandon();
@@ -166,7 +169,18 @@ public final class TimeRangeRecount {
     }
   }
 
+  /** Waits, and says that it did, if a schema that was missing may only have been on its way. */
+  private boolean awaitSchemas(ExactTotals totals, long startedMs, LogClock clock) {
+    var lacking = totals.eventsWithoutSchema();
+    long settledMs = lacking.isEmpty() ? 0 : lacking.lastKey() + job.windowLengthMs() + Decoder.SCHEMA_LAG_MS;
+    while (clock.nowMs() < settledMs) {
+      WorkerThread.rest(settledMs - clock.nowMs());
+    }
+    return startedMs < settledMs;
+  }
+
   private ExactTotals addUp(JobTopicRangeReader reader, InputSource source, LogClock clock) {
+    nextPartition.set(0);
     PublishedOffsetRanges known = reader.extents(history, fromMs, toMs);
     InputLossWatcher.lookOnce(kafka, job, clock::nowMs).forEach(known::add);
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);

@@ -1,5 +1,7 @@
 package dev.weir.lab.e2e;
 
+import dev.weir.core.job.Decoder;
+import dev.weir.query.JobFile;
 import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +58,14 @@ class SchemaRegistryIT {
       // A new node waits for its readers for ten seconds, however late that makes it.
       long fromMs = site.awaitWindows(windows -> windows.size() > 6).get(0).windowStart();
       send(site, producer, framed(1, Events.avro(FIRST, "{\"price\":2}")));
+      site.awaitWindowsPast(System.currentTimeMillis());
+
+      // One id reaches the registry late, and the other never does.
+      send(site, producer, framed(3, Events.avro(SECOND, "{\"shop\":\"b\",\"price\":0.2}")));
+      send(site, producer, framed(99, new byte[] {4}));
+      assertThat(any(site.awaitWindowsPast(System.currentTimeMillis()), "invalid_input")).isFalse();
+      registry.register(3, "AVRO", SECOND);
+      site.awaitWindowsPast(System.currentTimeMillis() + Decoder.SCHEMA_LAG_MS);
       send(site, producer, framed(99, new byte[] {4}));
       site.awaitWindows(windows -> any(windows, "invalid_input"));
       site.awaitWindowsPast(System.currentTimeMillis());
@@ -83,12 +93,18 @@ class SchemaRegistryIT {
           all -> all.stream().anyMatch(w -> w.windowStart() > healedMs && w.reasons().isEmpty()));
       assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
       assertThat(site.run("recount", "--from", fromMs, "--to", healedMs))
-          .contains(",,500\n", ",\"a\",10\n");
+          .contains(",,500\n", ",\"a\",10\n", ",\"b\",20\n");
 
       node.stop(Duration.ofSeconds(30));
       site.run("replay", "--into", site.input() + "_again");
       assertThat(records(site, site.input() + "_again"))
           .isEqualTo(records(site, site.topics().results()));
+
+      registry.forget(1);
+      ChildProcess bill =
+          site.start("recount", "--namespace", JobFile.parse(site.jobText()).namespace(), "--from", fromMs, "--to", outageMs);
+      assertThat(bill.awaitExit(Site.PATIENCE)).as(bill::output).isOne();
+      assertThat(bill.output()).contains("the registry has no schema for");
     }
   }
 

@@ -145,6 +145,19 @@ class AvroTest {
     }
   }
 
+  @Test
+  void aReferenceThatIsNotFoundIsAskedForAgain() throws Exception {
+    try (LocalRegistry registry = new LocalRegistry()) {
+      registry.register(1, "AVRO", record("Order", "shop", "\"Shop\""), "Shop");
+      Events events = new Events("format: avro\nregistry: " + registry.address(), "country: {type: text, path: shop.country}");
+      byte[] order = framed(1, avro(SHOP, "{\"country\":\"no\"}"));
+
+      assertThat(events.decode(order, new Event(1))).isEqualTo("the registry has no schema 1");
+      registry.registerSubject("Shop", SHOP);
+      await().atMost(Duration.ofMinutes(1)).until(() -> events.decode(order, new Event(1)) == null);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {401, 404, 503})
   void aRegistryThatFailsMakesNoEventInvalid(int status) throws Exception {

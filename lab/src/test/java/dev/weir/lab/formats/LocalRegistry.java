@@ -48,6 +48,10 @@ public final class LocalRegistry implements AutoCloseable {
     answers.put("/schemas/ids/" + id, JsonRecords.write(answer));
   }
 
+  public void forget(int id) {
+    answers.remove("/schemas/ids/" + id);
+  }
+
   public void registerSubject(String subject, String schema) {
     answers.put(
         "/subjects/" + subject + "/versions/1", JsonRecords.write(Map.of("schema", schema)));

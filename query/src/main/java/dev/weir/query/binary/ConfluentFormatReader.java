@@ -1,5 +1,6 @@
 package dev.weir.query.binary;
 
+import dev.weir.core.job.Decoder;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
@@ -51,7 +52,7 @@ final class ConfluentFormatReader implements RecordReader {
     if (reader == null) {
       Optional<SchemaRegistry.Registered> schema = registry.find(id);
       if (schema.isEmpty()) {
-        return "the registry has no schema " + id;
+        return Decoder.NO_SCHEMA + id;
       }
       if (byId.size() >= MOST_SCHEMAS) {
         byId.clear();

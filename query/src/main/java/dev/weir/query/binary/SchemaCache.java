@@ -1,5 +1,7 @@
 package dev.weir.query.binary;
 
+import dev.weir.core.job.Decoder;
+import java.util.function.LongSupplier;
 import dev.weir.query.binary.SchemaRegistry.Registered;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,20 +22,18 @@ import org.slf4j.LoggerFactory;
  * What a schema registry has said about each id, shared by a process's threads.
  *
  * <p>An event is never called invalid for want of an answer, since the window would be published as
- * exact without it and replay would disagree. A live reader asks {@link #hasAnswer} first, and
- * leaves a batch unread if there is none. Replay and recounts have no deadline, and wait in {@link
- * #find}.
+ * exact without it and replay would disagree. Nor is "no such schema" believed at once, since a
+ * replica of the registry may lag. A live reader asks {@link #isSettled} first, and leaves a batch
+ * unread if an id is not. Replay and recounts have no deadline, and wait in {@link #find}.
  */
 final class SchemaCache {
 
-  /** The registry's word on an id, which is empty if it has no such schema. */
-  private record Answer(Optional<Registered> schema, long atNanos) {
-
-    /** A schema never changes, but an id that is not in use may be given out later. */
-    boolean isNewerThan(Duration age) {
-      return schema.isPresent() || System.nanoTime() - atNanos < age.toNanos();
-    }
-  }
+  /**
+   * The registry's latest word on an id, which is empty if it has no such schema.
+   *
+   * @param firstNanos when it first gave any
+   */
+  private record Answer(Optional<Registered> schema, long firstNanos, long atNanos) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(SchemaCache.class);
   private static final Map<String, SchemaCache> BY_ADDRESS = new ConcurrentHashMap<>();
@@ -43,9 +43,15 @@ final class SchemaCache {
 
   private static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
 
+  /** How long a live reader goes by an answer, while a newer one is being fetched. */
+  private static final Duration PASSED_FOR = Duration.ofSeconds(3);
+
+  /** After a wait that found no schema, no reader waits for so long. Junk ids are endless. */
+  private static final long IMPATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
+
   /**
-   * How long a decode trusts an answer. That is longer than {@link #ASK_AGAIN_AFTER}, so a decode
-   * never has to ask about an id that {@link #hasAnswer} has just passed.
+   * How long a decode trusts an answer. That is longer than {@link #PASSED_FOR}, so a decode never
+   * has to ask about an id that {@link #isSettled} has just passed.
    */
   private static final Duration TRUSTED_FOR = Duration.ofSeconds(5);
 
@@ -55,6 +61,7 @@ final class SchemaCache {
   private static final int MOST_PENDING = 16;
 
   private final SchemaRegistry registry;
+  private final LongSupplier nanos;
   private final Map<Integer, Answer> answers =
       Collections.synchronizedMap(
           new LinkedHashMap<>(16, 0.75f, true) {
@@ -67,14 +74,17 @@ final class SchemaCache {
   private final ExecutorService asker = Executors.newSingleThreadExecutor(SchemaCache::daemon);
 
   private volatile boolean failing;
+  private volatile long waitsFromNanos;
   private volatile long warnedNanos = System.nanoTime() - REMINDER_NANOS;
 
-  private SchemaCache(String address) {
+  SchemaCache(String address, LongSupplier nanos) {
+    this.nanos = nanos;
+    waitsFromNanos = nanos.getAsLong();
     registry = new SchemaRegistry(address);
   }
 
   static SchemaCache at(String address) {
-    return BY_ADDRESS.computeIfAbsent(address, SchemaCache::new);
+    return BY_ADDRESS.computeIfAbsent(address, unused -> new SchemaCache(address, System::nanoTime));
   }
 
   private static Thread daemon(Runnable work) {
@@ -89,21 +99,28 @@ final class SchemaCache {
   }
 
   /**
-   * Whether {@link #find} would return at once. If not, the registry is asked in the background.
+   * Whether {@link #find} would return at once, with a schema or with none that has been missing
+   * for long. The registry is asked in the background as needed.
    */
-  boolean hasAnswer(int id) {
-    if (answer(id, ASK_AGAIN_AFTER).isPresent()) {
-      return true;
-    }
-    if (pending.size() < MOST_PENDING) {
-      boolean waits = !failing;
+  boolean isSettled(int id) {
+    if (answer(id, ASK_AGAIN_AFTER).isEmpty() && pending.size() < MOST_PENDING) {
+      boolean waits = !failing && nanos.getAsLong() - waitsFromNanos >= 0 && answer(id, PASSED_FOR).isEmpty();
       CompletableFuture<Boolean> asked = pending.computeIfAbsent(id, this::askSoon);
-      if (waits
-          && !asked.copy().completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS).join()) {
-        failing = true;
+      if (waits) {
+        await(id, asked);
       }
     }
-    return answer(id, ASK_AGAIN_AFTER).isPresent();
+    return answer(id, PASSED_FOR)
+        .filter(answer -> answer.schema.isPresent() || answer.atNanos - answer.firstNanos >= TimeUnit.MILLISECONDS.toNanos(Decoder.SCHEMA_LAG_MS))
+        .isPresent();
+  }
+
+  private void await(int id, CompletableFuture<Boolean> asked) {
+    if (!asked.copy().completeOnTimeout(false, PATIENCE_MS, TimeUnit.MILLISECONDS).join()) {
+      failing = true;
+    } else if (!hasSchema(id)) {
+      waitsFromNanos = nanos.getAsLong() + IMPATIENCE_NANOS;
+    }
   }
 
   private CompletableFuture<Boolean> askSoon(int id) {
@@ -138,14 +155,17 @@ final class SchemaCache {
     return found.get().schema();
   }
 
+  /** A schema never changes, but an id that is not in use may be given out later. */
   private Optional<Answer> answer(int id, Duration age) {
-    return Optional.ofNullable(answers.get(id)).filter(answer -> answer.isNewerThan(age));
+    return Optional.ofNullable(answers.get(id)).filter(answer -> answer.schema.isPresent() || nanos.getAsLong() - answer.atNanos < age.toNanos());
   }
 
   /** Asks once, and says whether there was an answer. */
   private boolean ask(int id) {
     try {
-      answers.put(id, new Answer(registry.schema(id), System.nanoTime()));
+      Optional<Registered> schema = registry.schema(id);
+      long now = nanos.getAsLong();
+      answers.merge(id, new Answer(schema, now, now), (old, latest) -> old.schema.isPresent() ? old : new Answer(schema, old.firstNanos, now));
       failing = false;
       return true;
     } catch (IOException e) {

@@ -26,7 +26,7 @@ public final class SchemaReadyBatchGate implements Predicate<EventBatch> {
     for (EventBatch.Events at = batch.open(); at.next(); ) {
       int id = ConfluentFormatReader.idOf(at.buffer(), at.valueStart(), at.valueLength());
       if (id >= 0 && id != lastKnownId) {
-        if (!schemas.hasAnswer(id)) {
+        if (!schemas.isSettled(id)) {
           return false;
         }
         lastKnownId = schemas.hasSchema(id) ? id : lastKnownId;

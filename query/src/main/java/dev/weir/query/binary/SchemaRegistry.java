@@ -49,14 +49,18 @@ final class SchemaRegistry {
    */
   Optional<Registered> schema(int id) throws IOException {
     Optional<JsonNode> found = get("/schemas/ids/" + id);
-    return found.isEmpty() ? Optional.empty() : Optional.of(withReferences(found.get()));
+    return found.isEmpty() ? Optional.empty() : withReferences(found.get());
   }
 
-  private Registered withReferences(JsonNode schema) throws IOException {
+  /** Empty if one is not found, which may not last any more than it does for an id. */
+  private Optional<Registered> withReferences(JsonNode schema) throws IOException {
     Map<String, String> references = new LinkedHashMap<>();
-    addReferences(schema, references, new HashSet<>());
-    return new Registered(
-        schema.path("schemaType").asText("AVRO"), schema.path("schema").asText(), references);
+    Set<String> named = new HashSet<>();
+    addReferences(schema, references, named);
+    // Readers bring Google's well-known types with them.
+    named.removeIf(name -> references.containsKey(name) || name.startsWith("google/protobuf/"));
+    String kind = schema.path("schemaType").asText("AVRO");
+    return named.isEmpty() ? Optional.of(new Registered(kind, schema.path("schema").asText(), references)) : Optional.empty();
   }
 
   private void addReferences(JsonNode schema, Map<String, String> into, Set<String> begun)
