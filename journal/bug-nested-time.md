@@ -6,7 +6,7 @@ was twice the truth, with a tight bound (`query/nested_time`).
 **Cause.** The peek gives a nested member when there is none at the top. For a required field that event is invalid, and the
 decode of a sample shows it. For an optional one it is valid, and stayed in the peek's stratum.
 
-**Fix.** For an optional field of the stratum, the peek counts the braces before the member, and leaves the event to a decode
+**Fix.** For an optional field of the stratum, the peek counts the braces before the member, and takes the field for null
 unless it is at the top. Never peeking at such a field would have cost those jobs all their shedding of decodes.
 
 **Cost.** That count, eight bytes at a time, for jobs with an optional time alone.

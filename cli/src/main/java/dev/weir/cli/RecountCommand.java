@@ -1,6 +1,5 @@
 package dev.weir.cli;
 
-import dev.weir.engine.recount.MissingSchemaCheck;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindowBill;
@@ -11,6 +10,7 @@ import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.compose.CompiledJobVersions;
 import dev.weir.engine.recount.ComposedRangeRecount;
+import dev.weir.engine.recount.MissingSchemaCheck;
 import dev.weir.engine.recount.RecountRangeByJobVersion;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.kafka.KafkaSettings;
@@ -53,7 +53,8 @@ final class RecountCommand implements Callable<Integer> {
 
   @Option(
       names = "--unknown-schemas-are-invalid",
-      description = "Take events whose schema the registry lacks for junk, even if no result shows that they were.")
+      description =
+          "Take events whose schema the registry lacks for junk, even if no result shows that they were.")
   private boolean unknownSchemasAreInvalid;
 
   @Override
@@ -66,14 +67,18 @@ final class RecountCommand implements Callable<Integer> {
         queryName != null ? queryName : history.jobAt(askedToMs - 1).queries().get(0).name();
     if (history.versions().stream().noneMatch(version -> history.outline(version).composes(name))) {
       return print(
-          settings, history, new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs));
+          settings,
+          history,
+          new RecountRangeByJobVersion(history, queryName, askedFromMs, askedToMs));
     }
     var bill =
         new ComposedWindowBill(
             new CompiledJobVersions(() -> history), name, askedFromMs, askedToMs);
     if (bill.isPlain()) {
       return print(
-          settings, history, new RecountRangeByJobVersion(history, name, bill.fromMs(), bill.toMs()));
+          settings,
+          history,
+          new RecountRangeByJobVersion(history, name, bill.fromMs(), bill.toMs()));
     }
     List<ExactTotals> totals = ComposedRangeRecount.recount(settings, history, bill);
     requireSchemas(settings, history, totals);
@@ -96,7 +101,8 @@ final class RecountCommand implements Callable<Integer> {
         List.of(totals));
   }
 
-  private void requireSchemas(KafkaSettings settings, JobHistory history, List<ExactTotals> totals) {
+  private void requireSchemas(
+      KafkaSettings settings, JobHistory history, List<ExactTotals> totals) {
     if (!unknownSchemasAreInvalid) {
       MissingSchemaCheck.require(settings, history, totals);
     }

@@ -53,7 +53,7 @@ public final class JobHistory {
   /** The history of a job that has never changed. */
   public static JobHistory of(JobManifest only, Job job) {
     JobHistory history = empty().plus(only);
-    history.jobs.whole(only.jobFile(), () -> job);
+    history.jobs.whole(only.jobFile(), only.rules(), () -> job);
     return history;
   }
 
@@ -183,7 +183,7 @@ public final class JobHistory {
 
   /** As {@link JobManifest#job}, and quick after the first time. */
   public Job job(JobManifest version) {
-    return jobs.whole(version.jobFile(), version::job);
+    return jobs.whole(version.jobFile(), version.rules(), version::job);
   }
 
   /**
@@ -210,12 +210,15 @@ public final class JobHistory {
 
   /** The latest version that is this job, whatever the comments and layout of its file. */
   public Optional<JobManifest> find(String jobFile) {
-    Job job = jobs.whole(jobFile, () -> JobFile.parse(jobFile));
-    int hash = job.hashCode();
     return IntStream.range(0, versions.size())
         .mapToObj(back -> versions.get(versions.size() - 1 - back))
-        .filter(version -> jobs.summary(version).hash() == hash && job(version).equals(job))
+        .filter(version -> isGivenBy(version, jobFile))
         .findFirst();
+  }
+
+  private boolean isGivenBy(JobManifest version, String jobFile) {
+    Job job = jobs.whole(jobFile, version.rules(), () -> JobFile.parse(jobFile, version.rules()));
+    return jobs.summary(version).hash() == job.hashCode() && job(version).equals(job);
   }
 
   /** The record which says that every window of a version is published. */

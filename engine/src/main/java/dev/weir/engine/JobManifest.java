@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
@@ -53,7 +54,7 @@ public record JobManifest(
    * would misread, and go on writing the old records for a version that has the old format. Every
    * later manifest must keep the members {@code format} and {@code job_version}.
    */
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
 
   /** The first format in which a job may have more than one version. */
   public static final int FORMAT_WITH_VERSIONS = 2;
@@ -110,10 +111,15 @@ public record JobManifest(
         file, fromMs, seed, shards, inputId, nextFormat, arrival, jobVersion + 1, isPinned);
   }
 
+  /** How its file is read. */
+  public JobFileRules rules() {
+    return JobFileRules.ofFormat(format);
+  }
+
   /** The job, unless its file uses something that this build does not have. */
   public Job job() {
     try {
-      return JobFile.parse(jobFile);
+      return JobFile.parse(jobFile, rules());
     } catch (SetupException unknown) {
       throw new SetupException(
           "This version of Weir cannot read the file that the job runs. Use the version that wrote it,"

@@ -1,6 +1,7 @@
 package dev.weir.engine;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -16,21 +17,24 @@ final class ParsedJobs {
   /** What is kept of every job. The hash code is that of the whole. */
   record Summary(Job outline, int hash) {}
 
-  private final Map<String, Job> whole = new ConcurrentHashMap<>();
-  private final Map<String, Summary> summaries = new ConcurrentHashMap<>();
+  private record Source(String jobFile, JobFileRules rules) {}
 
-  Job whole(String jobFile, Supplier<Job> parse) {
-    if (whole.size() >= MOST_WHOLE && !whole.containsKey(jobFile)) {
+  private final Map<Source, Job> whole = new ConcurrentHashMap<>();
+  private final Map<Source, Summary> summaries = new ConcurrentHashMap<>();
+
+  Job whole(String jobFile, JobFileRules rules, Supplier<Job> parse) {
+    Source source = new Source(jobFile, rules);
+    if (whole.size() >= MOST_WHOLE && !whole.containsKey(source)) {
       whole.clear();
     }
-    return whole.computeIfAbsent(jobFile, any -> parse.get());
+    return whole.computeIfAbsent(source, any -> parse.get());
   }
 
   Summary summary(JobManifest version) {
     return summaries.computeIfAbsent(
-        version.jobFile(),
-        file -> {
-          Job job = whole.get(file);
+        new Source(version.jobFile(), version.rules()),
+        source -> {
+          Job job = whole.get(source);
           job = job != null ? job : version.job();
           return new Summary(job.outline(), job.hashCode());
         });

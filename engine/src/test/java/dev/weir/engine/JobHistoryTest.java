@@ -107,6 +107,23 @@ class JobHistoryTest {
   }
 
   @Test
+  void aStoredFileIsReadByTheRulesOfItsFormat() {
+    String file =
+        """
+        topic: t
+        fields: {bytes: {type: integer, min: 0}}
+        queries: {q: {sql: "SELECT STDDEV(bytes) FROM t GROUP BY TUMBLE(INTERVAL '10' SECOND)"}}""";
+    JobManifest older = FIRST.next(file, 50_000, 2, false);
+    JobManifest raised = older.next(file, 90_000, 3, false);
+    append(older);
+    assertThat(history.find(file)).contains(older);
+
+    append(raised);
+    assertThat(history.job(older).summedFields()).hasSize(2);
+    assertThat(history.job(raised).summedFields()).hasSize(3);
+  }
+
+  @Test
   void aNextVersionOfALaterFormatIsRefusedEvenIfItDoesNotParse() {
     assertThatThrownBy(() -> append("{\"format\":99,\"job_version\":2,\"definition\":{}}"))
         .isInstanceOf(SetupException.class)

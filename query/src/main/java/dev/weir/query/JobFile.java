@@ -9,6 +9,7 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.query.sql.SqlTableSchema;
@@ -72,7 +73,15 @@ public final class JobFile {
    * @throws SetupException naming the first thing that is wrong, and its fix
    */
   public static Job parse(String yaml) {
+    return parse(yaml, JobFileRules.CURRENT);
+  }
+
+  /** The same by some build's rules. */
+  public static Job parse(String yaml, JobFileRules rules) {
     JobFileYamlNode file = JobFileYamlNode.parse(requireSmall(yaml));
+    if (rules == JobFileRules.CURRENT) {
+      YamlPitfalls.check(yaml);
+    }
     file.allowOnly(
         "topic",
         "format",
@@ -99,7 +108,8 @@ public final class JobFile {
         new SqlTableSchema(
             topic,
             FieldSettingsParser.read(file.require("fields", "{region: {type: text}}")),
-            LookupTableSettingsParser.read(file));
+            LookupTableSettingsParser.read(file),
+            rules);
     Encoding encoding = EncodingSettingsParser.read(file, schema.fields());
 
     QuerySettingsParser.PaneQueries asked = QuerySettingsParser.read(file, schema);

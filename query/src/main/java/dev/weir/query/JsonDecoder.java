@@ -99,7 +99,7 @@ public final class JsonDecoder implements Decoder {
       // The search gives a nested member only if there is none at the top. That makes the event
       // invalid, unless the field is optional, as an event time may be.
       if (isOptional[i] && !MemberNameSearch.isTopLevel(buffer, start, at)) {
-        return false;
+        into.setNull(strata[i]);
       }
     }
     return true;

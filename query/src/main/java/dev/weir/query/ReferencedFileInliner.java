@@ -19,6 +19,7 @@ final class ReferencedFileInliner {
       return text;
     }
     JobFileYamlNode file = JobFileYamlNode.parse(text);
+    YamlPitfalls.check(text); // Writing the file out again would hide them.
     boolean changed =
         inline(file, EncodingSettingsParser.SCHEMA_FILE, EncodingSettingsParser.SCHEMA, jobFile);
     for (JobFileYamlNode table :

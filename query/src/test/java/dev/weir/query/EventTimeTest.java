@@ -171,17 +171,16 @@ class EventTimeTest {
       quoteCharacter = '~',
       textBlock =
           """
-          "request":{"ts":1800000000000}           | false
-          "a":"}","list":[{"ts":1800000000000}]    | false
-          "a":{"b":"{","ts":1},"ts":1800000000000  | true
+          "request":{"ts":1800000000000}          | 1000000000
+          "a":"}","list":[{"ts":1800000000000}]   | 1000000000
+          "a":{"b":"{","ts":1},"ts":1800000000000 | 0
           """)
-  void aPeekDoesNotTakeANestedMemberForAnOptionalTime(String members, boolean peeked) {
+  void aPeekDoesNotTakeANestedMemberForAnOptionalTime(String members, long slot) {
     Job job = job("", TUMBLE);
-    Slice json = Slice.of("{\"k\":\"a\",\"x\":1," + members + "}");
-    Event event = new Event(job.fields().size());
+    Decoder decoder = Decoders.of(job);
+    decoder.beginBatch(PANE, new Stamped(0, ""));
 
-    assertThat(Decoders.of(job).peek(json.buffer(), json.start(), json.length(), event))
-        .isEqualTo(peeked);
+    assertThat(slot(job, decoder, members, true)).isEqualTo(slot);
   }
 
   private record Stamped(long timestampMs, String key) implements Decoder.KafkaRecord {

@@ -1,8 +1,5 @@
 package dev.weir.core.recount;
 
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.Collections;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -16,9 +13,12 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -176,7 +176,8 @@ public final class ExactTotals {
   public ExactTotals absorb(ExactTotals other) {
     events += other.events;
     invalid += other.invalid;
-    other.eventsWithoutSchema.forEach((paneMs, more) -> eventsWithoutSchema.merge(paneMs, more, Long::sum));
+    other.eventsWithoutSchema.forEach(
+        (paneMs, more) -> eventsWithoutSchema.merge(paneMs, more, Long::sum));
     other.groups.forEach((key, group) -> groups.merge(key, group, Group::absorb));
     return this;
   }

@@ -141,7 +141,10 @@ final class JobTopicRangeReader implements AutoCloseable {
 
   /** One shard's results or recounts, for those of some windows that have one. */
   NavigableMap<Long, PublishedWindowSummary> summaries(
-      Function<TopicNames, String> topic, int shard, JobHistory history, NavigableSet<Long> windowsMs) {
+      Function<TopicNames, String> topic,
+      int shard,
+      JobHistory history,
+      NavigableSet<Long> windowsMs) {
     NavigableMap<Long, PublishedWindowSummary> found = new TreeMap<>();
     if (!windowsMs.isEmpty()) {
       Job job = history.jobAt(windowsMs.first());

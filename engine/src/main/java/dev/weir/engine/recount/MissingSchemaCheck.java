@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * Tells junk from a schema that the registry has lost. The registry's answer is the same for both,
@@ -27,7 +26,9 @@ public final class MissingSchemaCheck {
     NavigableMap<Long, Long> byWindow = new TreeMap<>();
     for (ExactTotals part : bill) {
       part.eventsWithoutSchema()
-          .forEach((paneMs, events) -> byWindow.merge(history.jobAt(paneMs).windowOf(paneMs), events, Long::sum));
+          .forEach(
+              (paneMs, events) ->
+                  byWindow.merge(history.jobAt(paneMs).windowOf(paneMs), events, Long::sum));
     }
     if (byWindow.isEmpty()) {
       return;
@@ -59,7 +60,8 @@ public final class MissingSchemaCheck {
     for (int shard = 0; shard < history.latest().shards(); shard++) {
       var found = reader.summaries(TopicNames::results, shard, history, windows.navigableKeySet());
       if (hasRecounts) {
-        found.putAll(reader.summaries(TopicNames::recounts, shard, history, windows.navigableKeySet()));
+        found.putAll(
+            reader.summaries(TopicNames::recounts, shard, history, windows.navigableKeySet()));
       }
       for (PublishedWindowSummary summary : found.values()) {
         invalid.merge(summary.windowMs(), summary.invalid(), Long::sum);

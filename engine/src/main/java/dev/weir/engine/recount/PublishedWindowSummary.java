@@ -27,8 +27,8 @@ record PublishedWindowSummary(
     boolean degraded,
     boolean allListed,
     boolean followsStragglers,
- long invalid,
- long missing) {
+    long invalid,
+    long missing) {
 
   /** A result is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 60_000;
@@ -70,8 +70,8 @@ record PublishedWindowSummary(
         json.path("degraded").asBoolean(),
         json.path("unlisted").valueStream().allMatch(most -> most.path("high").asDouble(1) == 0),
         json.path("stragglers_before").asLong() > 0,
- json.path("events_invalid").asLong(),
- json.path("events_missing").asLong());
+        json.path("events_invalid").asLong(),
+        json.path("events_missing").asLong());
   }
 
   /** Rows are many, so they are searched and not parsed. Quotes inside names are escaped. */

@@ -1,7 +1,7 @@
 package dev.weir.engine.recount;
 
-import dev.weir.core.job.Decoder;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.ExactPartitionScan;
 import dev.weir.core.recount.NodeRecountQueue;

@@ -1,8 +1,8 @@
 package dev.weir.engine.recount;
 
-import dev.weir.core.job.Decoder;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
@@ -172,7 +172,8 @@ public final class TimeRangeRecount {
   /** Waits, and says that it did, if a schema that was missing may only have been on its way. */
   private boolean awaitSchemas(ExactTotals totals, long startedMs, LogClock clock) {
     var lacking = totals.eventsWithoutSchema();
-    long settledMs = lacking.isEmpty() ? 0 : lacking.lastKey() + job.windowLengthMs() + Decoder.SCHEMA_LAG_MS;
+    long settledMs =
+        lacking.isEmpty() ? 0 : lacking.lastKey() + job.windowLengthMs() + Decoder.SCHEMA_LAG_MS;
     while (clock.nowMs() < settledMs) {
       WorkerThread.rest(settledMs - clock.nowMs());
     }

@@ -1,15 +1,15 @@
 package dev.weir.lab.e2e;
 
-import dev.weir.core.job.Decoder;
-import dev.weir.query.JobFile;
 import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
+import dev.weir.core.job.Decoder;
 import dev.weir.lab.formats.Events;
 import dev.weir.lab.formats.LocalRegistry;
+import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -102,7 +102,14 @@ class SchemaRegistryIT {
 
       registry.forget(1);
       ChildProcess bill =
-          site.start("recount", "--namespace", JobFile.parse(site.jobText()).namespace(), "--from", fromMs, "--to", outageMs);
+          site.start(
+              "recount",
+              "--namespace",
+              JobFile.parse(site.jobText()).namespace(),
+              "--from",
+              fromMs,
+              "--to",
+              outageMs);
       assertThat(bill.awaitExit(Site.PATIENCE)).as(bill::output).isOne();
       assertThat(bill.output()).contains("the registry has no schema for");
     }

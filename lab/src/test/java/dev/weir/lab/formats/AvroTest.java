@@ -149,7 +149,10 @@ class AvroTest {
   void aReferenceThatIsNotFoundIsAskedForAgain() throws Exception {
     try (LocalRegistry registry = new LocalRegistry()) {
       registry.register(1, "AVRO", record("Order", "shop", "\"Shop\""), "Shop");
-      Events events = new Events("format: avro\nregistry: " + registry.address(), "country: {type: text, path: shop.country}");
+      Events events =
+          new Events(
+              "format: avro\nregistry: " + registry.address(),
+              "country: {type: text, path: shop.country}");
       byte[] order = framed(1, avro(SHOP, "{\"country\":\"no\"}"));
 
       assertThat(events.decode(order, new Event(1))).isEqualTo("the registry has no schema 1");

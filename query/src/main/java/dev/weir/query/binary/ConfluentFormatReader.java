@@ -1,9 +1,9 @@
 package dev.weir.query.binary;
 
-import dev.weir.core.job.Decoder;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.query.message.InvalidEventMessages;
 import java.io.IOException;

@@ -1,7 +1,6 @@
 package dev.weir.query.binary;
 
 import dev.weir.core.job.Decoder;
-import java.util.function.LongSupplier;
 import dev.weir.query.binary.SchemaRegistry.Registered;
 import java.io.IOException;
 import java.time.Duration;
@@ -15,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -84,7 +84,8 @@ final class SchemaCache {
   }
 
   static SchemaCache at(String address) {
-    return BY_ADDRESS.computeIfAbsent(address, unused -> new SchemaCache(address, System::nanoTime));
+    return BY_ADDRESS.computeIfAbsent(
+        address, unused -> new SchemaCache(address, System::nanoTime));
   }
 
   private static Thread daemon(Runnable work) {
@@ -104,14 +105,19 @@ final class SchemaCache {
    */
   boolean isSettled(int id) {
     if (answer(id, ASK_AGAIN_AFTER).isEmpty() && pending.size() < MOST_PENDING) {
-      boolean waits = !failing && nanos.getAsLong() - waitsFromNanos >= 0 && answer(id, PASSED_FOR).isEmpty();
+      boolean waits =
+          !failing && nanos.getAsLong() - waitsFromNanos >= 0 && answer(id, PASSED_FOR).isEmpty();
       CompletableFuture<Boolean> asked = pending.computeIfAbsent(id, this::askSoon);
       if (waits) {
         await(id, asked);
       }
     }
     return answer(id, PASSED_FOR)
-        .filter(answer -> answer.schema.isPresent() || answer.atNanos - answer.firstNanos >= TimeUnit.MILLISECONDS.toNanos(Decoder.SCHEMA_LAG_MS))
+        .filter(
+            answer ->
+                answer.schema.isPresent()
+                    || answer.atNanos - answer.firstNanos
+                        >= TimeUnit.MILLISECONDS.toNanos(Decoder.SCHEMA_LAG_MS))
         .isPresent();
   }
 
@@ -157,7 +163,10 @@ final class SchemaCache {
 
   /** A schema never changes, but an id that is not in use may be given out later. */
   private Optional<Answer> answer(int id, Duration age) {
-    return Optional.ofNullable(answers.get(id)).filter(answer -> answer.schema.isPresent() || nanos.getAsLong() - answer.atNanos < age.toNanos());
+    return Optional.ofNullable(answers.get(id))
+        .filter(
+            answer ->
+                answer.schema.isPresent() || nanos.getAsLong() - answer.atNanos < age.toNanos());
   }
 
   /** Asks once, and says whether there was an answer. */
@@ -165,7 +174,10 @@ final class SchemaCache {
     try {
       Optional<Registered> schema = registry.schema(id);
       long now = nanos.getAsLong();
-      answers.merge(id, new Answer(schema, now, now), (old, latest) -> old.schema.isPresent() ? old : new Answer(schema, old.firstNanos, now));
+      answers.merge(
+          id,
+          new Answer(schema, now, now),
+          (old, latest) -> old.schema.isPresent() ? old : new Answer(schema, old.firstNanos, now));
       failing = false;
       return true;
     } catch (IOException e) {

@@ -60,7 +60,9 @@ final class SchemaRegistry {
     // Readers bring Google's well-known types with them.
     named.removeIf(name -> references.containsKey(name) || name.startsWith("google/protobuf/"));
     String kind = schema.path("schemaType").asText("AVRO");
-    return named.isEmpty() ? Optional.of(new Registered(kind, schema.path("schema").asText(), references)) : Optional.empty();
+    return named.isEmpty()
+        ? Optional.of(new Registered(kind, schema.path("schema").asText(), references))
+        : Optional.empty();
   }
 
   private void addReferences(JsonNode schema, Map<String, String> into, Set<String> begun)

@@ -10,6 +10,8 @@ import dev.weir.query.message.SpellingSuggestions;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.schema.impl.ScalarFunctionImpl;
 import org.apache.calcite.sql.SqlBasicFunction;
 import org.apache.calcite.sql.SqlCall;
@@ -161,6 +163,19 @@ final class AllowedFunctions {
             return super.visit(call);
           }
         });
+  }
+
+  /** Refuses the calls that have no operand, and so read a clock or a session. */
+  static void checkResolved(RexNode expression) {
+    if (expression instanceof RexCall call) {
+      String name = call.getOperator().getName();
+      if (call.getOperands().isEmpty() && !name.equals("PI")) {
+        throw new ExpressionException(
+            name
+                + " does not come from the event, so replay and bills could not repeat it. Use a field or a constant.");
+      }
+      call.getOperands().forEach(AllowedFunctions::checkResolved);
+    }
   }
 
   private static void checkCall(SqlCall call) {

@@ -3,6 +3,7 @@ package dev.weir.query.expression;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Field;
+import dev.weir.core.job.JobFileRules;
 import java.math.RoundingMode;
 import java.nio.charset.Charset;
 import java.util.List;
@@ -26,14 +27,18 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlConformance;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.apache.calcite.sql.validate.SqlDelegatingConformance;
@@ -99,8 +104,10 @@ final class CalciteExpressionParser {
 
   final RexBuilder builder = new RexBuilder(types);
   final RelDataType rowType;
+  private final JobFileRules rules;
 
-  CalciteExpressionParser(List<Field> fields) {
+  CalciteExpressionParser(List<Field> fields, JobFileRules rules) {
+    this.rules = rules;
     RelDataTypeFactory.Builder row = types.builder();
     fields.forEach(
         f -> row.add(f.name(), types.createTypeWithNullability(typeOf(f), f.optional())));
@@ -124,6 +131,9 @@ final class CalciteExpressionParser {
     var syntax = SqlParser.config().withUnquotedCasing(Casing.TO_UPPER).withConformance(DIALECT);
     SqlNode select = SqlParser.create(sql, syntax).parseQuery();
     AllowedFunctions.check(((SqlSelect) select).getSelectList().get(0));
+    if (rules == JobFileRules.CURRENT) {
+      select = select.accept(new NegativeLengths());
+    }
 
     CalciteCatalogReader catalog = catalog();
     SqlValidator validator =
@@ -144,6 +154,9 @@ final class CalciteExpressionParser {
             .convertQuery(select, true, true)
             .rel;
     Project checked = (Project) plan.accept(new ConvertToChecked(builder, true));
+    if (rules == JobFileRules.CURRENT) {
+      AllowedFunctions.checkResolved(checked.getProjects().get(0));
+    }
     return RexUtil.expandSearch(builder, null, checked.getProjects().get(0))
         .accept(new Casts())
         .accept(new CalciteKeywordCodegenFix(types));
@@ -161,6 +174,28 @@ final class CalciteExpressionParser {
         });
     var config = new CalciteConnectionConfigImpl(new Properties());
     return new CalciteCatalogReader(root, List.of(), types, config);
+  }
+
+  /** A substring of negative length is null, as in Flink, so its type must allow for that. */
+  private static final class NegativeLengths extends SqlShuttle {
+    @Override
+    public SqlNode visit(SqlCall original) {
+      SqlCall call = (SqlCall) super.visit(original);
+      boolean hasLength =
+          call.operandCount() == 3 && call.getOperator().getName().matches("(?i)SUBSTR(ING)?");
+      if (hasLength && !(call.operand(2) instanceof SqlLiteral)) {
+        // Any negative length gives null anyway, so this changes nothing but the type.
+        SqlParserPos at = call.getParserPosition();
+        SqlNode negative = SqlLiteral.createExactNumeric("-1", at);
+        return call.getOperator()
+            .createCall(
+                at,
+                call.operand(0),
+                call.operand(1),
+                SqlStdOperatorTable.NULLIF.createCall(at, call.operand(2), negative));
+      }
+      return call;
+    }
   }
 
   /** Makes a cast to an integer drop the fraction, as Flink's does, and guards casts of text. */

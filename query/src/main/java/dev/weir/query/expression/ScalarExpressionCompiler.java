@@ -3,6 +3,7 @@ package dev.weir.query.expression;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.JobFileRules;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -35,8 +36,9 @@ public final class ScalarExpressionCompiler {
    * @param fields those that it may read
    * @throws ExpressionException if it is wrong or not supported
    */
-  public static Field compile(String name, String sql, List<Field> fields, Condition needed) {
-    CalciteExpressionParser translator = new CalciteExpressionParser(fields);
+  public static Field compile(
+      String name, String sql, List<Field> fields, Condition needed, JobFileRules rules) {
+    CalciteExpressionParser translator = new CalciteExpressionParser(fields, rules);
     try {
       RexNode node = translator.translate(sql);
       SqlTypeName type = node.getType().getSqlTypeName();
@@ -73,9 +75,9 @@ public final class ScalarExpressionCompiler {
   }
 
   /** False also if the expression is wrong, which {@link #compile} explains. */
-  public static boolean isExactNumber(String sql, List<Field> fields) {
+  public static boolean isExactNumber(String sql, List<Field> fields, JobFileRules rules) {
     try {
-      return isExact(new CalciteExpressionParser(fields).translate(sql).getType());
+      return isExact(new CalciteExpressionParser(fields, rules).translate(sql).getType());
     } catch (SqlParseException | RuntimeException | AssertionError wrong) {
       return false;
     }

@@ -151,7 +151,8 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
       return field(column.getAsInt()).isNumeric();
     }
     return !hasAggregate(expression)
-        && ScalarExpressionCompiler.isExactNumber(forCalcite(expression), schema.uniquelyNamed());
+        && ScalarExpressionCompiler.isExactNumber(
+            forCalcite(expression), schema.uniquelyNamed(), schema.rules());
   }
 
   private String forCalcite(Expression expression) {
@@ -170,7 +171,8 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
     String sql = forCalcite(expression);
     try {
       return schema.add(
-          ScalarExpressionCompiler.compile(text, sql, schema.uniquelyNamed(), needed));
+          ScalarExpressionCompiler.compile(
+              text, sql, schema.uniquelyNamed(), needed, schema.rules()));
     } catch (ExpressionException e) {
       Matcher unknown = Pattern.compile("Column '(.*)' not found").matcher(e.getMessage());
       if (unknown.find()) {

@@ -1,6 +1,8 @@
 package dev.weir.query.sql;
 
+import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -11,6 +13,8 @@ final class FlinkSyntaxRewriter {
    * A string, a quoted name or a comment. Each pattern passes over these, and captures the rest.
    */
   private static final String LITERAL = "'[^']*+'|\"[^\"]*+\"|`[^`]*+`|--.*+|/\\*(?s:.*?)\\*/|";
+
+  private static final Pattern LITERALS = Pattern.compile(LITERAL);
 
   /**
    * Words that change nothing. TABLE only marks a named argument. Weir gives one final result in
@@ -34,6 +38,8 @@ final class FlinkSyntaxRewriter {
   /** The parser takes two empty lines for the end of a statement. */
   private static final Pattern EMPTY_LINE = Pattern.compile(LITERAL + "(\\n)(?=\\n)");
 
+  private static final Pattern TABLESAMPLE =
+      Pattern.compile(LITERAL + "(?i)(\\bTABLESAMPLE\\s*\\w*\\s*\\()");
   private static final Pattern SESSION = Pattern.compile("(?i)\\bSESSION(_WINDOW)?\\s*\\(");
   private static final Pattern GROUPING_SETS = Pattern.compile("(?i)\\bGROUPING\\s+SETS\\b");
   private static final Pattern OTHER_WINDOW =
@@ -45,6 +51,22 @@ final class FlinkSyntaxRewriter {
     String shorter = replace(NEEDLESS, sql, words -> words.replaceAll("\\S", " "));
     String spaced = replace(EMPTY_LINE, shorter, lineEnd -> lineEnd + " ");
     return replace(FOREIGN_KEYWORDS, spaced, name -> '`' + name + '`');
+  }
+
+  /** After a table function, JSqlParser reads this clause and forgets it. */
+  static void refuseSample(String sql) {
+    if (TABLESAMPLE.matcher(sql).results().anyMatch(found -> found.group(1) != null)) {
+      throw new SqlException("Weir chooses its own samples", "Remove TABLESAMPLE.");
+    }
+  }
+
+  static List<String> lineComments(String sql) {
+    return LITERALS
+        .matcher(sql)
+        .results()
+        .map(MatchResult::group)
+        .filter(found -> found.startsWith("--"))
+        .toList();
   }
 
   private static String replace(Pattern pattern, String sql, UnaryOperator<String> spelling) {

@@ -20,6 +20,7 @@ import net.sf.jsqlparser.expression.NotExpression;
 import net.sf.jsqlparser.expression.NullValue;
 import net.sf.jsqlparser.expression.SignedExpression;
 import net.sf.jsqlparser.expression.WhenClause;
+import net.sf.jsqlparser.expression.operators.arithmetic.Division;
 import net.sf.jsqlparser.expression.operators.conditional.AndExpression;
 import net.sf.jsqlparser.expression.operators.conditional.OrExpression;
 import net.sf.jsqlparser.expression.operators.relational.Between;
@@ -130,10 +131,14 @@ final class PostAggregateTranslator {
   private PostAggregateExpression computed(Expression expression) {
     if (expression instanceof BinaryExpression pair
         && OPERATORS.containsKey(pair.getStringExpression())) {
-      return new PostAggregateExpression.Arithmetic(
-          OPERATORS.get(pair.getStringExpression()),
-          value(pair.getLeftExpression()),
-          value(pair.getRightExpression()));
+      PostAggregateExpression exact =
+          new PostAggregateExpression.Arithmetic(
+              OPERATORS.get(pair.getStringExpression()),
+              value(pair.getLeftExpression()),
+              value(pair.getRightExpression()));
+      return dividesGroupedIntegers(pair)
+          ? FunctionsOfAggregates.call("TRUNCATE", List.of(exact)).orElseThrow()
+          : exact;
     }
     if (expression instanceof SignedExpression signed && signed.getSign() != '~') {
       PostAggregateExpression operand = value(signed.getExpression());
@@ -142,7 +147,8 @@ final class PostAggregateTranslator {
     if (expression instanceof CaseExpression choice) {
       return choice(choice);
     }
-    Optional<PostAggregateExpression> result = VarianceRewriter.inSums(expression).map(this::value);
+    Optional<PostAggregateExpression> result =
+        new VarianceRewriter(scope).inSums(expression).map(this::value);
     if (expression instanceof CastExpression cast) {
       result =
           FunctionsOfAggregates.cast(
@@ -151,6 +157,13 @@ final class PostAggregateTranslator {
       result = function(SqlParsing.nameOf(call), SqlParsing.arguments(call));
     }
     return result.orElseThrow(() -> unsupported(expression));
+  }
+
+  /** That drops the remainder, as it does where the quotient is itself grouped or selected. */
+  private boolean dividesGroupedIntegers(BinaryExpression pair) {
+    return pair instanceof Division
+        && !SqlParsing.columnsIn(pair).isEmpty()
+        && scope.isExactNumber(pair);
   }
 
   private Optional<PostAggregateExpression> function(String name, List<Expression> arguments) {

@@ -109,7 +109,7 @@ final class SqlParsing {
         : expression(replaced);
   }
 
-  private static Set<Column> columnsIn(Expression expression) {
+  static Set<Column> columnsIn(Expression expression) {
     Set<Column> columns = Collections.newSetFromMap(new IdentityHashMap<>());
     expression.accept(
         new ExpressionVisitorAdapter<Void>() {

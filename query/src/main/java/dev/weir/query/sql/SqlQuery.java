@@ -2,6 +2,7 @@ package dev.weir.query.sql;
 
 import dev.weir.core.job.ComposedQuery.Column;
 import dev.weir.core.job.Condition;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.TopN;
@@ -41,6 +42,9 @@ public record SqlQuery(
    */
   public static SqlQuery parse(String sql, SqlTableSchema schema) {
     FlatSelect select = new SubqueryFlattener(schema).flatten(SqlParsing.parse(sql));
+    if (schema.rules() == JobFileRules.CURRENT) {
+      FlinkSyntaxRewriter.refuseSample(sql);
+    }
     TopNTranslator.checkOverCalls(select);
     WindowCall window = windowOf(select);
     FieldResolver scope = select.scope;
@@ -76,6 +80,11 @@ public record SqlQuery(
         List.copyOf(columns),
         having,
         top);
+  }
+
+  /** The comments that run to the end of a line, with their dashes. */
+  public static List<String> lineComments(String sql) {
+    return FlinkSyntaxRewriter.lineComments(sql);
   }
 
   /** The selected items that are measures. Those that are fields go to the grouping. */

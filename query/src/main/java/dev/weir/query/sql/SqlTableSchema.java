@@ -5,6 +5,7 @@ import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
@@ -27,12 +28,15 @@ public final class SqlTableSchema {
   private final List<Field> declared;
   private final List<Field> fields;
   private final List<LookupTable> tables;
+  private final JobFileRules rules;
 
   public SqlTableSchema(String topic, List<Field> declared) {
-    this(topic, declared, List.of());
+    this(topic, declared, List.of(), JobFileRules.CURRENT);
   }
 
-  public SqlTableSchema(String topic, List<Field> declared, List<LookupTable> tables) {
+  public SqlTableSchema(
+      String topic, List<Field> declared, List<LookupTable> tables, JobFileRules rules) {
+    this.rules = rules;
     this.tables = tables;
     this.topic = topic;
     this.declared = List.copyOf(declared);
@@ -42,6 +46,10 @@ public final class SqlTableSchema {
   /** Whether SQL gives a name a meaning of its own, so that no field can have it. */
   public static boolean isReserved(String name) {
     return name.equals(LOG_TIME) || WindowCall.isEdgeName(name);
+  }
+
+  JobFileRules rules() {
+    return rules;
   }
 
   String topic() {

@@ -1,7 +1,8 @@
 package dev.weir.query.sql;
 
+import dev.weir.core.job.JobFileRules;
 import java.math.BigDecimal;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,7 +31,7 @@ import net.sf.jsqlparser.statement.select.WithItem;
 final class SubqueryFlattener {
 
   private final SqlTableSchema schema;
-  private final Map<String, ParenthesedSelect> views = new HashMap<>();
+  private final Map<String, ParenthesedSelect> views = new LinkedHashMap<>();
 
   SubqueryFlattener(SqlTableSchema schema) {
     this.schema = schema;
@@ -94,6 +95,13 @@ final class SubqueryFlattener {
   }
 
   private FlatSelect rowsOf(Object source, String alias, List<Join> joins) {
+    List<String> names = List.copyOf(views.keySet());
+    int view = names.indexOf(nameOf(source));
+    if (schema.rules() == JobFileRules.CURRENT
+        && view >= 0
+        && view < names.indexOf(schema.topic())) {
+      views.remove(schema.topic()); // A view does not see a later one, and so reads the topic.
+    }
     // A view is used once at most, and removing it keeps it from referring to itself.
     ParenthesedSelect subquery =
         source instanceof ParenthesedSelect own ? own : views.remove(nameOf(source));

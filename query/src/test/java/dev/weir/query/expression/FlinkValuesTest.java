@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.JobFileRules;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
@@ -29,10 +30,10 @@ class FlinkValuesTest {
             : x.isNumeric() ? Long.parseLong(operand) : Instant.parse(operand).toEpochMilli();
     String forCalcite = sql.replaceAll("\\bx\\b", "\"x\"").replace("AS STRING", "AS VARCHAR");
 
-    for (Field declared :
-        expected.equals("null") ? List.of(x.asOptional()) : List.of(x, x.asOptional())) {
+    for (Field declared : List.of(x, x.asOptional())) {
       Field field =
-          ScalarExpressionCompiler.compile(sql, forCalcite, List.of(declared), Condition.ALWAYS);
+          ScalarExpressionCompiler.compile(
+              sql, forCalcite, List.of(declared), Condition.ALWAYS, JobFileRules.CURRENT);
       Object value = field.computation().orElseThrow().formula().evaluate(new Object[] {held});
 
       assertThat(spelt(field, value)).isEqualTo(expected);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.JobFileRules;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -82,7 +83,8 @@ class LinearTimeTest {
 
   private static Object evaluate(String sql, String text) {
     List<Field> fields = List.of(Field.text("long"), Field.text("almost"));
-    Field field = ScalarExpressionCompiler.compile(sql, sql, fields, Condition.ALWAYS);
+    Field field =
+        ScalarExpressionCompiler.compile(sql, sql, fields, Condition.ALWAYS, JobFileRules.CURRENT);
     return field.computation().orElseThrow().formula().evaluate(new Object[] {text, ALMOST});
   }
 }

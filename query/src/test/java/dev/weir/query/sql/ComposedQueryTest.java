@@ -8,6 +8,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.TopN;
 import dev.weir.core.job.WindowSpec;
+import java.math.RoundingMode;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -66,6 +67,7 @@ class ComposedQueryTest {
           SELECT COUNT(SUBSTRING(k FROM 2)) m FROM (SELECT UPPER(k) k, ts FROM t) GROUP BY @         | SELECT COUNT(SUBSTRING(UPPER(k) FROM 2)) m FROM t GROUP BY @
           SELECT COUNT(TRIM(BOTH 'a' FROM k)) m FROM (SELECT UPPER(k) k, ts FROM t) GROUP BY @       | SELECT COUNT(TRIM(BOTH 'a' FROM UPPER(k))) m FROM t GROUP BY @
           WITH t AS (SELECT * FROM t WHERE j = 1) SELECT COUNT(*) m FROM t GROUP BY @                | SELECT COUNT(*) m FROM t WHERE j = 1 GROUP BY @
+          WITH v AS (SELECT * FROM t), t AS (SELECT * FROM t WHERE j = 1) SELECT COUNT(*) m FROM v GROUP BY @ | SELECT COUNT(*) m FROM t GROUP BY @
           SELECT k AS name, j, s / n AS m FROM # WHERE n > 3                                         | SELECT k name, j, SUM(x) / COUNT(*) m FROM t GROUP BY @, k, j HAVING COUNT(*) > 3
           SELECT SUM(x) x FROM t GROUP BY @, k ORDER BY x DESC LIMIT 2                               | SELECT SUM(x) x FROM t GROUP BY @, k ORDER BY SUM(x) DESC FETCH FIRST 2 ROWS ONLY
           SELECT k, j, s FROM ^ WHERE r < 4                                                          | SELECT k, j, SUM(x) s FROM t GROUP BY @, k, j ORDER BY 3 DESC LIMIT 3
@@ -95,6 +97,16 @@ class ComposedQueryTest {
                         new TopN.SortKey(new PostAggregateExpression.MeasureValue(1), true, false),
                         new TopN.SortKey(
                             new PostAggregateExpression.GroupValue(1), false, false)))));
+  }
+
+  @Test
+  void dividingAGroupedIntegerDropsTheRemainderBesideAnAggregateToo() {
+    var column = parse("SELECT SUM(x) + j / 2 m FROM t GROUP BY @, j").columns().get(0);
+
+    assertThat(((PostAggregateExpression.Arithmetic) column.value()).right())
+        .isInstanceOfSatisfying(
+            PostAggregateExpression.Round.class,
+            round -> assertThat(round.mode()).isEqualTo(RoundingMode.DOWN));
   }
 
   @Test
@@ -149,6 +161,11 @@ class ComposedQueryTest {
           SELECT COUNT(*) FROM TUMBLE(t, ts, INTERVAL '1' HOUR) GROUP BY k             | GROUP BY window_start
           SELECT COUNT(*) FROM TUMBLE(t, ts, STEP => INTERVAL '1' HOUR)                | unknown or repeated
           SELECT COUNT(*) FROM CUMULATE(t, ts, INTERVAL '1' HOUR, INTERVAL '1' DAY) GROUP BY window_start | window_end
+          SELECT COUNT(*) FROM t WHERE ts > CURRENT_TIMESTAMP - INTERVAL '1' HOUR GROUP BY @ | does not come from the event
+          SELECT COUNT(*) FROM t WHERE ts > LOCALTIMESTAMP GROUP BY @                  | does not come from the event
+          SELECT COUNT(*) FROM t WHERE CAST(ts AS DATE) = CURRENT_DATE GROUP BY @      | does not come from the event
+          SELECT COUNT(*) FROM t WHERE UPPER(k) = UPPER(USER) GROUP BY @               | does not come from the event
+          SELECT COUNT(*) FROM TUMBLE(t, ts, INTERVAL '1' HOUR) w TABLESAMPLE SYSTEM (5) GROUP BY window_start | Remove TABLESAMPLE
           WITH RECURSIVE v AS (SELECT * FROM v) SELECT COUNT(*) FROM v GROUP BY @      | no other table
           """)
   void whatCannotBeHonouredIsRefused(String sql, String explanation) {
