@@ -48,13 +48,12 @@ public final class BrokerClient implements AutoCloseable {
   /** About what a socket will buffer, so that the next response can arrive during a scan. */
   static final int FETCH_BYTES = 4 << 20;
 
-  /**
-   * A connection is closed if it owes an answer and brings no byte for this long. To limit the
-   * whole answer so would have a large one asked for again and again over a slow link.
-   */
+  /** A connection is closed if it owes an answer and brings no byte for this long. */
   private static final int SILENCE_TIMEOUT_MS = 5000;
 
-  private static final int REQUEST_TIMEOUT_MS = 300_000;
+  /** For an answer that keeps coming, and that cannot be had in a shorter form. */
+  private static final int PATIENT_TIMEOUT_MS = 300_000;
+
   private static final long DOUBT_BACKOFF_MS = 150;
   private static final int MOST_IN_FLIGHT = 10;
   private static final int SYSTEM_DEFAULT = -1;
@@ -67,10 +66,22 @@ public final class BrokerClient implements AutoCloseable {
   public record Leader(Node node, int epoch, List<Node> inSync, String topicId) {}
 
   private record Call(
-      AbstractRequest.Builder<?> request, Consumer<Optional<AbstractResponse>> handler) {}
+      AbstractRequest.Builder<?> request,
+      int timeoutMs,
+      Consumer<Optional<AbstractResponse>> handler) {}
 
-  /** How much of its next answer a connection had brought, and since when. */
-  private record Heard(int bytes, long sinceMs) {}
+  /** How a connection's next answer is coming on. */
+  private static final class Arriving {
+    int bytes;
+    long heardMs;
+
+    /** The time that polls have spent waiting for the rest of it. */
+    long transferMs;
+
+    Arriving(long nowMs) {
+      heardMs = nowMs;
+    }
+  }
 
   private final String topic;
   private final Time time = Time.SYSTEM;
@@ -81,11 +92,12 @@ public final class BrokerClient implements AutoCloseable {
   private final NetworkClient client;
   private final Map<Node, ArrayDeque<Call>> waiting = new HashMap<>();
   private final Map<Integer, Call> inFlight = new HashMap<>();
-  private final Map<String, Heard> owing = new HashMap<>();
+  private final Map<String, Arriving> owing = new HashMap<>();
   private final Set<String> topics = new LinkedHashSet<>();
   private final Map<TopicPartition, Optional<Leader>> leaders = new HashMap<>();
   private final List<ByteBuffer> received = new ArrayList<>();
   private final Set<Node> askedInDoubt = new HashSet<>();
+  private long transferMs;
   private long doubtedMs;
   private int leadersVersion = -1;
 
@@ -305,9 +317,20 @@ public final class BrokerClient implements AutoCloseable {
       AbstractRequest.Builder<?> request,
       Class<T> type,
       Consumer<Optional<T>> handler) {
+    send(broker, request, type, true, handler);
+  }
+
+  /** The same. Unless it is patient, it also gives up an answer that takes as long as a silence. */
+  <T extends AbstractResponse> void send(
+      Node broker,
+      AbstractRequest.Builder<?> request,
+      Class<T> type,
+      boolean isPatient,
+      Consumer<Optional<T>> handler) {
+    int timeoutMs = isPatient ? PATIENT_TIMEOUT_MS : SILENCE_TIMEOUT_MS;
     waiting
         .computeIfAbsent(broker, b -> new ArrayDeque<>())
-        .add(new Call(request, response -> handler.accept(response.map(type::cast))));
+        .add(new Call(request, timeoutMs, response -> handler.accept(response.map(type::cast))));
   }
 
   public void poll(long timeoutMs) {
@@ -318,10 +341,15 @@ public final class BrokerClient implements AutoCloseable {
   /** Sends, waits, receives and calls handlers. Responses stay good until {@link #recycle}. */
   public void exchange(long timeoutMs) {
     boolean allSent = sendWaiting();
-    for (ClientResponse response :
-        client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds())) {
+    long beganMs = time.hiResClockMs();
+    List<ClientResponse> responses =
+        client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds());
+    long nowMs = time.hiResClockMs();
+    owing.values().forEach(next -> next.transferMs += next.bytes > 0 ? nowMs - beganMs : 0);
+    for (ClientResponse response : responses) {
       Call call = inFlight.remove(response.requestHeader().correlationId());
-      owing.replace(response.destination(), new Heard(0, time.hiResClockMs()));
+      Arriving ended = owing.replace(response.destination(), new Arriving(nowMs));
+      transferMs = ended == null ? 0 : ended.transferMs;
       if (!response.hasResponse()) {
         refresh();
       }
@@ -329,23 +357,33 @@ public final class BrokerClient implements AutoCloseable {
         call.handler().accept(Optional.ofNullable(response.responseBody()));
       }
     }
+    transferMs = 0;
     selector.completedReceives().forEach(receive -> received.add(receive.payload()));
     selector.clearCompletedReceives();
-    closeSilentConnections();
+    closeSilentConnections(nowMs);
+  }
+
+  /**
+   * During a handler, how long polls waited between its answer's first byte and its last. The time
+   * that this thread spent on other work is left out.
+   */
+  long transferMs() {
+    return transferMs;
   }
 
   /** The next poll fails their requests. */
-  private void closeSilentConnections() {
+  private void closeSilentConnections(long nowMs) {
     owing.keySet().removeIf(id -> !client.hasInFlightRequests(id));
-    long nowMs = time.hiResClockMs();
-    for (Map.Entry<String, Heard> connection : owing.entrySet()) {
-      int bytes = selector.unfinishedBytes(connection.getKey());
-      if (bytes != connection.getValue().bytes()) {
-        connection.setValue(new Heard(bytes, nowMs));
-      } else if (nowMs - connection.getValue().sinceMs() > SILENCE_TIMEOUT_MS) {
-        client.disconnect(connection.getKey());
-      }
-    }
+    owing.forEach(
+        (id, next) -> {
+          int bytes = selector.unfinishedBytes(id);
+          if (bytes != next.bytes) {
+            next.bytes = bytes;
+            next.heardMs = nowMs;
+          } else if (nowMs - next.heardMs > SILENCE_TIMEOUT_MS) {
+            client.disconnect(id);
+          }
+        });
   }
 
   /** Says whether responses may take a little longer, if that saves CPU. */
@@ -370,9 +408,9 @@ public final class BrokerClient implements AutoCloseable {
         Call call = calls.remove();
         ClientRequest request =
             client.newClientRequest(
-                broker.idString(), call.request(), nowMs, true, REQUEST_TIMEOUT_MS, null);
+                broker.idString(), call.request(), nowMs, true, call.timeoutMs(), null);
         inFlight.put(request.correlationId(), call);
-        owing.putIfAbsent(broker.idString(), new Heard(0, time.hiResClockMs()));
+        owing.putIfAbsent(broker.idString(), new Arriving(time.hiResClockMs()));
         client.send(request, nowMs);
         if (calls.isEmpty()) {
           waiting.remove(broker);

@@ -71,14 +71,14 @@ public final class Fetcher {
       int waitMs,
       Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
     FetchSizeLimit limit = limits.computeIfAbsent(broker, b -> new FetchSizeLimit());
-    long askedNs = System.nanoTime();
     fetch(
         broker,
         wants,
         waitMs,
         limit.bytes(),
+        !limit.canShrink(),
         answers -> {
-          limit.took((System.nanoTime() - askedNs) / 1_000_000 - waitMs, bytesOf(answers));
+          limit.arrived(bytesOf(answers), brokers.transferMs());
           handler.accept(answers);
         });
   }
@@ -96,7 +96,7 @@ public final class Fetcher {
    */
   public void probe(
       Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
-    fetch(broker, wants, 0, 1, handler);
+    fetch(broker, wants, 0, 1, true, handler);
   }
 
   private void fetch(
@@ -104,6 +104,7 @@ public final class Fetcher {
       List<Want> wants,
       int waitMs,
       int maxBytes,
+      boolean isPatient,
       Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
     Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
     for (Want want : wants) {
@@ -126,6 +127,7 @@ public final class Fetcher {
         broker,
         request,
         FetchResponse.class,
+        isPatient,
         response -> {
           Map<Integer, Fetched<FetchedBatch>> answers = new HashMap<>();
           for (var topic : response.map(r -> r.data().responses()).orElse(List.of())) {
