@@ -15,7 +15,7 @@ stamp [are read the same way](bug-absent-offsets.md).
 
 Trying the fix showed two more ways in which such a batch misleads the broker's own search by time, if it is the
 first of its window. With a false length the search fails every time, and `WindowStartLocator` now bisects the
-log by batch headers. With a false offset it gives that offset, and `SearchedStart` now goes back until it sees a
+log by batch headers, and `--start earliest` reads the oldest batches itself. With a false offset it gives that offset, and `SearchedStart` now goes back until it sees a
 batch from before the window.
 
 **Cost.** A few comparisons for each record, not measured. Valid events beyond the limit are now invalid, and an

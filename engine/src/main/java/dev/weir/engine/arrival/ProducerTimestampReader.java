@@ -38,6 +38,19 @@ public final class ProducerTimestampReader implements AutoCloseable {
    * partition whose oldest records claim to be from before {@code sinceMs} is not believed.
    */
   public OptionalLong oldestMs(long sinceMs) {
+    return oldest().stream()
+        .mapToLong(BoundaryOffsetSearch::typicalMs)
+        .filter(timeMs -> timeMs >= sinceMs && timeMs != Long.MAX_VALUE)
+        .min();
+  }
+
+  /** The earliest timestamp of the oldest records, for a topic whose stamps can be believed. */
+  public OptionalLong firstMs() {
+    return oldest().stream().flatMap(List::stream).mapToLong(Stamp::timestampMs).min();
+  }
+
+  /** The first few records of each partition. */
+  private List<List<Stamp>> oldest() {
     try (var consumer = kafka.consumer(Map.of())) {
       List<TopicPartition> partitions =
           consumer.partitionsFor(topic).stream()
@@ -47,9 +60,7 @@ public final class ProducerTimestampReader implements AutoCloseable {
       Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
       return partitions.stream()
           .map(each -> read(each.partition(), starts.get(each), ends.get(each)))
-          .mapToLong(BoundaryOffsetSearch::typicalMs)
-          .filter(timeMs -> timeMs >= sinceMs && timeMs != Long.MAX_VALUE)
-          .min();
+          .toList();
     }
   }
 

@@ -30,7 +30,9 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownServerException;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -366,9 +368,15 @@ final class JobBootstrap {
     }
     List<TopicPartition> all =
         IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(job.topic(), p)).toList();
-    return persist(() -> new TimeSearch(admin).first(all, sinceMs)).values().stream()
-        .mapToLong(TimeSearch.Found::stampMs)
-        .min();
+    try {
+      return persist(() -> new TimeSearch(admin).first(all, sinceMs)).values().stream()
+          .mapToLong(TimeSearch.Found::stampMs)
+          .min();
+    } catch (InvalidRecordException | UnknownServerException stoppedAtAMalformedBatch) {
+      try (ProducerTimestampReader probe = new ProducerTimestampReader(kafka, job.topic())) {
+        return persist(probe::firstMs).stream().map(firstMs -> Math.max(sinceMs, firstMs)).min();
+      }
+    }
   }
 
   private <T> T persist(Supplier<T> call) {

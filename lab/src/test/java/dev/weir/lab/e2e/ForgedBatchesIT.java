@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.zip.CRC32C;
 import java.util.zip.GZIPOutputStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -63,6 +64,27 @@ class ForgedBatchesIT {
       if (stamps.equals("LogAppendTime")) {
         assertThat(BillsIT.billed(site, secondMs)).isEqualTo(100);
       }
+    }
+  }
+
+  /** The broker can then find neither the log's oldest timestamp nor its newest. */
+  @Test
+  void aJobBeginsAndBillsOnATrimmedLogWhoseOnlyBatchIsMalformed() throws Exception {
+    try (Site site = new Site(folder, "60s");
+        Admin admin = site.kafka().admin();
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      new Impressions(site.input()).send(producer, 10, 1);
+      forge(site, true, FALSE_LENGTH, (byte) 0);
+      var trim = Map.of(new TopicPartition(site.input(), 0), RecordsToDelete.beforeOffset(10));
+      admin.deleteRecords(trim).all().get();
+      long idleMs = nextWindow(site);
+
+      site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
+      List<WindowSummary> windows = site.awaitWindowsPast(idleMs);
+
+      assertThat(windows).anyMatch(window -> window.reasons().contains("invalid_input"));
+      assertThat(BillsIT.billed(site, idleMs)).isZero();
     }
   }
 
