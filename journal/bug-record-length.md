@@ -18,6 +18,11 @@ first of its window. With a false length the search fails every time, and `Windo
 log by batch headers, and `--start earliest` reads the oldest batches itself. With a false offset it gives that offset, and `SearchedStart` now goes back until it sees a
 batch from before the window.
 
+**Still open.** On a topic that brokers stamp, a reader that skips takes its window's end from the same search,
+without a look at the batch there. A false offset then moves events between two windows' estimates, and can leave the
+first without a recount. Checking would add a fetch to every close under overload, and was not tried. A test in
+`ReaderTest` is expected to fail.
+
 **Cost.** A few comparisons for each record, not measured. Valid events beyond the limit are now invalid, and an
 older window that had any no longer replays. `weir verify` and `weir init` still read with a stock consumer, which
 cannot pass a malformed batch.

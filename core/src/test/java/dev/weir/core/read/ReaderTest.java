@@ -28,6 +28,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ReaderTest {
 
@@ -126,6 +127,20 @@ class ReaderTest {
       assertThat(cursor.windowMs()).isEqualTo(window(published + 30));
       assertThat(ready(exact ? LIVE : LATE, nowMs)).isEmpty();
     }
+  }
+
+  /** The next window's first record is at offset 10, and has told the broker that it is at 100. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-5, a false offset moves the end of a window that is skipped",
+      withExceptions = AssertionError.class)
+  void aReaderThatSkipsEndsItsWindowWhereTheStampsDoWhateverASearchSays() {
+    read(block(0, 5, window(0)));
+    live().searched(window(0), 100, 200, true);
+    live().beginCircularSample(live().passable(), live().passable());
+    read(block(5, 10, window(0)), block(10, 100, window(1)), block(100, 200, window(1)));
+
+    assertThat(result(0).events()).isEqualTo(10);
   }
 
   @Test

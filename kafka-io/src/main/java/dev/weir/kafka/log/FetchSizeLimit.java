@@ -4,8 +4,8 @@ package dev.weir.kafka.log;
  * The most to ask for in one fetch on one connection. On a slow link a large response fills the
  * queue that heartbeats and commits also wait in, and is lost whole if the connection breaks.
  *
- * <p>It goes by the time from a response's first byte to its last. A broker that is far away or slow
- * to begin would be no quicker with less.
+ * <p>It goes by the time from a response's first byte to its last. A broker that is far away or
+ * slow to begin would be no quicker with less.
  */
 final class FetchSizeLimit {
   private static final int LEAST_BYTES = 8 << 10;

@@ -190,9 +190,11 @@ public final class OffsetRequests {
           for (Question question : doubted) {
             int p = question.partition();
             if (found.containsKey(p) && !newest.containsKey(p)) {
-              places.compute(p, (n, at) -> new Place(SEARCH_FAILED, -1, at.logStart(), at.visibleEnd()));
+              places.compute(
+                  p, (n, at) -> new Place(SEARCH_FAILED, -1, at.logStart(), at.visibleEnd()));
             } else if (!found.containsKey(p) || newest.get(p).offset() < 0) {
-              // The newest record is not given while it is being replicated, so that proves nothing.
+              // The newest record is not given while it is being replicated, so that proves
+              // nothing.
               places.remove(p);
             } else if (found.get(p).offset() < 0
                 && newest.get(p).timestamp() >= question.timeMs()) {

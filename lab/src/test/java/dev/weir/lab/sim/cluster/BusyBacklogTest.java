@@ -36,7 +36,8 @@ class BusyBacklogTest {
 
   private static SimulatedCluster cluster(BaseLoad load) {
     double cores = load.eventsPerSecond() * CpuCosts.MEASURED.exactNs() / 1e9 / 0.9 / NODES;
-    Traffic steady = new Traffic(load, BurstSchedule.step(0, 0, 1), Set.of(Scenario.SPREAD_KEYS), 1);
+    Traffic steady =
+        new Traffic(load, BurstSchedule.step(0, 0, 1), Set.of(Scenario.SPREAD_KEYS), 1);
     return new SimulatedCluster(
         SimulationConfig.of(
                 SimulatedJobs.pacing(95),
