@@ -8,7 +8,11 @@ times. One node alone published every window.
 **Fix.** The wait doubles with each further claim for one window. After a window is published it falls to twice
 what that took, but not below 2 s, so slow windows do not each start a new duel.
 
-**Cost.** After such a duel, a leader that dies unnoticed is replaced only after that longer wait. Its windows
-were late already.
+A lone composer had the same fault at a larger size: a window that took over 10 s to write ran into the producer's timeouts at
+every attempt. Those now double after each slow failure (`WritePatience`), up to 32 times.
 
-**Test.** `ComposerReplicaTest.windowsThatTakeLongToWriteArePublishedBesideAStandby`.
+**Cost.** After such a duel, a leader that dies unnoticed is replaced only after that longer wait. Its windows
+were late already. If the only composer dies in such a write, its transaction holds up readers of the results for the longer
+timeout, or until a composer starts.
+
+**Tests.** `ComposerReplicaTest.windowsThatTakeLongToWriteArePublishedBesideAStandby`, `WritePatienceTest`.

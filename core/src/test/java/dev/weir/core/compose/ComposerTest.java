@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComposerTest {
 
@@ -77,6 +78,22 @@ class ComposerTest {
     assertThat(answer.unlisted().get("n").together())
         .isGreaterThanOrEqualTo(4.0 * (20 - answer.rows().size()));
     assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: COMPOSE-13, a long hopping window holds few groups",
+      withExceptions = AssertionError.class)
+  void aHoppingWindowOfThreeHundredSlidesHoldsTwoThousandGroups() {
+    CountingJob job = new CountingJob(WindowSpec.hop(1000, 300_000));
+    Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
+    for (int pane = 0; pane < 299; pane++) {
+      add(job, composer, List.of());
+    }
+
+    List<String> names = IntStream.range(0, 2000).mapToObj(i -> "g" + i).toList();
+
+    assertThat(add(job, composer, names).get(0).answer().rows().size()).isEqualTo(2000);
   }
 
   /** Each name takes three times as much room in a snapshot as it has characters. */

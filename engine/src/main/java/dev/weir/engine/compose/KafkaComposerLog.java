@@ -63,6 +63,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private Producer<byte[], byte[]> producer;
 
   private String producerId;
+  private final WritePatience patience = new WritePatience(this::nowMs);
+
   private long heardMs;
   private boolean isLedgerChecked;
 
@@ -164,7 +166,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private void prepareProducer(KafkaSettings kafka) {
     if (producer == null) {
       producerId = id.current();
-      producer = TransactionalPublisher.producer(kafka, producerId);
+      producer = TransactionalPublisher.producer(kafka, producerId, patience.factor());
       for (TopicPartition each : List.of(topics.ledger(), topics.decisions(), topics.output())) {
         producer.partitionsFor(each.topic());
       }
@@ -270,6 +272,10 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
             .filter(window -> !topics.ofRecounts() && !ledger.marksLate(window))
             .mapToLong(ComposedWindow::dueMs)
             .reduce(Transactions.NO_DEADLINE, Math::min);
+    return patience.timing(() -> sendAll(windows, ledger));
+  }
+
+  private long sendAll(List<ComposedWindow> windows, ComposerLedger ledger) {
     producer.beginTransaction();
     send(topics.decisions(), topics.decisionKey(), ledger.toBytes());
     Future<RecordMetadata> last =

@@ -57,12 +57,18 @@ public final class TransactionalPublisher implements AutoCloseable {
 
   /** A producer that is fit to publish results by a deadline. */
   public static Producer<byte[], byte[]> producer(KafkaSettings kafka, String transactionalId) {
+    return producer(kafka, transactionalId, 1);
+  }
+
+  /** The same with its timeouts multiplied. */
+  public static Producer<byte[], byte[]> producer(
+      KafkaSettings kafka, String transactionalId, int patience) {
     Map<String, Object> settings =
         Map.ofEntries(
             entry("transactional.id", transactionalId),
-            entry("transaction.timeout.ms", TRANSACTION_TIMEOUT_MS),
-            entry("delivery.timeout.ms", 10_000),
-            entry("max.block.ms", 5000),
+            entry("transaction.timeout.ms", patience * TRANSACTION_TIMEOUT_MS),
+            entry("delivery.timeout.ms", patience * 10_000),
+            entry("max.block.ms", patience * 5000),
             entry("metadata.max.idle.ms", Integer.MAX_VALUE),
             entry("acks", "all"),
             entry("compression.type", "lz4"),
