@@ -14,8 +14,8 @@ does it for `--start earliest`, and for the decisions, results and recounts topi
 is not checked. Instead its empty answer is ignored while the reader is before the log's start.
 
 A first attempt still failed `operations/earliest_after_retention_and_restart`. Kafka gives no newest timestamp while that
-record is being replicated, and that was taken for "none". The search is now repeated until it has an answer, or the
-segment has gone.
+record is being replicated, and that was taken for "none". Readers now bisect the log in that case, and other searches
+are repeated.
 
 **Cost.** One more round trip when a search finds nothing in a log whose start is not 0.
 

@@ -189,17 +189,14 @@ public final class OffsetRequests {
         found -> {
           for (Question question : doubted) {
             int p = question.partition();
-            if (found.containsKey(p) && !newest.containsKey(p)) {
-              places.compute(
-                  p, (n, at) -> new Place(SEARCH_FAILED, -1, at.logStart(), at.visibleEnd()));
-            } else if (!found.containsKey(p) || newest.get(p).offset() < 0) {
-              // The newest record is not given while it is being replicated, so that proves
-              // nothing.
-              places.remove(p);
+            long start = places.get(p).logStart();
+            long end = places.get(p).visibleEnd();
+            // The newest record is not given while it is being replicated, so that proves nothing.
+            if (!newest.containsKey(p) || newest.get(p).offset() < 0 || !found.containsKey(p)) {
+              places.put(p, new Place(SEARCH_FAILED, -1, start, end));
             } else if (found.get(p).offset() < 0
                 && newest.get(p).timestamp() >= question.timeMs()) {
-              long start = places.get(p).logStart();
-              places.put(p, new Place(start, question.timeMs(), start, places.get(p).visibleEnd()));
+              places.put(p, new Place(start, question.timeMs(), start, end));
             }
           }
           handler.accept(places);
