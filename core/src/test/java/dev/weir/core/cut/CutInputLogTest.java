@@ -30,6 +30,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real reader on one partition, in which offsets come at a steady rate. */
 class CutInputLogTest {
@@ -95,6 +96,20 @@ class CutInputLogTest {
     assertThat(used(0).lossy()).as("the log is whole").isFalse();
     assertThat(used(0).extent()).isEqualTo(PartitionWindowOffsets.UNKNOWN);
     assertThat(used(1)).isEqualTo(whole(900, 1100));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-17, a cut before offsets whose leader epoch is not known",
+      withExceptions = AssertionError.class)
+  void aReaderThatIsPastTheCutLosesNothingThoughItKnowsNoEpoch() {
+    log.end = 1000;
+    log.nowMs = window(1);
+    log.cuts = log.cuts.plus(read(1, 900));
+    reader.assign(0, new Checkpoint(window(0), 950, false, window(0)));
+    runUntil(window(1) + 1000, 0);
+
+    assertThat(used(0).lossy()).isFalse();
   }
 
   @Test
