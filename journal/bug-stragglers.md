@@ -21,7 +21,8 @@ in its own ledger, which has no offsets after a change of job or a rebuild, and 
 Counting stragglers in the next window would have been less code, but a window would then depend on when Weir read it.
 
 **What no design can remove.** The one final result is short, and so is every answer given before the stragglers were
-seen. A result is due 2 s after its close, and a clock can step back at any later time.
+seen. A result is due 2 s after its close, and a clock can step back at any later time. In one run of the audit's `broker-clocks`,
+the objections were to that one result, and to totals asked for in the 5 s after its close.
 
 **Still open.** Totals stay open, and are not wrong, if the window had been recounted before its stragglers came, or if
 the query is composed. In a job with only composed queries the next composed window carries the mark. So a total that ends with
