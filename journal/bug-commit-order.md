@@ -15,7 +15,8 @@ gateway said that it was ready when it had read the recounts, before it had adde
   place inside each transaction, and new saved sums. Waiting for every open transaction, as a `read_committed`
   consumer does, would put plain results behind the composer's.
 - Saved sums have cursors from before the first open transaction. Reading something twice is harmless.
-- An event id has a hash of the topic's id, and an open stream ends if that changes.
+- An event id has a hash of the topic's id. It also has a time by which all that it covers was committed, since a
+  topic that loses its end uses offsets again. A gateway that reads afresh ends its streams, so that they resume.
 - Owed windows are counted from the query's first, in the day's sums.
 - A gateway is ready once it has added all the recounts that it found.
 
@@ -23,7 +24,6 @@ gateway said that it was ready when it had read the recounts, before it had adde
 Event ids from an older build get 410, and so do new ids on an older gateway. If a replaced query's windows can
 never come, its streams end, and its successor's can be resumed, only an hour after its last result.
 
-**Left.** A topic that loses its end and keeps its id reuses offsets, and an id from the lost part is not recognised.
-
 **Tests.** `CommitOrderIT`; `GatewayIT.startsAfreshWhenItsResultsTopicIsDeletedAndMadeAgain`;
-`ChangedJobTest.aReplacedQueryIsNotOverWhileItsFirstWindowIsOwed`. The cases are `gateway/stream-gap-*`.
+`ChangedJobTest.aReplacedQueryIsNotOverWhileItsFirstWindowIsOwed`;
+`StreamTest.anIdFromAnEndThatTheTopicLostIsRefusedThoughItsOffsetsAreUsedAgain`. The cases are `gateway/stream-gap-*`.

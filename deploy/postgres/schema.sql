@@ -19,7 +19,8 @@ CREATE TABLE pacing_rows (
   confidence float8,
   degraded boolean,
   reasons text,
-  late boolean
+  late boolean,
+  cut_by text
 );
 
 -- A B-tree refuses long text, and one such campaign would stop the sink, so only its start is indexed.

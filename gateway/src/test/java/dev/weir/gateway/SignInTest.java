@@ -2,6 +2,7 @@ package dev.weir.gateway;
 
 import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -118,6 +119,32 @@ class SignInTest {
 
     assertThat(latest(token(key, "weir", null))).isEqualTo(200);
     assertThat(latest(old)).isEqualTo(401);
+  }
+
+  @Test
+  void aStreamEndsWhenItsTokensKeyIsWithdrawn() throws Exception {
+    try (var stream = served.subscribe("", "Authorization", "Bearer " + token(key, "weir", null))) {
+      stream.next();
+      served.add(log.window(1, 0).commit());
+      assertThat(stream.next().name()).isEqualTo("window");
+
+      key = newKey();
+      assertThat(latest(token(key, "weir", null))).isEqualTo(200);
+      served.add(log.window(2, 0).commit());
+
+      assertThat(stream.next().data().path("error").asText()).isEqualTo("unauthorized");
+    }
+  }
+
+  @Test
+  void anAudienceThatIdTokensHaveIsRefusedAtTheStart() {
+    var client =
+        new SignIn.Client("weir", Optional.empty(), URI.create("https://weir.example/"), "");
+    var parties = new TokenVerifier.Parties(Optional.empty(), "weir");
+
+    assertThatThrownBy(
+            () -> TokenVerifier.issuedBy(URI.create(issuer), parties, Optional.of(client)).close())
+        .hasMessageContaining("--jwt-audience");
   }
 
   @Test

@@ -11,6 +11,7 @@ import dev.weir.gateway.store.ShardResult;
 import java.net.InetAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class StreamTest {
@@ -126,6 +127,31 @@ class StreamTest {
 
       assertThat(stream.next().data().get("error").asText()).isEqualTo("catching_up");
       assertThat(stream.next()).isNull();
+    }
+  }
+
+  @Test
+  void anIdFromAnEndThatTheTopicLostIsRefusedThoughItsOffsetsAreUsedAgain() throws Exception {
+    Log before = new Log(1);
+    Log after = new Log(1);
+    String id;
+    try (Served old = Served.open(before)) {
+      IntStream.range(0, 3).forEach(nth -> old.add(before.window(nth, 0).commit()));
+      try (var stream = old.subscribe("")) {
+        id = stream.next().id();
+      }
+    }
+
+    try (Served fresh = Served.open(after)) {
+      fresh.add(after.window(0, 0).commit());
+      try (var early = fresh.subscribe("", "Last-Event-ID", id)) {
+        assertThat(early.next().id()).isEqualTo(id);
+        IntStream.range(3, 6).forEach(nth -> fresh.add(after.window(nth, 0).commit()));
+
+        assertThat(early.next().data().path("error").asText()).isEqualTo("too_old");
+      }
+      assertThat(fresh.get(PACING + "stream", "Last-Event-ID", id).error())
+          .isEqualTo("410 too_old");
     }
   }
 }

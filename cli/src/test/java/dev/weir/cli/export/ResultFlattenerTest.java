@@ -8,6 +8,9 @@ import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
 import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,16 @@ class ResultFlattenerTest {
         .contains("\"source\":\"result\"", "\"campaign_id\":\"c1\"", "\"degraded\":true")
         .contains("\"spend\":5.5,\"spend_low\":4,\"spend_high\":null", "\"ctr\":null")
         .contains("\"reasons\":\"accuracy,missing_input\"");
+  }
+
+  @Test
+  void theRecipesTableHasEveryColumnOfWindowsByArrival() throws IOException {
+    Job job = JobFile.parse(JobFile.defaultText());
+    var byArrival = new ResultFlattener(job, job.queries().get(0), true, false, 0);
+    String table = Files.readString(Path.of("../deploy/postgres/schema.sql")).split(";")[0];
+
+    assertThat(value(byArrival, ROW).properties())
+        .allSatisfy(column -> assertThat(table).contains(" " + column.getKey() + " "));
   }
 
   @Test

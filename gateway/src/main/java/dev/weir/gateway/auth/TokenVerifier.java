@@ -5,6 +5,9 @@ import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKMatcher;
+import com.nimbusds.jose.jwk.JWKSelector;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.ImmutableSecret;
 import com.nimbusds.jose.proc.BadJOSEException;
@@ -27,9 +30,11 @@ import java.nio.file.Path;
 import java.text.ParseException;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /**
  * Turns bearer tokens into {@link AccessRights}. {@link ClaimGrants} says what their claims mean.
@@ -116,6 +121,10 @@ public final class TokenVerifier implements AutoCloseable {
   /** Accepts an OpenID Connect provider's access tokens. With a client, people can sign in. */
   public static TokenVerifier issuedBy(
       URI issuer, Parties parties, Optional<SignIn.Client> client) {
+    if (client.filter(registered -> registered.id().equals(parties.audience())).isPresent()) {
+      throw new SetupException(
+          "Make --jwt-audience differ from --oidc-client-id, or ID tokens would pass as access tokens.");
+    }
     OidcProvider provider = new OidcProvider(issuer);
     IssuerKeys keys = new IssuerKeys(issuer, new JWKSet(), provider::readKeys, IssuerKeys.PERIOD);
     var named =
@@ -150,6 +159,38 @@ public final class TokenVerifier implements AutoCloseable {
     } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
       // The parser throws unchecked exceptions too, as for a header that is the JSON value null.
       return Optional.empty();
+    }
+  }
+
+  /** Tells whether the key of a token that was accepted still stands. For one thread at a time. */
+  public BooleanSupplier watch(String token) {
+    return publicKeys.<BooleanSupplier>map(keys -> new KeyWatch(keys, token)).orElse(() -> true);
+  }
+
+  /** Verifies a token again whenever the keys that could have signed it have changed. */
+  private final class KeyWatch implements BooleanSupplier {
+    private final IssuerKeys keys;
+    private final String token;
+    private final JWKSelector candidates;
+    private List<JWK> verifiedBy;
+    private boolean valid;
+
+    KeyWatch(IssuerKeys keys, String token) {
+      this.keys = keys;
+      this.token = token;
+      candidates = new JWKSelector(JWKMatcher.forJWSHeader(TokenHeader.of(token).orElseThrow()));
+      verifiedBy = keys.get(candidates, null);
+      valid = verify(token).isPresent();
+    }
+
+    @Override
+    public boolean getAsBoolean() {
+      List<JWK> now = keys.get(candidates, null);
+      if (!now.equals(verifiedBy)) {
+        verifiedBy = now;
+        valid = verify(token).isPresent();
+      }
+      return valid;
     }
   }
 

@@ -4,6 +4,7 @@ import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
@@ -47,6 +48,11 @@ record Authenticator(Optional<TokenVerifier> tokens) {
                     "unauthorized",
                     "The token has expired, is wrongly signed, or names another issuer or"
                         + " audience. Get a new one."));
+  }
+
+  /** Tells whether a request's token is still signed by a known key. For one thread at a time. */
+  BooleanSupplier watch(Request request) {
+    return tokens.flatMap(known -> bearer(request).map(known::watch)).orElse(() -> true);
   }
 
   private static Optional<String> bearer(Request request) {

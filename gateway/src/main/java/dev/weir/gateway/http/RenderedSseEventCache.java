@@ -28,7 +28,7 @@ final class RenderedSseEventCache {
     Event(WindowResult window, ResultsCursor cursor) {
       this.window = window;
       this.cursor = cursor;
-      id = SseEventId.of(store, cursor);
+      id = SseEventId.of(store, cursor).text(store);
     }
 
     /** The id comes last, so that no client holds the id of a window that it got only part of. */

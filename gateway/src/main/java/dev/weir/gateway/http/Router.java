@@ -98,7 +98,12 @@ public final class Router extends Handler.Abstract {
    */
   public void serve(ApiDataSource source, Duration patience) {
     healthMeters = new HealthMetrics(source.health(), meters);
-    api = new ApiRoutes(source, new SseStreams(source, patience, workers, meters), demo, currency);
+    api =
+        new ApiRoutes(
+            source,
+            new SseStreams(source, authenticator, patience, workers, meters),
+            demo,
+            currency);
   }
 
   /** Says why the node has not started yet. */

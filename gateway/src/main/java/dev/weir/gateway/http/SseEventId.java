@@ -2,28 +2,35 @@ package dev.weir.gateway.http;
 
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
  * The id of a Server-Sent Event, which encodes a cursor. It also names the job and its results
  * topic, since offsets mean nothing in another.
+ *
+ * @param asOfMs every result that the cursor covers had been committed by then. A topic that loses
+ *     its end gives the same offsets to later results, and this tells them apart.
  */
-final class SseEventId {
+record SseEventId(ResultsCursor cursor, long asOfMs) {
 
-  private static final Pattern FORM = Pattern.compile("[0-9a-z]+:[-0-9.]+");
+  private static final Pattern FORM = Pattern.compile("([0-9a-z]+):([-0-9.]+)(?::([0-9]{1,15}))?");
 
-  private SseEventId() {}
-
-  static String of(ResultStore store, ResultsCursor cursor) {
-    return prefix(store) + cursor;
+  static SseEventId of(ResultStore store, ResultsCursor cursor) {
+    return new SseEventId(cursor, store.newestCommitMs());
   }
 
-  static ResultsCursor parse(ResultStore store, String id) {
+  String text(ResultStore store) {
+    return origin(store) + ":" + cursor + ":" + asOfMs;
+  }
+
+  static SseEventId parse(ResultStore store, String text) {
     String advice = " Send an id from this stream, or none to begin at the latest window.";
-    if (!FORM.matcher(id).matches()) {
+    Matcher id = FORM.matcher(text);
+    if (!id.matches()) {
       throw ApiError.badRequest("Last-Event-ID is not an event id." + advice);
     }
-    if (!id.startsWith(prefix(store))) {
+    if (!id.group(1).equals(origin(store))) {
       throw new ApiError(
           410,
           "too_old",
@@ -31,15 +38,15 @@ final class SseEventId {
               + advice);
     }
     try {
-      return ResultsCursor.parse(id.substring(prefix(store).length()), store.shards());
+      return new SseEventId(
+          ResultsCursor.parse(id.group(2), store.shards()), Long.parseLong(id.group(3)));
     } catch (IllegalArgumentException e) {
       throw ApiError.badRequest("Last-Event-ID has been altered." + advice);
     }
   }
 
-  private static String prefix(ResultStore store) {
+  private static String origin(ResultStore store) {
     return Long.toString(store.firstWindowMs(), Character.MAX_RADIX)
-        + Integer.toUnsignedString(store.resultsTopicId().hashCode(), Character.MAX_RADIX)
-        + ":";
+        + Integer.toUnsignedString(store.resultsTopicId().hashCode(), Character.MAX_RADIX);
   }
 }

@@ -1,7 +1,7 @@
 package dev.weir.gateway.http;
 
+import dev.weir.core.job.Query;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.TotalsRules;
 import dev.weir.gateway.store.WindowResult;
 import io.micrometer.core.instrument.Counter;
@@ -19,6 +19,7 @@ final class SseStreams implements AutoCloseable {
   static final int MOST_SUBSCRIBERS = 5000;
 
   private final ApiDataSource source;
+  private final Authenticator authenticator;
   private final DashboardTotalsCache summaries;
   private final long patienceMs;
   private final Counter dropped;
@@ -30,9 +31,14 @@ final class SseStreams implements AutoCloseable {
   private final List<SseThread> streamThreads;
 
   SseStreams(
-      ApiDataSource source, Duration patience, FairRequestExecutor workers, MeterRegistry meters) {
+      ApiDataSource source,
+      Authenticator authenticator,
+      Duration patience,
+      FairRequestExecutor workers,
+      MeterRegistry meters) {
     summaries = new DashboardTotalsCache(source.store(), workers);
     this.source = source;
+    this.authenticator = authenticator;
     this.patienceMs = patience.toMillis();
     streamThreads = List.of(new SseThread(source.store()), new SseThread(source.store()));
     dropped =
@@ -74,14 +80,14 @@ final class SseStreams implements AutoCloseable {
       FairShareResponseSender channel) {
     ResultStore store = source.store();
     String lastId = channel.response().getRequest().getHeaders().get("Last-Event-ID");
-    ResultStore.Head head;
-    if (lastId == null || lastId.isEmpty()) {
-      head = store.head(selection.query());
-    } else {
-      ResultsCursor cursor = SseEventId.parse(store, lastId);
-      store.requireResumable(selection.query(), cursor);
-      head = new ResultStore.Head(Optional.empty(), cursor);
-    }
+    Optional<SseEventId> resumed =
+        Optional.ofNullable(lastId)
+            .filter(id -> !id.isEmpty())
+            .map(id -> SseEventId.parse(store, id));
+    ResultStore.Head head =
+        resumed
+            .map(id -> resume(selection.query(), id))
+            .orElseGet(() -> store.head(selection.query()));
     long latestEndMs =
         dashboard
             .flatMap(any -> store.latest(selection.query()))
@@ -91,7 +97,13 @@ final class SseStreams implements AutoCloseable {
     SseThread streamThread =
         streamThreads.get(Math.floorMod(selection.filter().hashCode(), streamThreads.size()));
     SseSubscriber subscriber =
-        new SseSubscriber(store, selection, channel, streamThread, dashboard);
+        new SseSubscriber(
+            store,
+            selection,
+            channel,
+            streamThread,
+            dashboard,
+            authenticator.watch(channel.response().getRequest()));
     if (!open.offer(channel.caller(), subscriber)) {
       throw ApiError.tooMany(
           "This gateway has all the streams that it takes, and you have your share. Try another.");
@@ -104,8 +116,14 @@ final class SseStreams implements AutoCloseable {
     streamThread.execute(
         () -> {
           streamThread.subscribers.add(subscriber);
-          subscriber.begin(head, latestEndMs);
+          subscriber.begin(head, resumed, latestEndMs);
         });
+  }
+
+  private ResultStore.Head resume(Query query, SseEventId id) {
+    source.store().requireResumable(query, id.cursor());
+    source.store().requireUnchanged(query, id.cursor(), id.asOfMs());
+    return new ResultStore.Head(Optional.empty(), id.cursor());
   }
 
   /** Tells every subscriber that there may be a new window. */

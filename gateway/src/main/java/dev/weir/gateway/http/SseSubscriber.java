@@ -5,6 +5,7 @@ import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.UnanswerableException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.util.Callback;
@@ -29,11 +30,16 @@ final class SseSubscriber {
   private final SseThread streamThread;
   private final Callback afterWrite;
   private final int jobVersionAtStart;
-  private final String topicIdAtStart;
+  private final int clearingsAtStart;
+  private final BooleanSupplier isSigned;
 
   private final Optional<Dashboard> dashboard;
 
   private ResultsCursor cursor;
+
+  /** The id that it resumed from, until the store has reached that and found it sound. */
+  private Optional<SseEventId> unchecked = Optional.empty();
+
   private long summarizedToMs;
 
   /** A summary that has yet to be sent, if there is one. A newer one replaces it. */
@@ -52,12 +58,14 @@ final class SseSubscriber {
       AuthorizedGroupFilter selection,
       FairShareResponseSender channel,
       SseThread streamThread,
-      Optional<Dashboard> dashboard) {
+      Optional<Dashboard> dashboard,
+      BooleanSupplier isSigned) {
     this.dashboard = dashboard;
     this.store = store;
     this.selection = selection;
     jobVersionAtStart = store.jobVersion();
-    topicIdAtStart = store.resultsTopicId();
+    clearingsAtStart = store.clearings();
+    this.isSigned = isSigned;
     this.channel = channel;
     this.streamThread = streamThread;
     // A subscriber goes to the back of its thread's queue after each chunk, so that large ones take
@@ -69,8 +77,9 @@ final class SseSubscriber {
             failure -> streamThread.execute(() -> failed(failure)));
   }
 
-  void begin(ResultStore.Head head, long latestEndMs) {
+  void begin(ResultStore.Head head, Optional<SseEventId> resumed, long latestEndMs) {
     cursor = head.cursor();
+    unchecked = resumed;
     if (ending) {
       return;
     }
@@ -79,7 +88,8 @@ final class SseSubscriber {
       send(streamThread.events.of(head.latest().get(), cursor));
     } else if (!sendNext()) {
       // An id with no data fires no event, but a client that has it cannot miss the next window.
-      send(text("id: " + SseEventId.of(store, cursor) + "\n\n"));
+      SseEventId id = resumed.orElseGet(() -> SseEventId.of(store, cursor));
+      send(text("id: " + id.text(store) + "\n\n"));
     }
   }
 
@@ -93,12 +103,16 @@ final class SseSubscriber {
       end(new ApiError(401, "unauthorized", "Your token has expired. Resume with a new one."));
       return;
     }
-    if (!store.resultsTopicId().equals(topicIdAtStart)) {
+    if (!isSigned.getAsBoolean()) {
       end(
           new ApiError(
-              410,
-              "too_old",
-              "The results topic was made again. Subscribe without Last-Event-ID."));
+              401, "unauthorized", "Your token's key was withdrawn. Resume with a new one."));
+      return;
+    }
+    if (store.clearings() != clearingsAtStart) {
+      end(
+          ApiError.catchingUp(
+              "This gateway has read the results afresh. Resume with your last id."));
       return;
     }
     // Looked at first, so that the query's last window is sure to be sent before the end.
@@ -132,6 +146,10 @@ final class SseSubscriber {
     Optional<RenderedSseEventCache.Event> next;
     try {
       next = streamThread.events.after(cursor, selection);
+      if (next.isPresent() && unchecked.isPresent()) {
+        store.requireUnchanged(selection.query(), cursor, unchecked.get().asOfMs());
+        unchecked = Optional.empty();
+      }
     } catch (UnanswerableException cause) {
       end(ApiError.of(cause));
       return true;

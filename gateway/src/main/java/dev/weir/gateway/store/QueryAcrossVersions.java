@@ -242,6 +242,11 @@ final class QueryAcrossVersions {
     }
   }
 
+  /** When the last of the results that are held up to a cursor was committed, or 0. */
+  long lastCommitMs(ResultsCursor cursor) {
+    return versions.stream().mapToLong(version -> version.lastCommitMs(cursor)).max().orElse(0);
+  }
+
   void requireResumable(ResultsCursor cursor) {
     versions.forEach(version -> version.requireResumable(cursor));
   }

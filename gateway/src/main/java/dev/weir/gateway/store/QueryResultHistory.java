@@ -338,6 +338,15 @@ final class QueryResultHistory {
             + " Last-Event-ID, and use totals for the gap.");
   }
 
+  long lastCommitMs(ResultsCursor cursor) {
+    return IntStream.range(0, shards)
+        .mapToObj(shard -> byOffset.get(shard).floorEntry(cursor.offset(shard)))
+        .filter(Objects::nonNull)
+        .mapToLong(last -> last.getValue().committedMs())
+        .max()
+        .orElse(0);
+  }
+
   /** A shard's first result after an offset, or null. */
   ShardResult after(int shard, long offset) {
     var entry = shard < shards ? byOffset.get(shard).higherEntry(offset) : null;

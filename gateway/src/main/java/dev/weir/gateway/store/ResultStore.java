@@ -38,6 +38,8 @@ public final class ResultStore {
   private RowCache cache;
   private long version;
   private long recounts;
+  private long newestCommitMs;
+  private int clearings;
 
   /** For the first version of a job. */
   public ResultStore(Job job, int shards, long firstWindowMs, long budgetBytes) {
@@ -52,6 +54,8 @@ public final class ResultStore {
   /** Forgets everything. */
   public synchronized void clear() {
     progress.clear();
+    newestCommitMs = 0;
+    clearings++;
     version++;
     recounts++;
     long windowsHeld = RetentionHorizons.ofRowsMs(job()) / job().windowLengthMs();
@@ -179,6 +183,7 @@ public final class ResultStore {
       recounts++;
     }
     progress.addedResult(result);
+    newestCommitMs = Math.max(newestCommitMs, result.committedMs());
     version++;
     catalog.shrinkTo(budgetBytes);
     return completed;
@@ -504,6 +509,25 @@ public final class ResultStore {
     }
     catalog.lineage(query).requireResumable(cursor);
     catalog.lineage(query).requirePastReplaced(cursor, shards, rebuilding());
+  }
+
+  /** Throws if a cursor covers a result that was committed after the cursor was given out. */
+  public synchronized void requireUnchanged(Query query, ResultsCursor cursor, long givenMs) {
+    if (catalog.lineage(query).lastCommitMs(cursor) > givenMs) {
+      throw new UnanswerableException(
+          UnanswerableException.Why.FORGOTTEN,
+          "The results topic has lost its end since this event id. Subscribe again without"
+              + " Last-Event-ID, and use history for the gap.");
+    }
+  }
+
+  public synchronized long newestCommitMs() {
+    return newestCommitMs;
+  }
+
+  /** How often it has forgotten everything, after which a cursor may mean something else. */
+  public synchronized int clearings() {
+    return clearings;
   }
 
   /** Whether a cursor comes from a gateway that has read further than this one. */
