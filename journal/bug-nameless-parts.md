@@ -9,10 +9,12 @@ several, which also has the events that have no name.
 
 **Fix.** A total that does not fix every field of the breakdown allows, for each whole group, for what the
 group's rows leave of it. That is capped by a sibling's width plus the window's `unlisted.each`, which covers
-the events without a name.
+the events without a name. A total with no `by` had a like flaw: two shards that happened to leave out the same
+amount were taken to mean the same events. A breakdown's shards now always add.
 
 **Cost.** Such totals are wider over sampled windows, since this allowance adds linearly. Totals that keep all of
 the breakdown's own fields apart, and exact windows with no long values, are as they were.
 
-**Test.** `ApiTest.aTotalOfSeveralPartsAllowsForTheEventsThatHaveNoName`. The case is
+**Tests.** `ApiTest.aTotalOfSeveralPartsAllowsForTheEventsThatHaveNoName` and
+`shardsOfABreakdownThatLeaveOutAsMuchAsEachOtherAreBothAllowedFor`. The case is
 `gateway/breakdown-total-exact-and-short`.

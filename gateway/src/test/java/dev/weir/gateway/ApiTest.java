@@ -195,6 +195,17 @@ class ApiTest {
   }
 
   @Test
+  void shardsOfABreakdownThatLeaveOutAsMuchAsEachOtherAreBothAllowedFor() throws Exception {
+    for (int shard = 0; shard < 2; shard++) {
+      served.add(log.window(0, shard).with("query", "pacing_by_device").unlisted(50).commit());
+    }
+
+    JsonNode totals = served.get("/api/queries/pacing_by_device/totals").json();
+
+    assertThat(totals.at("/rows/0/measures/spend/high").asInt()).isEqualTo(100);
+  }
+
+  @Test
   void aRecountChangesTotalsAndNoAnswerAboutASingleWindow() throws Exception {
     served.add(
         log.window(0, 0).row("c1", "east", 100).commit(),

@@ -47,7 +47,7 @@ class ResultFlattenerTest {
   void theRecipesTableHasEveryColumnOfWindowsByArrival() throws IOException {
     Job job = JobFile.parse(JobFile.defaultText());
     var byArrival = new ResultFlattener(job, job.queries().get(0), true, false, 0);
-    String table = Files.readString(Path.of("../deploy/postgres/schema.sql")).split(";")[0];
+    String table = Files.readString(Path.of("../deploy/postgres/schema.sql")).split(";", 2)[0];
 
     assertThat(value(byArrival, ROW).properties())
         .allSatisfy(column -> assertThat(table).contains(" " + column.getKey() + " "));

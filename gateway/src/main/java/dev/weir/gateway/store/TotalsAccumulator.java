@@ -141,16 +141,18 @@ public final class TotalsAccumulator {
 
   /**
    * The allowance for one window's unlisted groups. Skipped ranges affect every shard alike, but
-   * input can be missing for one shard only. A single group is in only one shard.
+   * input can be missing for one shard only, and what a breakdown leaves out is each shard's own. A
+   * single group is in only one shard.
    */
   private UnlistedAllowance unlistedIn(List<ShardContribution> shards) {
     UnlistedAllowance first = shards.get(0).unlisted();
     boolean alike =
-        shards.stream()
-            .allMatch(
-                piece ->
-                    piece.unlisted().hasCeilingsOf(first)
-                        && !piece.reasons().contains(TotalsRules.MISSING_INPUT));
+        rules.rowsAllowForUnlisted()
+            && shards.stream()
+                .allMatch(
+                    piece ->
+                        piece.unlisted().hasCeilingsOf(first)
+                            && !piece.reasons().contains(TotalsRules.MISSING_INPUT));
     return shards.stream()
         .map(ShardContribution::unlisted)
         .reduce(alike || isByGroup ? UnlistedAllowance::max : UnlistedAllowance::plus)
