@@ -14,5 +14,5 @@ that a subquery defines goes unvisited.
 **Cost.** Such a job's answers change at the upgrade, and its older windows do not replay. Text is still cut in UTF-16 units,
 as the SQL page says, where Flink counts characters.
 
-**Tests.** `FlinkValuesTest` has about a hundred operands with the values that Flink 2.2.1 gave. `DuckDbTest` draws the new
+**Tests.** `FlinkValuesTest` has about a hundred operands with the values that Flink 2.2.1 gives, as `FlinkDialectTest` checks. `DuckDbTest` draws the new
 operands too. `SqlQueryTest.aSubquerysColumnHidesTheFieldOfItsName`.

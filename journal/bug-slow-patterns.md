@@ -9,7 +9,10 @@ the text. `POSITION`, `INSTR`, `SPLIT_INDEX` and `TRIM` were quadratic when an e
 **Fix.** `LikePattern` takes each piece where it first fits. `TextFunctions` searches as Knuth, Morris and Pratt do. Those
 answers are all exact. Replacing has a budget of 40 reads for each character, plus 100,000; ordinary patterns use 3 to 10.
 
+As a backstop, `StuckThreadDetector` fails `/healthz` and logs the stack of any worker that spends a minute of CPU in one step.
+It does not end the node, since the same event would then end its successors, and all their other partitions with them.
+
 **Cost.** An event that uses up that budget is invalid, as with any expression that fails, and alike in results, replay and
 bills. An exact linear replacement needs the automaton's states, which RE2/J does not expose. `_` now matches a line end too.
 
-**Test.** `LinearTimeTest`.
+**Tests.** `LinearTimeTest`, `StuckThreadDetectorTest`.

@@ -1,5 +1,8 @@
 package dev.weir.cli;
 
+import dev.weir.engine.StuckThreadDetector;
+import dev.weir.engine.WorkerThread;
+import java.util.concurrent.CompletableFuture;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.node.Node;
 import dev.weir.gateway.Gateway;
@@ -112,10 +115,12 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  /** A thread of the engine that dies ends the process. Any other fails the health check. */
+  /** A thread of the engine that dies ends the process. Any other fails the health check, as does one that is stuck. */
   private Gateway listen(PrometheusMeterRegistry meters) {
     Gateway gateway = http.listen(meters);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
+    var detector = new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, gateway::threadIsStuck);
+    new WorkerThread("stuck-threads", detector, new CompletableFuture<>());
     return gateway;
   }
 

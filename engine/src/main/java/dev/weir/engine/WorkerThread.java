@@ -1,5 +1,9 @@
 package dev.weir.engine;
 
+import java.util.Set;
+import java.util.Collections;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -22,9 +26,11 @@ public final class WorkerThread implements AutoCloseable {
   }
 
   private static final long STOP_TIMEOUT_MS = 3000;
+  private static final Set<WorkerThread> ALIVE = ConcurrentHashMap.newKeySet();
 
   private final Task task;
   private final Thread thread;
+  private final AtomicLong steps = new AtomicLong();
   private volatile boolean running = true;
 
   public WorkerThread(String name, Task task, CompletableFuture<Void> failure) {
@@ -45,12 +51,29 @@ public final class WorkerThread implements AutoCloseable {
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
+  /** All those of this process that have not ended. */
+  static Set<WorkerThread> alive() {
+    return Collections.unmodifiableSet(ALIVE);
+  }
+
+  Thread thread() {
+    return thread;
+  }
+
+  /** How many steps it has finished. */
+  long steps() {
+    return steps.get();
+  }
+
   private void run() {
+    ALIVE.add(this);
     try {
       while (running) {
         task.step();
+        steps.incrementAndGet();
       }
     } finally {
+      ALIVE.remove(this);
       task.finish();
     }
   }

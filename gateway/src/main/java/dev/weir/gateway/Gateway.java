@@ -1,5 +1,6 @@
 package dev.weir.gateway;
 
+import java.util.List;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
@@ -187,6 +188,12 @@ public final class Gateway implements AutoCloseable {
   public void threadDied(Thread thread, Throwable cause) {
     router.markBroken("Thread " + thread.getName() + " has died. Restart this node.");
     LOG.error("Thread {} has died, so /healthz fails until a restart", thread.getName(), cause);
+  }
+
+  /** The same for a thread that spins without getting anywhere. */
+  public void threadIsStuck(Thread thread) {
+    router.markBroken("Thread " + thread.getName() + " is stuck. Restart this node.");
+    LOG.error("Thread {} is stuck, so /healthz fails until a restart. It is at {}", thread.getName(), List.of(thread.getStackTrace()));
   }
 
   /** Makes /readyz succeed on a node that does not have the gateway role. */

@@ -25,6 +25,9 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   private final List<Field> fields;
   private final int first;
   private final int[] inputs;
+  private final int[] keyFields;
+  private final Event fromKey;
+  private KafkaRecord record;
 
   // By field.
   private final FieldComputation[] computations;
@@ -50,10 +53,17 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
             .filter(field -> field < first)
             .distinct()
             .toArray();
+    keyFields = job.keyFields().stream().mapToInt(Integer::intValue).toArray();
+    fromKey = new Event(fields.size());
     values = new Object[fields.size()];
     failures = new String[fields.size()];
     texts = fields.stream().map(field -> new TextBuffer()).toArray(TextBuffer[]::new);
   }
+
+  @Override
+  public void beginBatch(long paneStartMs, KafkaRecord inHand) {
+ record = inHand;
+ }
 
   @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
@@ -85,12 +95,20 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
       store(field, into);
     }
     for (int field = first; field < values.length; field++) {
-      if (failures[field] != null && computations[field].needed().test(into)) {
+      if (failures[field] != null && isNeeded(field, into)) {
         failed = field;
         return InvalidEventMessages.uncomputable(fields.get(field));
       }
     }
     return null;
+  }
+
+  /** WHERE and FILTER go by a well-formed key, even if the value contradicts it. */
+  private boolean isNeeded(int field, Event event) {
+    if (record != null && members.readKey(record.buffer(), record.keyStart(), record.keyLength(), fromKey)) {
+      event.copy(keyFields, fromKey);
+    }
+    return computations[field].needed().test(event);
   }
 
   /** Sets a field's value, and says why if it is only a stand-in. */

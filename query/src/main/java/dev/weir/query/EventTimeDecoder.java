@@ -35,6 +35,7 @@ final class EventTimeDecoder implements Decoder {
   @Override
   public void beginBatch(long paneStartMs, KafkaRecord inHand) {
     record = inHand;
+    fields.beginBatch(paneStartMs, inHand);
     if (paneStartMs != paneMs) {
       paneMs = paneStartMs;
       for (EventTimeSlotFinder slot : slots) {

@@ -37,6 +37,11 @@ final class PeeklessDecoder implements Decoder {
   }
 
   @Override
+  public void beginBatch(long paneStartMs, KafkaRecord inHand) {
+ values.beginBatch(paneStartMs, inHand);
+ }
+
+  @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     return keys != null && length > 0 && keys.read(buffer, start, start + length, into);
   }

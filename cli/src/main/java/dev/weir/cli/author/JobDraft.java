@@ -1,5 +1,6 @@
 package dev.weir.cli.author;
 
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
@@ -46,6 +47,9 @@ public final class JobDraft {
   private final Map<JsonMemberProfile, String> names = new LinkedHashMap<>();
   private final TopicSample sample;
   private final Encoding encoding;
+
+  /** How often the member at each path was an object. */
+  private final Map<List<String>, Integer> objectsAt = new HashMap<>();
 
   /** How many events were well formed. */
   private int objects;
@@ -114,6 +118,7 @@ public final class JobDraft {
       }
       List<String> path = Stream.concat(parent.stream(), Stream.of(name)).toList();
       if (value.isObject() && !dotted && path.size() < MOST_DEPTH) {
+        objectsAt.merge(path, 1, Integer::sum);
         addMembers(path, value, recordMs);
       } else {
         add(path, value, recordMs);
@@ -140,6 +145,7 @@ public final class JobDraft {
   }
 
   private String write(String topic, String namespace, int events) {
+    members.forEach((path, member) -> member.addObjects(objectsAt.getOrDefault(path, 0)));
     members.values().stream()
         .filter(member -> member.obstacle().isEmpty())
         .sorted(Comparator.comparingInt(member -> member.path().size()))

@@ -71,6 +71,12 @@ final class JsonMemberProfile {
     }
   }
 
+  /** Notes the events in which it was an object, whose own members have profiles. */
+  void addObjects(int count) {
+    present += count;
+    obstacle = count > 0 ? "it can be an object" : obstacle;
+  }
+
   private void addNumber(JsonNode value) {
     types.add(value.isIntegralNumber() ? Field.Type.INTEGER : Field.Type.DECIMAL);
     numbers++;

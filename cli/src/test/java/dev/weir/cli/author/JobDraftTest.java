@@ -82,6 +82,14 @@ class JobDraftTest {
   }
 
   @Test
+  void aNumberThatIsOftenAnObjectIsLeftOut() {
+    List<byte[]> sales =
+        List.of("{\"n\":1,\"price\":5}".getBytes(UTF_8), "{\"n\":1,\"price\":{\"net\":4}}".getBytes(UTF_8));
+
+    assertThat(JobDraft.of(sample("sales", sales), "weir")).contains("price is left out");
+  }
+
+  @Test
   void aMemberWithTheNameOfAWindowsEdgeIsStillGroupedBy() {
     byte[] event = "{\"window_start\":\"a\",\"n.\":1}".getBytes(UTF_8);
     Job job = JobFile.parse(JobDraft.of(sample("t", List.of(event)), "weir"));

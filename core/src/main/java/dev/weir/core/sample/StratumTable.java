@@ -29,6 +29,9 @@ final class StratumTable {
   @SuppressWarnings("ArrayRecordComponent") // Only carried to the partial.
   record Share(long invalid, int strata, byte[] sums) {}
 
+  /** A key is kept whole but charged as its name, and a decimal may have any number of zeros. */
+  private static final int MOST_KEY_PADDING = 256;
+
   private static final int NAME_BYTES_PER_ROOM = 64;
 
   /**
@@ -200,7 +203,7 @@ final class StratumTable {
       return null;
     }
     int nameLength = spell(keyFields);
-    if (!takeRoom(nameLength)) {
+    if (length > nameLength + MOST_KEY_PADDING || !takeRoom(nameLength)) {
       return overflow();
     }
     StratumCell cell = create(nameLength, true);

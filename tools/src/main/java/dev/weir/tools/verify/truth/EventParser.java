@@ -83,15 +83,10 @@ public final class EventParser {
   public ParsedEvent parse(byte[] key, byte[] value) {
     Object[] fromKey = readKey(key);
     Object[] fromValue = binary == null ? readValue(value) : readBinary(value);
-    if (fromValue == null || !SqlEvaluator.compute(job, members, fromValue)) {
+    if (fromValue == null || !SqlEvaluator.compute(job, members, fromValue, fromKey)) {
       return fromKey == null || !job.keyGivesStratum()
           ? ParsedEvent.NOTHING
           : new ParsedEvent(Arrays.asList(fromKey), false);
-    }
-    if (fromKey != null) {
-      for (int field : job.keyFields()) {
-        fromValue[field] = fromKey[field];
-      }
     }
     return new ParsedEvent(Arrays.asList(fromValue), true);
   }

@@ -15,10 +15,10 @@ final class SqlEvaluator {
   private SqlEvaluator() {}
 
   /**
-   * Fills in an event's computed fields, and says whether it is still valid. The formulas are the
+   * Fills in an event's computed fields, then those of its key if that is not null, and says whether it is still valid. The formulas are the
    * engine's own, so it is the comparison with DuckDB that checks those.
    */
-  static boolean compute(Job job, int first, Object[] fields) {
+  static boolean compute(Job job, int first, Object[] fields, Object[] fromKey) {
     List<Condition> failed = new ArrayList<>();
     for (int index = first; index < fields.length; index++) {
       Field field = job.fields().get(index);
@@ -34,6 +34,9 @@ final class SqlEvaluator {
         failed.add(computation.needed());
         fields[index] = field.standIn();
       }
+    }
+    if (fromKey != null) {
+      job.keyFields().forEach(field -> fields[field] = fromKey[field]);
     }
     return !someIs(true, failed, Arrays.asList(fields));
   }
