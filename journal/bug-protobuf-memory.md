@@ -18,4 +18,5 @@ known messages in one event, and then calls it invalid.
 
 **Tests.** `ProtobufTest.whatAJobDoesNotReadIsNotKept`, and new rows of `aValueIsReadExactlyOrNotAtAll` there and in
 `AvroTest`. The tests of garbled events compare both decoders with the libraries' own; `-Dweir.rounds` makes them longer.
-A longer run found that the items of an Avro block with a size were passed over unchecked, which is mended too.
+A longer run found that the items of an Avro block with a size were passed over unchecked, and that the verifier took an empty
+`StringValue` for invalid where a node takes it for absent. Both are mended.

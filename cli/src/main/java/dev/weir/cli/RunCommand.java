@@ -1,9 +1,8 @@
 package dev.weir.cli;
 
+import dev.weir.core.job.SetupException;
 import dev.weir.engine.StuckThreadDetector;
 import dev.weir.engine.WorkerThread;
-import java.util.concurrent.CompletableFuture;
-import dev.weir.core.job.SetupException;
 import dev.weir.engine.node.Node;
 import dev.weir.gateway.Gateway;
 import dev.weir.kafka.KafkaSettings;
@@ -20,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -115,7 +115,10 @@ final class RunCommand implements Callable<Integer> {
     }
   }
 
-  /** A thread of the engine that dies ends the process. Any other fails the health check, as does one that is stuck. */
+  /**
+   * A thread of the engine that dies ends the process. Any other fails the health check, as does
+   * one that is stuck.
+   */
   private Gateway listen(PrometheusMeterRegistry meters) {
     Gateway gateway = http.listen(meters);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);

@@ -27,7 +27,8 @@ class StuckThreadDetectorTest {
   @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
   void onlyAThreadThatSpinsInOneStepIsReported() {
     List<String> stuck = new ArrayList<>();
-    var detector = new StuckThreadDetector(Duration.ofMillis(300), thread -> stuck.add(thread.getName()));
+    var detector =
+        new StuckThreadDetector(Duration.ofMillis(300), thread -> stuck.add(thread.getName()));
     List<WorkerThread> workers =
         List.of(
             start("busy", Thread::onSpinWait),

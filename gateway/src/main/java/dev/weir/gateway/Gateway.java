@@ -1,6 +1,5 @@
 package dev.weir.gateway;
 
-import java.util.List;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
@@ -23,6 +22,7 @@ import java.net.URI;
 import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.Currency;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.DoubleSupplier;
@@ -193,7 +193,10 @@ public final class Gateway implements AutoCloseable {
   /** The same for a thread that spins without getting anywhere. */
   public void threadIsStuck(Thread thread) {
     router.markBroken("Thread " + thread.getName() + " is stuck. Restart this node.");
-    LOG.error("Thread {} is stuck, so /healthz fails until a restart. It is at {}", thread.getName(), List.of(thread.getStackTrace()));
+    LOG.error(
+        "Thread {} is stuck, so /healthz fails until a restart. It is at {}",
+        thread.getName(),
+        List.of(thread.getStackTrace()));
   }
 
   /** Makes /readyz succeed on a node that does not have the gateway role. */

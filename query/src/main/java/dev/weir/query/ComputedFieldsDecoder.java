@@ -62,8 +62,8 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
 
   @Override
   public void beginBatch(long paneStartMs, KafkaRecord inHand) {
- record = inHand;
- }
+    record = inHand;
+  }
 
   @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
@@ -105,7 +105,8 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
 
   /** WHERE and FILTER go by a well-formed key, even if the value contradicts it. */
   private boolean isNeeded(int field, Event event) {
-    if (record != null && members.readKey(record.buffer(), record.keyStart(), record.keyLength(), fromKey)) {
+    if (record != null
+        && members.readKey(record.buffer(), record.keyStart(), record.keyLength(), fromKey)) {
       event.copy(keyFields, fromKey);
     }
     return computations[field].needed().test(event);

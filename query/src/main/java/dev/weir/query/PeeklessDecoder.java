@@ -38,8 +38,8 @@ final class PeeklessDecoder implements Decoder {
 
   @Override
   public void beginBatch(long paneStartMs, KafkaRecord inHand) {
- values.beginBatch(paneStartMs, inHand);
- }
+    values.beginBatch(paneStartMs, inHand);
+  }
 
   @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {

@@ -84,7 +84,9 @@ class JobDraftTest {
   @Test
   void aNumberThatIsOftenAnObjectIsLeftOut() {
     List<byte[]> sales =
-        List.of("{\"n\":1,\"price\":5}".getBytes(UTF_8), "{\"n\":1,\"price\":{\"net\":4}}".getBytes(UTF_8));
+        List.of(
+            "{\"n\":1,\"price\":5}".getBytes(UTF_8),
+            "{\"n\":1,\"price\":{\"net\":4}}".getBytes(UTF_8));
 
     assertThat(JobDraft.of(sample("sales", sales), "weir")).contains("price is left out");
   }

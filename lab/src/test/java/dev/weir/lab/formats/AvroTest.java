@@ -103,6 +103,32 @@ class AvroTest {
   }
 
   @Test
+  void garbledNumbersAndTimesAreReadAlike() {
+    String schema =
+        record(
+            "Order",
+            "day",
+            "{\"type\":\"int\",\"logicalType\":\"date\"}",
+            "at",
+            "{\"type\":\"long\",\"logicalType\":\"timestamp-micros\"}",
+            "price",
+            "{\"type\":\"bytes\",\"logicalType\":\"decimal\",\"precision\":18,\"scale\":2}",
+            "kind",
+            "{\"type\":\"enum\",\"name\":\"E\",\"symbols\":[\"A\",\"B\"]}",
+            "rate",
+            "\"float\"");
+    Events events =
+        new Events(
+            "format: avro\nschema: '" + schema + "'",
+            "day: {type: timestamp}, at: {type: timestamp}, price: {type: decimal, scale: 2}, kind: {type: text}, rate: {type: decimal, scale: 6}");
+
+    events.readGarbled(
+        avro(
+            schema,
+            "{\"day\":20833,\"at\":1800000000000999,\"price\":\"ab\",\"kind\":\"B\",\"rate\":0.5}"));
+  }
+
+  @Test
   void aRecordMayRecurHundredsOfTimes() {
     String schema = record("R", "next", "[\"null\",\"R\"]", "v", "\"int\"");
     Events events = new Events("format: avro\nschema: '" + schema + "'", "v: {type: integer}");

@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events are written out in bytes, so that no parser of schemas has a hand in them. */
 class ProtobufTest {
@@ -106,6 +107,63 @@ class ProtobufTest {
 
     assertThat(events.read(node)).isEqualTo("7 B a");
     events.readGarbled(node);
+  }
+
+  @Test
+  void garbledEventsOfEveryTypeAreReadAlike() {
+    Events events =
+        new Events(
+            """
+            format: protobuf
+            schema: |
+              syntax = "proto3";
+              import "google/protobuf/timestamp.proto";
+              import "google/protobuf/wrappers.proto";
+              message All {
+                enum Kind { A = 0; B = 1; }
+                oneof choice { google.protobuf.Timestamp at = 1; All inner = 2; }
+                google.protobuf.StringValue note = 3;
+                Kind kind = 4;
+                uint64 big = 5;
+                sfixed32 small = 6;
+                optional bool paid = 7;
+                repeated Kind kinds = 8;
+                map<string, All> others = 9;
+                bytes blob = 10;
+              }""",
+            """
+            at: {type: timestamp, optional: true}, nanos: {type: integer, path: at.nanos, optional: true},
+              note: {type: text, optional: true}, kind: {type: text}, big: {type: integer}, small: {type: integer},
+              paid: {type: boolean, optional: true}, deep: {type: integer, path: inner.big, optional: true}""");
+    byte[] all =
+        bytes(
+            "12022809"
+                + "0a0408021005"
+                + "1a030a0161"
+                + "2001"
+                + "28ff01"
+                + "35feffffff"
+                + "3801"
+                + "42020001"
+                + "4a070a016b12022001"
+                + "5202ffff");
+
+    assertThat(events.read(all)).isEqualTo("2000 5 a B 255 -2 true null");
+    events.readGarbled(all);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: Protobuf schemas with editions or groups cannot be read",
+      withExceptions = AssertionError.class)
+  void anySchemaThatARegistryAcceptsIsRead() throws Exception {
+    try (LocalRegistry registry = new LocalRegistry()) {
+      registry.register(1, "PROTOBUF", "edition = '2023'; message Order { int32 cents = 1; }");
+      Events events =
+          new Events("format: protobuf\nregistry: " + registry.address(), "cents: {type: integer}");
+
+      assertThat(events.decode(framed(1, bytes("00" + "0805")), new Event(1))).isNull();
+    }
   }
 
   /** The limit only ends a test that would otherwise run for hours. */

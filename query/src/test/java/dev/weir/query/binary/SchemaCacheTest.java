@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SchemaCacheTest {
 
@@ -54,6 +55,19 @@ class SchemaCacheTest {
 
     assertThat(isSettledAt(10_000)).isTrue();
     assertThat(schemas.hasSchema(1)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-26, a schema that is over 30 s late",
+      withExceptions = AssertionError.class)
+  void aReaderNeverCallsInvalidWhatReplayWillRead() {
+    isSettledAt(0);
+    boolean calledInvalid = isSettledAt(Decoder.SCHEMA_LAG_MS);
+    answer = "{\"schema\":\"\\\"int\\\"\"}";
+    isSettledAt(2 * Decoder.SCHEMA_LAG_MS);
+
+    assertThat(calledInvalid && schemas.hasSchema(1)).isFalse();
   }
 
   /** It asks first, so that the verdict does not depend on how quick the answer is. */

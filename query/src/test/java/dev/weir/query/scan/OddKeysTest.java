@@ -49,12 +49,15 @@ class OddKeysTest {
   @ParameterizedTest
   @CsvSource({"20, 1", "100000, 0"})
   void aKeyThatIsPaddedFarBeyondItsValueIsNotKept(int zeros, long rows) {
-    List<Result> shards = window(new Keyed("1." + "0".repeat(zeros), "{\"tier\":1,\"a\":6,\"b\":2}"));
+    List<Result> shards =
+        window(new Keyed("1." + "0".repeat(zeros), "{\"tier\":1,\"a\":6,\"b\":2}"));
 
-    assertThat(shards.stream().mapToLong(shard -> shard.answers().get(0).rows().size()).sum()).isEqualTo(rows);
+    assertThat(shards.stream().mapToLong(shard -> shard.answers().get(0).rows().size()).sum())
+        .isEqualTo(rows);
   }
 
   private static List<Result> window(Keyed event) {
-    return new Pipeline(new CompiledJob(JobFile.parse(JOB)), new Random(1)).window(List.of(event), () -> Budget.EXACT);
+    return new Pipeline(new CompiledJob(JobFile.parse(JOB)), new Random(1))
+        .window(List.of(event), () -> Budget.EXACT);
   }
 }

@@ -10,9 +10,9 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.StringJoiner;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.table.api.bridge.java.StreamTableEnvironment;
-import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.types.Row;
 import org.junit.jupiter.api.Test;
 
@@ -25,7 +25,10 @@ class FlinkDialectTest {
   @Test
   void flinkGivesTheRecordedValues() throws Exception {
     List<String[]> cases =
-        Files.readAllLines(VALUES).stream().filter(line -> !line.startsWith("#")).map(line -> line.split(" ; ", -1)).toList();
+        Files.readAllLines(VALUES).stream()
+            .filter(line -> !line.startsWith("#"))
+            .map(line -> line.split(" ; ", -1))
+            .toList();
     // The operands come from a stream, so that the planner cannot fold them.
     Row operands = new Row(cases.size());
     TypeInformation<?>[] types = new TypeInformation<?>[cases.size()];
@@ -35,7 +38,9 @@ class FlinkDialectTest {
       boolean isTime = operand instanceof LocalDateTime;
       operands.setField(i, operand);
       types[i] = isTime ? Types.LOCAL_DATE_TIME : TypeInformation.of(operand.getClass());
-      select.add(cases.get(i)[0].replaceAll("\\bx\\b", isTime ? "CAST(f" + i + " AS TIMESTAMP(3))" : "f" + i));
+      select.add(
+          cases.get(i)[0].replaceAll(
+              "\\bx\\b", isTime ? "CAST(f" + i + " AS TIMESTAMP(3))" : "f" + i));
     }
     StreamExecutionEnvironment streams = StreamExecutionEnvironment.createLocalEnvironment(1);
     StreamTableEnvironment tables = StreamTableEnvironment.create(streams);

@@ -178,7 +178,7 @@ final class BinaryEventParser {
       }
     }
     if (type.matches("google\\.protobuf\\.(?!List)\\w+Value")) {
-      members.put(ITSELF, Optional.ofNullable(members.get("value")).orElse(""));
+      members.put(ITSELF, members.get("value"));
     }
     return members;
   }

@@ -15,8 +15,9 @@ final class SqlEvaluator {
   private SqlEvaluator() {}
 
   /**
-   * Fills in an event's computed fields, then those of its key if that is not null, and says whether it is still valid. The formulas are the
-   * engine's own, so it is the comparison with DuckDB that checks those.
+   * Fills in an event's computed fields, then those of its key if that is not null, and says
+   * whether it is still valid. The formulas are the engine's own, so it is the comparison with
+   * DuckDB that checks those.
    */
   static boolean compute(Job job, int first, Object[] fields, Object[] fromKey) {
     List<Condition> failed = new ArrayList<>();
