@@ -11,7 +11,6 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +24,7 @@ import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -94,10 +94,8 @@ class OwnTopicsIT {
   void aNodeStopsOnceItsNamespaceHasAnotherJobAndNoJobTakesTheNamesOfALaterVersion()
       throws Exception {
     ChildProcess node = site.startNode("--roles", "reader");
-    JobManifest first =
-        await()
-            .atMost(Site.PATIENCE)
-            .until(() -> JobManifest.read(site.kafka(), topics).orElse(null), it -> it != null);
+    await().atMost(Site.PATIENCE).until(() -> node.output().contains("is running"));
+    JobManifest first = JobManifest.read(site.kafka(), topics).orElseThrow();
 
     Path beside = site.write("beside.yaml", site.jobText().stripTrailing() + ".v2\n");
     ChildProcess refused =
@@ -148,7 +146,13 @@ class OwnTopicsIT {
   /** Leaves a topic with only these records, each in a batch of its own. */
   private void rollBack(String topic, List<ConsumerRecord<byte[], byte[]>> kept) throws Exception {
     admin.deleteTopics(List.of(topic)).all().get();
-    admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).all().get();
+    Uuid id = admin.createTopics(List.of(new NewTopic(topic, 1, (short) 1))).topicId(topic).get();
+    await()
+        .atMost(Site.PATIENCE)
+        .ignoreExceptions()
+        .until(
+            () -> admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic).topicId(),
+            id::equals);
     var settings = Map.of("linger.ms", 0, "compression.type", "lz4", "enable.idempotence", false);
     try (var producer = site.kafka().producer(settings)) {
       for (var record : kept) {
@@ -158,11 +162,7 @@ class OwnTopicsIT {
   }
 
   private static void damageFirstBatch(String topic) throws IOException {
-    Path logs;
-    try (Stream<Path> all =
-        Files.find(SharedKafka.folder(), 4, (path, any) -> path.endsWith(topic + "-0"))) {
-      logs = all.findFirst().orElseThrow();
-    }
+    Path logs = SharedKafka.get().broker(0).dataDir().resolve(topic + "-0");
     try (var file = new RandomAccessFile(logs.resolve("0".repeat(20) + ".log").toFile(), "rw")) {
       file.seek(BATCH_HEADER_BYTES);
       file.write(0);

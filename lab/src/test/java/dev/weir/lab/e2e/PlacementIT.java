@@ -16,7 +16,6 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -62,11 +61,11 @@ class PlacementIT {
     }
   }
 
-  private static List<List<Node>> replicas(Admin admin, String topic) {
+  private static List<List<Integer>> replicas(Admin admin, String topic) {
     return KafkaFutures.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic))
         .partitions()
         .stream()
-        .map(TopicPartitionInfo::replicas)
+        .map(partition -> partition.replicas().stream().map(Node::id).toList())
         .toList();
   }
 }

@@ -35,11 +35,6 @@ final class SharedKafka {
     return KAFKA;
   }
 
-  /** Where the broker's files are. */
-  static Path folder() {
-    return FOLDER;
-  }
-
   static String secureBootstrap() {
     return SECURE;
   }

@@ -35,7 +35,6 @@ class StricterCoordinatorIT {
           .atMost(Site.PATIENCE)
           .ignoreExceptions()
           .until(() -> !members(admin, group).isEmpty());
-      List<String> before = members(admin, group);
 
       kafka.broker(0).kill();
       settings.get(0).put("group.min.session.timeout.ms", "6000");
@@ -46,15 +45,16 @@ class StricterCoordinatorIT {
           .ignoreExceptions()
           .until(
               () -> {
-                List<String> now = members(admin, group);
-                if (now.equals(before)) {
+                if (node.output().contains("wants a longer session")) {
+                  return !members(admin, group).isEmpty();
+                }
+                if (node.isAlive()) { // Only a member that joins is asked for its timeout.
                   var all = new RemoveMembersFromConsumerGroupOptions();
                   admin.removeMembersFromConsumerGroup(group, all).all().get();
                 }
-                return !node.isAlive() || (!now.isEmpty() && !now.equals(before));
+                return !node.isAlive();
               });
       assertThat(node.isAlive()).as(node::output).isTrue();
-      assertThat(node.output()).contains("wants a longer session");
     }
   }
 
