@@ -16,7 +16,8 @@ uncommitted records too, so that the usual check waits for nobody's open transac
 back window by window; only then, and only if they are trimmed, are windows older than the oldest one given up.
 A composer does the same before its first write, with its own header.
 
-**What it costs.** A claim opens one more consumer and makes four more requests. Each result has two more headers.
+**What it costs.** A claim opens one more consumer and makes a few more requests. In eight takeovers on two shared cores
+it took 60 to 128 ms, against 32 to 65 ms before. Each result has two more headers.
 
 **What is left.** Composed windows and panes that an older build wrote have no header, and are covered by the decisions
 alone, as before.

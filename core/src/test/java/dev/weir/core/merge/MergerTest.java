@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MergerTest {
 
@@ -172,6 +173,19 @@ class MergerTest {
       assertThat(sum(n)).isEqualTo(Bound.exact(2 * Toy.sum(10L * n, 10L * n + 10)));
       publish(window(n));
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue: KNOWN-21, under --exact a gap that outlasts a second reading is given up",
+      withExceptions = AssertionError.class)
+  void aMergerThatWaitsForAllNeverPublishesAGapThatTheLogCouldFill() {
+    merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 8, 20, false, true);
+
+    assertThat(due(window(100) + 5000)).isEmpty();
   }
 
   @Test
