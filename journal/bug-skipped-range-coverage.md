@@ -15,6 +15,9 @@ any strays, a group whose partition was read in full is now usually flagged, sin
 worth: on the traffic above its arm is 62%. A job of few groups has much wider bounds in its first overloads, until its
 groups times its skipping windows reach 45 with a fifth read. A transactional topic's lower arm went from 2.1% to 3.4%.
 
+**A wrong turn.** The evidence that BOUNDS-6 waits for first went by the exposure alone. One thin range after a rescue then
+took a bound of the reference load from 2.4% to 208%, which `DisturbanceStudiesIT` caught. It now also goes by the share read.
+
 **Formats.** A decision (method 17) also records this window's tails and the count of windows that have skipped. The ledger
 keeps that count as one more residual, under a reserved key, so older builds still read it.
 

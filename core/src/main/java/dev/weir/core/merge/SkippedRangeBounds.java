@@ -125,9 +125,11 @@ final class SkippedRangeBounds {
     double seen = Math.max(reaches[source].ofBlock(group), reaches[source].ofLargeEvent(group));
     // Until enough blocks have been compared, one that was skipped may be all this group's.
     SkippedSumEstimate skipped = group.extrapolation(source);
-    double othersShare =
-        1 - Math.min(1, group.events(source) / (double) sums.counts().eventsRead());
-    return evidence < ENOUGH_EVIDENCE * skipped.exposure()
+    double read = (double) sums.counts().eventsRead();
+    double othersShare = 1 - Math.min(1, group.events(source) / read);
+    // One thin range, as after a rescue, raises the exposure but takes little of the evidence away.
+    double exposure = Math.min(skipped.exposure(), (double) sums.counts().events() / read);
+    return evidence < ENOUGH_EVIDENCE * exposure
         ? Math.max(seen, othersShare * worstReach * skipped.eventWorth())
         : seen;
   }
