@@ -138,7 +138,10 @@ class ReaderTest {
     read(block(0, 5, window(0)));
     live().searched(window(0), 100, 200, true);
     live().beginCircularSample(live().passable(), live().passable());
-    read(block(5, 10, window(0)), block(10, 100, window(1)), block(100, 200, window(1)));
+    while (live().circularSample() != null) {
+      boolean isOwn = live().circularSample().next() < 10;
+      read(isOwn ? block(5, 10, window(0)) : block(10, 100, window(1)));
+    }
 
     assertThat(result(0).events()).isEqualTo(10);
   }
