@@ -7,6 +7,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.BrokerClockProbe;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -50,7 +51,7 @@ public final class BrokerClock implements LogClock {
     this.windowMs = windowMs;
     brokers = new BrokerClient(kafka, topics.clock());
     clockProbe = new BrokerClockProbe(brokers);
-    assigner = new ClockPartitionAssigner(admin, topics.clock());
+    assigner = new ClockPartitionAssigner(admin, topics);
   }
 
   @Override
@@ -85,7 +86,8 @@ public final class BrokerClock implements LogClock {
 
   @Override
   public void step() {
-    List<PartitionInfo> partitions = brokers.partitionsOf(brokers.topic());
+    List<PartitionInfo> partitions = new ArrayList<>(brokers.partitionsOf(brokers.topic()));
+    assigner.extraTopics().forEach(topic -> partitions.addAll(brokers.partitionsOf(topic)));
     if (monotonicMs() >= surveyAtMs) {
       boolean changing = assigner.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());
       surveyAtMs = monotonicMs() + (changing ? QUICK_SURVEY_MS : SILENCE_MS);
@@ -103,9 +105,7 @@ public final class BrokerClock implements LogClock {
         byBroker.computeIfAbsent(partition.replicas()[0].id(), BrokerReading::new).failing = true;
       } else if (passedMs(leader.id()) < roundMs) {
         settled = false;
-        byBroker
-            .computeIfAbsent(leader.id(), BrokerReading::new)
-            .readIfReady(leader, partition.partition());
+        byBroker.computeIfAbsent(leader.id(), BrokerReading::new).readIfReady(partition);
       }
     }
     long restMs = Math.min(surveyAtMs - monotonicMs(), lastEndMs + windowMs + RETRY_MS - nowMs);
@@ -134,11 +134,11 @@ public final class BrokerClock implements LogClock {
       this.broker = broker;
     }
 
-    void readIfReady(Node leader, int partition) {
+    void readIfReady(PartitionInfo partition) {
       long sentAtMs = monotonicMs();
       if (!reading && sentAtMs - doneAtMs >= RETRY_MS) {
         reading = true;
-        clockProbe.ask(leader, partition, stamp -> done(sentAtMs, stamp));
+        clockProbe.ask(partition, stamp -> done(sentAtMs, stamp));
       }
     }
 

@@ -2,19 +2,27 @@ package dev.weir.engine;
 
 import static java.util.stream.Collectors.toSet;
 
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.ElectionType;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.PolicyViolationException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,12 +40,21 @@ final class ClockPartitionAssigner {
   private static final long BETWEEN_REQUESTS_MS = 2000;
 
   private final Admin admin;
+  private final TopicNames topics;
   private final String topic;
+  private final Set<String> extraTopics = ConcurrentHashMap.newKeySet();
+  private final Set<String> refusedTopics = ConcurrentHashMap.newKeySet();
   private long askAgainMs = Long.MIN_VALUE;
 
-  ClockPartitionAssigner(Admin admin, String topic) {
+  ClockPartitionAssigner(Admin admin, TopicNames topics) {
     this.admin = admin;
-    this.topic = topic;
+    this.topics = topics;
+    topic = topics.clock();
+  }
+
+  /** The clock topics of single brokers. The caller lists their partitions with the others. */
+  Set<String> extraTopics() {
+    return extraTopics;
   }
 
   /**
@@ -59,7 +76,7 @@ final class ClockPartitionAssigner {
         unread.remove(partition.leader().id());
       } else if (serving.contains(partition.replicas()[0].id())) {
         unread.remove(partition.replicas()[0].id());
-        leaderless.add(new TopicPartition(topic, partition.partition()));
+        leaderless.add(new TopicPartition(partition.topic(), partition.partition()));
       }
     }
     boolean mayAsk = nowMs >= askAgainMs;
@@ -71,11 +88,12 @@ final class ClockPartitionAssigner {
       LOG.info("Asking Kafka to elect leaders for {}, whose brokers are back", leaderless);
       admin.electLeaders(ElectionType.UNCLEAN, leaderless);
     }
-    boolean mayGrow = !clock.isEmpty() && clock.size() < MOST_FOR_EACH_BROKER * serving.size();
+    List<PartitionInfo> shared = clock.stream().filter(each -> each.topic().equals(topic)).toList();
+    boolean mayGrow = !shared.isEmpty() && shared.size() < MOST_FOR_EACH_BROKER * serving.size();
     if (mayAsk && mayGrow && !unread.isEmpty()) {
       askAgainMs = nowMs + BETWEEN_REQUESTS_MS;
       LOG.info("Brokers {} lead no partition of {}, so some are added", unread, topic);
-      add(clock, unread, serving);
+      add(shared, unread, serving);
     }
     return !unread.isEmpty() || clock.stream().anyMatch(partition -> partition.leader() == null);
   }
@@ -96,6 +114,34 @@ final class ClockPartitionAssigner {
               if (refusal instanceof PolicyViolationException) {
                 admin.createPartitions(
                     Map.of(topic, NewPartitions.increaseTo(clock.size() + serving.size())));
+              } else if (refusal instanceof AuthorizationException) {
+                unread.forEach(this::createTopicFor);
+              }
+            });
+  }
+
+  /** Adding a partition takes the right to alter a topic, and this only the right to create one. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The next look shows whether it worked.
+  private void createTopicFor(int broker) {
+    TopicSpec spec = TopicSpec.ofClock(topics.clockOf(broker));
+    Map<String, String> settings = new HashMap<>(spec.preferred());
+    settings.putAll(spec.required());
+    admin
+        .createTopics(
+            List.of(new NewTopic(spec.name(), Map.of(0, List.of(broker))).configs(settings)))
+        .all()
+        .whenComplete(
+            (none, refusal) -> {
+              if (refusal == null || refusal instanceof TopicExistsException) {
+                extraTopics.add(spec.name());
+              } else if (!(refusal instanceof RetriableException)
+                  && refusedTopics.add(spec.name())) {
+                LOG.error(
+                    "Windows miss input until the clock of broker {} can be read, and Kafka refused topic {} ({}). Allow Alter on topic {}",
+                    broker,
+                    spec.name(),
+                    refusal.getMessage(),
+                    topic);
               }
             });
   }

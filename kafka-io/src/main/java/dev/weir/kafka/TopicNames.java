@@ -133,6 +133,11 @@ public record TopicNames(String namespace, int jobVersion) {
     return namespace + ".clock";
   }
 
+  /** The same for one broker, if nodes may not add a partition for it. */
+  public String clockOf(int broker) {
+    return clock() + "-" + broker;
+  }
+
   /** For windows by arrival, in place of the clock topic: each boundary's offsets, as JSON. */
   public String cuts() {
     return namespace + ".cuts";
@@ -188,7 +193,10 @@ public record TopicNames(String namespace, int jobVersion) {
 
   /** Whether nodes write to a topic. */
   public boolean isOwn(String topic) {
-    return all().contains(topic) || ofComposers().contains(topic) || topic.equals(cuts());
+    return all().contains(topic)
+        || ofComposers().contains(topic)
+        || topic.equals(cuts())
+        || topic.startsWith(clock() + "-");
   }
 
   /** The topics that nodes make for every job whose input brokers stamp. */

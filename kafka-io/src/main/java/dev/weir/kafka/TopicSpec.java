@@ -36,13 +36,18 @@ public record TopicSpec(
     return List.of(
         byArrival
             ? keptFor(Duration.ofDays(7), topics.cuts(), 1).flushed()
-            : keptFor(Duration.ofMinutes(10), topics.clock(), 1)
-                .neverFlushed()
-                .preferring("min.insync.replicas", "1")
-                .preferring("unclean.leader.election.enable", "true"),
+            : ofClock(topics.clock()),
         keptForEver(topics.job()).flushed(),
         keptFor(Duration.ofHours(1), topics.status(), 1).neverFlushed(),
         keptFor(Duration.ofDays(7), topics.deadLetters(), 1));
+  }
+
+  /** A topic that is written only to read brokers' clocks. */
+  public static TopicSpec ofClock(String name) {
+    return keptFor(Duration.ofMinutes(10), name, 1)
+        .neverFlushed()
+        .preferring("min.insync.replicas", "1")
+        .preferring("unclean.leader.election.enable", "true");
   }
 
   /** The rest, which depend on the manifest. */

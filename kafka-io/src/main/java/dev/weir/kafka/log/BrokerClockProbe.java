@@ -2,7 +2,7 @@ package dev.weir.kafka.log;
 
 import java.util.OptionalLong;
 import java.util.function.Consumer;
-import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceRequestData.PartitionProduceData;
@@ -26,22 +26,24 @@ public final class BrokerClockProbe {
   }
 
   /**
-   * The handler gets nothing unless this very broker stamped the record: not if it no longer leads
-   * the partition, nor if the topic keeps its producers' stamps.
+   * The handler gets nothing unless the broker that is listed as leader stamped the record: not if
+   * it no longer leads the partition, nor if the topic keeps its producers' stamps.
    */
-  public void ask(Node broker, int partition, Consumer<OptionalLong> handler) {
+  public void ask(PartitionInfo partition, Consumer<OptionalLong> handler) {
     TopicProduceData topic =
         new TopicProduceData()
-            .setName(brokers.topic())
-            .setTopicId(brokers.topicId(brokers.topic()));
+            .setName(partition.topic())
+            .setTopicId(brokers.topicId(partition.topic()));
     MemoryRecords empty =
         MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(new byte[0]));
-    topic.partitionData().add(new PartitionProduceData().setIndex(partition).setRecords(empty));
+    topic
+        .partitionData()
+        .add(new PartitionProduceData().setIndex(partition.partition()).setRecords(empty));
     ProduceRequestData request =
         new ProduceRequestData().setAcks(LEADER_ONLY).setTimeoutMs(TIMEOUT_MS);
     request.topicData().add(topic);
     brokers.send(
-        broker,
+        partition.leader(),
         ProduceRequest.builder(request),
         ProduceResponse.class,
         response -> {

@@ -19,6 +19,7 @@ import dev.weir.lab.faults.rig.PowerCutEmulator;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.rig.TopicAdmin;
 import dev.weir.lab.faults.rig.TopicSubscription;
+import dev.weir.lab.faults.rig.Wait;
 import dev.weir.query.JobFile;
 import dev.weir.tools.generate.InputTopicSpec;
 import java.io.IOException;
@@ -37,7 +38,6 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +98,7 @@ class PowerCutIT {
                     InputEnds.parse(record.value())
                         .map(ends -> ends.byPartition().get(0))
                         .ifPresent(end -> savedEnd = end.offset())));
+    awaitANodeThatPublishes();
   }
 
   private void hear(byte[] value) {
@@ -109,8 +110,7 @@ class PowerCutIT {
     }
   }
 
-  @BeforeEach
-  void awaitANodeThatPublishes() {
+  private void awaitANodeThatPublishes() {
     if (!node.isAlive()) {
       node.start();
     }
@@ -157,6 +157,7 @@ class PowerCutIT {
 
   @Test
   void theRemainsOfAWindowAreNeitherExactNorBilled() {
+    awaitANodeThatPublishes();
     power.writeBack();
     long windowMs = sendAndAwaitItsEnd();
     node.kill();
@@ -173,6 +174,7 @@ class PowerCutIT {
 
   @Test
   void aRestartThatLosesNothingLeavesTheWindowBillable() {
+    awaitANodeThatPublishes();
     long windowMs = sendAndAwaitItsEnd();
     cluster.brokers().get(0).kill();
     cluster.startBrokers();
@@ -187,6 +189,7 @@ class PowerCutIT {
       withExceptions = AssertionError.class)
   void aBillIsRefusedIfItsInputCameAndWentWhileNoNodeRan() {
     node.kill();
+    Wait.untilTime(windowOf(System.currentTimeMillis()) + WINDOW_MS); // Clear of any other loss.
     power.writeBack();
     long windowMs = windowOf(send().timestamp());
     power.cut(0);
