@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
  * What it takes to open an {@link InputSource}.
  *
  * @param node a name for the process, which its cuts carry
+ * @param heapShareForCuts which limits how far back windows by arrival can be read
  * @param failure is completed, exceptionally, if cutting cannot go on
  */
 public record InputSourceContext(
@@ -16,7 +17,14 @@ public record InputSourceContext(
     LogClock clock,
     InputSettingsWatcher settings,
     String node,
+    double heapShareForCuts,
     CompletableFuture<Void> failure) {
+
+  /** A node needs its heap for much else. */
+  public static final double NODES_SHARE = 0.05;
+
+  /** A bill needs little else, and must reach back over a day. */
+  public static final double BILLS_SHARE = 0.35;
 
   /** The job's first version, which fixed how its input is divided into windows. */
   public JobManifest first() {

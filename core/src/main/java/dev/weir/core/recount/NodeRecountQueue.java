@@ -83,6 +83,10 @@ public final class NodeRecountQueue {
         .anyMatch(each -> each.id() == task.requestId && each.wanted().containsKey(task.partition));
   }
 
+  public boolean isOfOpenWindow(Task task) {
+    return requests.stream().anyMatch(each -> each.id() == task.requestId && each.isOpen());
+  }
+
   /** Notes that a task has ended, whether it was reported or abandoned. */
   public void ended(Task task, long nowMs) {
     notBeforeMs.put(task, nowMs + REDO_AFTER_MS);

@@ -25,17 +25,15 @@ import org.apache.kafka.common.errors.InterruptException;
  * node's own proposal counts only once it has been read back from the topic.
  */
 final class CutsTopic implements WorkerThread.Task {
-  /** An entry takes about 50 bytes, so the accepted cuts take a twentieth of the heap at most. */
-  private static final long HEAP_BYTES_PER_ENTRY = 1000;
-
-  private static final int MOST_ENTRIES = 8 << 20;
+  private static final long ENTRY_BYTES = 50;
+  private static final long MOST_HEAP_COUNTED = 8L << 30;
   private static final Duration POLL = Duration.ofMillis(500);
 
   private final TopicPartition partition;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Producer<byte[], byte[]> producer;
   private final CutSchedule schedule;
-  private volatile AcceptedCuts accepted = AcceptedCuts.empty(mostEntries());
+  private volatile AcceptedCuts accepted;
 
   /**
    * Whether it began part of the way into the topic and is still at its first boundary, whose
@@ -47,6 +45,8 @@ final class CutsTopic implements WorkerThread.Task {
 
   CutsTopic(InputSourceContext setup) {
     KafkaSettings kafka = setup.kafka();
+    accepted =
+        AcceptedCuts.empty(mostEntries(Runtime.getRuntime().maxMemory(), setup.heapShareForCuts()));
     schedule =
         new CutSchedule(
             setup.first().firstWindowMs(),
@@ -78,8 +78,8 @@ final class CutsTopic implements WorkerThread.Task {
                 0));
   }
 
-  private static int mostEntries() {
-    return (int) Math.min(MOST_ENTRIES, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_ENTRY);
+  static int mostEntries(long heapBytes, double share) {
+    return (int) (share * (double) Math.min(MOST_HEAP_COUNTED, heapBytes) / ENTRY_BYTES);
   }
 
   /**

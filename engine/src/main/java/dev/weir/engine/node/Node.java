@@ -152,7 +152,9 @@ public final class Node implements AutoCloseable {
     Job job = history.get().job(latest);
     InputSettingsWatcher input = new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
     closers.push(new WorkerThread("input", input, failure)::abandon);
-    var setup = new InputSourceContext(kafka, history, clock, input, options.name(), failure);
+    var setup =
+        new InputSourceContext(
+            kafka, history, clock, input, options.name(), InputSourceContext.NODES_SHARE, failure);
     InputSource source =
         retrier.waitFor("Kafka to serve the input", () -> InputSourceFactory.open(setup));
     closers.push(source::close);

@@ -41,12 +41,6 @@ final class RecountCoordinator implements WorkerThread.Task {
   /** How long it waits for news, and how often it repeats its requests. */
   private static final long ROUND_MS = 2000;
 
-  /**
-   * The coordinator pauses during a burst for at most this long. If its node sheds for longer,
-   * other nodes may still have spare CPU.
-   */
-  private static final long LONGEST_BURST_MS = 180_000;
-
   private static final long SAVE_MS = 60_000;
   private static final long CHECK_MS = 10_000;
 
@@ -70,7 +64,6 @@ final class RecountCoordinator implements WorkerThread.Task {
 
   private List<Long> requested = List.of();
   private long notBeforeMs;
-  private long calmMs;
   private long requestedMs;
   private long savedMs;
   private long checkedMs;
@@ -105,8 +98,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     if (!live.get().replicas().publishing().contains(0)) {
       finish();
     }
-    calmMs = throttle.isInBurst() && calmMs > 0 ? calmMs : nowMs();
-    if (nowMs() < notBeforeMs || (throttle.isInBurst() && nowMs() - calmMs < LONGEST_BURST_MS)) {
+    if ((throttle.isInBurst() && !throttle.isInLastingBurst()) || nowMs() < notBeforeMs) {
       WorkerThread.rest(ROUND_MS / 2);
     } else if (throttle.closingMs() > 0) {
       WorkerThread.rest(throttle.closingMs());
@@ -168,7 +160,10 @@ final class RecountCoordinator implements WorkerThread.Task {
 
   private void request(List<Long> next) {
     List<RecountRequest> requests =
-        next.stream().filter(inHand::containsKey).map(w -> inHand.get(w).request()).toList();
+        next.stream()
+            .filter(inHand::containsKey)
+            .map(w -> inHand.get(w).request(next.indexOf(w) < backlog.waiting(Need.OPEN)))
+            .toList();
     List<Long> ids = requests.stream().map(RecountRequest::id).toList();
     if (!ids.equals(requested) || (!ids.isEmpty() && nowMs() - requestedMs >= ROUND_MS)) {
       log.request(requests);

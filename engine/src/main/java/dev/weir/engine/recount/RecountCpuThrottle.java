@@ -2,6 +2,7 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.read.Reader;
+import dev.weir.core.recount.BurstTracker;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.ReaderCpuBudget;
 import java.lang.management.ManagementFactory;
@@ -34,9 +35,6 @@ final class RecountCpuThrottle {
    */
   private static final long MOST_DEBT_MS = 200;
 
-  /** A burst counts as over only after this long without shedding. */
-  private static final long CALM_MS = 2000;
-
   private static final long QUIET_BEFORE_CLOSE_MS = 100;
 
   private final LogClock clock;
@@ -45,7 +43,7 @@ final class RecountCpuThrottle {
 
   private long filledNs = System.nanoTime();
   private double creditNs;
-  private long shedMs;
+  private final BurstTracker burst = new BurstTracker();
 
   RecountCpuThrottle(LogClock clock, ReaderCpuBudget cpu, Supplier<LivePipelineState> live) {
     this.clock = clock;
@@ -66,21 +64,27 @@ final class RecountCpuThrottle {
 
   /** Whether the node is shedding, or has just been. */
   synchronized boolean isInBurst() {
-    if (!live.get().readerThreads().stats().stream()
-        .allMatch(readerThread -> readerThread.decodesAll() && !readerThread.skips())) {
-      shedMs = clock.nowMs();
-    }
-    return clock.nowMs() - shedMs < CALM_MS;
+    boolean isCalm =
+        live.get().readerThreads().stats().stream()
+            .allMatch(readerThread -> readerThread.decodesAll() && !readerThread.skips());
+    burst.observe(!isCalm, clock.nowMs());
+    return burst.isInBurst(clock.nowMs());
+  }
+
+  /** Whether it has been for so long that it may always be. */
+  synchronized boolean isInLastingBurst() {
+    return isInBurst() && burst.isLasting(clock.nowMs());
   }
 
   /** How long a thread must wait before it asks again, or 0 if it may take a step now. */
-  synchronized long waitMs() {
+  synchronized long waitMs(boolean isOpenWindow) {
     long nowNs = System.nanoTime();
-    double cores = spareCores();
+    double cores =
+        Math.max(spareCores(), cpu.cpus() * burst.reservedShare(isOpenWindow, clock.nowMs()));
     creditNs = Math.min(creditNs + cores * (double) (nowNs - filledNs), cores * BUCKET_MS * 1e6);
     filledNs = nowNs;
     if (cores == 0) {
-      return isInBurst() ? CALM_MS / 2 : RECHECK_MS;
+      return isInBurst() ? BurstTracker.CALM_MS / 4 : RECHECK_MS;
     }
     return creditNs > 0 ? closingMs() : (long) Math.min(RECHECK_MS, 1 - creditNs / cores / 1e6);
   }

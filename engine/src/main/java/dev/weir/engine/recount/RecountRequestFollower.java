@@ -97,6 +97,10 @@ final class RecountRequestFollower implements WorkerThread.Task {
     return work.isWanted(task);
   }
 
+  synchronized boolean isOfOpenWindow(NodeRecountQueue.Task task) {
+    return work.isOfOpenWindow(task);
+  }
+
   synchronized void ended(NodeRecountQueue.Task task) {
     work.ended(task, clock.nowMs());
   }

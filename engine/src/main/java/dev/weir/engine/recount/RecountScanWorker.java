@@ -82,8 +82,10 @@ final class RecountScanWorker implements WorkerThread.Task {
       task = requests.take(live.get().readerThreads().partitions()).orElse(null);
     } else if (!requests.isWanted(task)) {
       endTask();
+    } else if (throttle.isInLastingBurst() && !requests.isOfOpenWindow(task)) {
+      endTask(); // It would get no CPU, and would keep this thread from a task that does.
     } else {
-      long waitMs = throttle.waitMs();
+      long waitMs = throttle.waitMs(requests.isOfOpenWindow(task));
       if (waitMs > 0) {
         WorkerThread.rest(waitMs);
       } else {

@@ -143,6 +143,7 @@ public final class TimeRangeRecount {
                 clock,
                 settings,
                 "recount",
+                InputSourceContext.BILLS_SHARE,
                 new CompletableFuture<>());
         try (InputSource source = InputSourceFactory.open(setup)) {
           long startedMs = clock.nowMs();

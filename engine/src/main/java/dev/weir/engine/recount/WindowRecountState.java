@@ -99,8 +99,8 @@ final class WindowRecountState {
     return new TopicPartition(context.topics().recountPartials(), shard);
   }
 
-  RecountRequest request() {
-    return new RecountRequest(requestId, windowMs, new TreeMap<>(wanted));
+  RecountRequest request(boolean isOpen) {
+    return new RecountRequest(requestId, windowMs, new TreeMap<>(wanted), isOpen);
   }
 
   /** The first report of each partition counts. */

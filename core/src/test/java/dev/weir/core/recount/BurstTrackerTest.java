@@ -1,0 +1,45 @@
+package dev.weir.core.recount;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class BurstTrackerTest {
+
+  private final BurstTracker burst = new BurstTracker();
+
+  @Test
+  void aNodeThatAlwaysSamplesKeepsALittleCpuForOpenWindowsOnly() {
+    shed(0, 100_000);
+    assertThat(burst.reservedShare(true, 100_000)).isZero();
+
+    shed(100_000, 200_000);
+    assertThat(burst.reservedShare(true, 200_000)).isPositive();
+    assertThat(burst.reservedShare(false, 200_000)).isZero();
+  }
+
+  @Test
+  void aCalmMomentBeginsTheWaitAgain() {
+    shed(0, 170_000);
+    burst.observe(false, 174_000);
+    shed(175_000, 200_000);
+
+    assertThat(burst.reservedShare(true, 200_000)).isZero();
+  }
+
+  @Test
+  void readersAreToldWhichWindowsAreOpen() {
+    var requests =
+        List.of(new RecountRequest(1, 20, Map.of(), true), new RecountRequest(2, 10, Map.of()));
+
+    assertThat(RecountRequest.parse(RecountRequest.toBytes(requests))).contains(requests);
+  }
+
+  private void shed(long fromMs, long toMs) {
+    for (long nowMs = fromMs; nowMs <= toMs; nowMs += 2500) {
+      burst.observe(true, nowMs);
+    }
+  }
+}
