@@ -12,12 +12,12 @@ and on one broker every restart would cost a bill. Flushing partials would miss 
 **Fix.** `weir kafka`, the demo and `deploy/` flush by default. On any input that is not flushed, the nodes that merge
 shard 0 save each partition's end and leader epoch to a flushed topic, five times a second. When a partition has a new
 leader, they ask it where the old epoch ends. An end before the saved one proves a loss, which is recorded before the ends
-move on. Mergers look once before they publish, and flag what was not yet published. Recounts and bills refuse those
+move on. Mergers look once before they publish, and flag the windows from the last record that survived to the first new one. Recounts and bills refuse those
 windows, and a bill looks for itself if no node has run since. An ordinary restart loses nothing, so it flags nothing.
 
 **Cost.** One more topic. Windows that lie wholly inside the outage are refused too, though they may have been empty:
-nothing shows whether the brokers died with the nodes, or acknowledged events for a while longer. So is a backlog that was
-unpublished at the cut.
+nothing shows whether the brokers died with the nodes, or acknowledged events for a while longer. By arrival, no stamp says
+where the loss began, so all that was unpublished at the cut is refused.
 
 Flushing, in one run each, with three brokers and a producer sharing four cores and one virtual disk, and events of 450 bytes:
 

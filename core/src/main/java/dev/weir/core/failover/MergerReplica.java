@@ -227,6 +227,7 @@ public final class MergerReplica {
       return;
     }
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
+    log.lostWindows().ifPresent(merger::inputWasLost);
     merger.inputHas(partitions.getAsInt());
     merger.rewind(nowMs).ifPresent(log::followPartials);
     for (LeaderWindowOffsets.Request request : merger.edgesWanted(nowMs)) {

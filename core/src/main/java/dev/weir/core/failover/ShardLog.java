@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 
 /**
  * The operations that a {@link MergerReplica} needs from the log, for one shard. Kafka and the
@@ -61,6 +62,11 @@ public interface ShardLog {
   /** A time by which the input had been deleted and created again; negative if it never was. */
   default long inputReplacedMs() {
     return -1;
+  }
+
+  /** Which windows a lost tail of the input may have reached. A new object comes with each loss. */
+  default Optional<LongPredicate> lostWindows() {
+    return Optional.empty();
   }
 
   /**

@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -92,6 +93,7 @@ public final class Merger {
   private PublicationLedger ledger;
   private int partitions;
   private long replacedMs = -1;
+  private LongPredicate lostWindows = windowMs -> false;
   private long bytesHeld;
   private long nextOffset;
   private long progressMs;
@@ -147,6 +149,18 @@ public final class Merger {
       partitions = partitionCount;
       pending.values().forEach(window -> window.draft = null);
     }
+  }
+
+  /** Tells it which windows, by their start, may have had events in a tail that the log lost. */
+  public void inputWasLost(LongPredicate windows) {
+    if (!windows.equals(lostWindows)) {
+      lostWindows = windows;
+      pending.values().forEach(window -> window.draft = null);
+    }
+  }
+
+  private boolean hasLostInput(long windowMs) {
+    return windowMs <= replacedMs || lostWindows.test(windowMs);
   }
 
   /** Takes the partial at an offset of the shard's partition of the partials topic. */
@@ -297,7 +311,7 @@ public final class Merger {
         .forEach(windows::add);
     List<LeaderWindowOffsets.Request> requests = new ArrayList<>();
     for (long windowMs : windows) {
-      boolean isOwed = !ledger.has(windowMs) && windowMs > replacedMs;
+      boolean isOwed = !ledger.has(windowMs) && !hasLostInput(windowMs);
       if (isOwed && nowMs >= countsFromMs(windowMs) && !pending(windowMs).isFinished(partitions)) {
         requests.add(pending(windowMs).request(windowMs, partitions, before(windowMs), nowMs));
       }
@@ -345,7 +359,7 @@ public final class Merger {
       window.earlier = lastPublishedBefore(windowMs);
       boolean isBeforeFinal = ledger.has(windowMs - schedule.windowLengthMs());
       List<MergeDecision.Used> used = window.used(partitions, before(windowMs), isBeforeFinal);
-      if (windowMs <= replacedMs) {
+      if (hasLostInput(windowMs)) {
         used.replaceAll(MergeDecision.Used::asLossy);
       }
       List<Partial> chosen = window.cover().partials();
@@ -500,7 +514,7 @@ public final class Merger {
             .mapToObj(p -> pending(windowMs).used(p, before.apply(p)))
             .map(
                 used ->
-                    windowMs > replacedMs ? used.trustedExtent() : PartitionWindowOffsets.UNKNOWN)
+                    hasLostInput(windowMs) ? PartitionWindowOffsets.UNKNOWN : used.trustedExtent())
             .toList();
     return ledger
         .plus(windowMs, schedule.endMs(windowMs), resume)

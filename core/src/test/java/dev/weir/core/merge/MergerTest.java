@@ -129,6 +129,18 @@ class MergerTest {
   }
 
   @Test
+  void aLostTailFlagsItsOwnWindowsAndNotTheBacklogBeforeThem() {
+    sendWhole(0);
+    sendWhole(1);
+    assertThat(sum(1).isExact()).isTrue();
+
+    merger.inputWasLost(windowMs -> windowMs == window(1));
+
+    assertThat(sum(0).isExact()).isTrue();
+    assertThat(result(1).eventsMissing()).isEmpty();
+  }
+
+  @Test
   void newsOfALossUndoesAnExactDraft() {
     sendWhole(0);
     assertThat(sum(0).isExact()).isTrue();

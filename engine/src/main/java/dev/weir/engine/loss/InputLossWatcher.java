@@ -10,8 +10,10 @@ import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -42,7 +44,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
 
   private boolean hasCaughtUp;
   private volatile boolean hasLooked;
-  private volatile long lostByMs = -1;
+  private final Set<InputLoss> heard = new HashSet<>();
+  private volatile Optional<LongPredicate> lostWindows = Optional.empty();
 
   /** Only a few nodes need save the ends. The others look once, and then follow those. */
   public InputLossWatcher(NodeContext context, BooleanSupplier savesEnds) {
@@ -80,9 +83,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
     return hasLooked || System.nanoTime() - startedNs > FIRST_LOOK_PATIENCE.toNanos();
   }
 
-  /** When the last loss was over; negative if there was none. For any thread. */
-  public long lostByMs() {
-    return lostByMs;
+  /** Which windows, by their start, any loss may have reached. For any thread. */
+  public Optional<LongPredicate> lostWindows() {
+    return lostWindows;
   }
 
   @Override
@@ -128,7 +131,14 @@ public final class InputLossWatcher implements WorkerThread.Task {
   }
 
   private void hear(InputLoss loss) {
-    lostByMs = Math.max(lostByMs, loss.toMs());
+    if (heard.add(loss)) {
+      Set<InputLoss> all = Set.copyOf(heard);
+      long lengthMs = context.compiled().job().windowLengthMs();
+      lostWindows =
+          Optional.of(
+              startMs ->
+                  all.stream().anyMatch(each -> each.touches(startMs, startMs + lengthMs, false)));
+    }
   }
 
   @Override

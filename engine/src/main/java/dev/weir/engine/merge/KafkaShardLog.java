@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
@@ -116,8 +117,12 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public long inputReplacedMs() {
-    long lostByMs = Math.max(context.source().lostByMs(), losses.lostByMs());
-    return Math.max(partitionCount.replacedMs(), lostByMs);
+    return Math.max(partitionCount.replacedMs(), context.source().lostByMs());
+  }
+
+  @Override
+  public Optional<LongPredicate> lostWindows() {
+    return losses.lostWindows();
   }
 
   @Override

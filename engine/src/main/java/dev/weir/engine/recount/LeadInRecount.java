@@ -157,7 +157,7 @@ public final class LeadInRecount {
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptException("The node is stopping");
     }
-    long waitMs = throttle.waitMs();
+    long waitMs = throttle.waitMs(true); // Until it is read, the first windows are open.
     if (waitMs > 0) {
       WorkerThread.rest(waitMs);
     } else {
