@@ -13,4 +13,7 @@ are, in a last field that older builds do not read. A bill gives cuts 35% of its
 **Not fixed.** Merely sampled windows still wait for spare CPU. A bill that is older than its heap holds is still refused,
 since it does not read only its own cuts. Composed recounts are not written again after their topic is lost.
 
+On real processes, a node of 0.3 cores that decoded 4% of its input recounted a small open window 209 s after its start. The
+wait grows with the overload: an open window of the full load had not been recounted after 330 s.
+
 **Tests.** `BurstTrackerTest`, `CutsTopicTest`.
