@@ -14,14 +14,16 @@ import java.util.regex.Pattern;
  */
 record SseEventId(ResultsCursor cursor, long asOfMs) {
 
-  private static final Pattern FORM = Pattern.compile("([0-9a-z]+):([-0-9.]+)(?::([0-9]{1,15}))?");
+  private static final Pattern FORM =
+      Pattern.compile("([0-9a-z]+):([-0-9.]+?)(?:\\.([0-9]{1,15}))?");
 
   static SseEventId of(ResultStore store, ResultsCursor cursor) {
     return new SseEventId(cursor, store.newestCommitMs());
   }
 
+  /** In the form that older gateways know, so that they answer 410 and the client starts again. */
   String text(ResultStore store) {
-    return origin(store) + ":" + cursor + ":" + asOfMs;
+    return origin(store) + ":" + cursor + "." + asOfMs;
   }
 
   static SseEventId parse(ResultStore store, String text) {
