@@ -14,6 +14,9 @@ with `STDDEV` of a 4 GB value, or with `CURRENT_TIMESTAMP` (`query/guarded_divis
 - `CURRENT_TIMESTAMP` is a name when the functions are checked. Calls are checked again once they are resolved.
 - A `SUBSTRING` of negative length failed. It is null, as in Flink.
 
+A trial of the upgrade then showed that `weir verify` ended with an overflow on any sum past 2⁶³, which such squares soon
+reach. It now carries the excess (`ExactGroupTotalsTest`).
+
 **Cost.** All but the first change a job's fields or refuse its text, so they hold from format 3
 ([stored job files](bug-job-file-misread.md)). A variance of a field with no tight limits has one more sum, and decimal
 arithmetic for each event. A value of over 3e18 units still makes its event invalid.

@@ -13,6 +13,7 @@ import java.math.MathContext;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.commons.math3.fraction.BigFraction;
 
 /**
@@ -27,11 +28,32 @@ public final class ExactGroupTotals {
   /** A MIN's values are complemented here, so that the greatest is always the one to keep. */
   private static final int EXTREME = 3;
 
-  @JsonValue private final long[] sums;
+  private final long[] sums;
 
-  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  /** What each sum had no room for in 64 bits. Null until there is any. */
+  private BigInteger[] carried;
+
   private ExactGroupTotals(long[] sums) {
     this.sums = sums;
+  }
+
+  @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+  static ExactGroupTotals of(BigInteger[] slots) {
+    ExactGroupTotals totals = new ExactGroupTotals(new long[slots.length]);
+    for (int i = 0; i < slots.length; i++) {
+      totals.sums[i] = slots[i].longValue();
+      totals.carry(i, slots[i].subtract(BigInteger.valueOf(totals.sums[i])));
+    }
+    return totals;
+  }
+
+  @JsonValue
+  BigInteger[] slots() {
+    return IntStream.range(0, sums.length).mapToObj(this::slot).toArray(BigInteger[]::new);
+  }
+
+  private BigInteger slot(int index) {
+    return BigInteger.valueOf(sums[index]).add(carried == null ? BigInteger.ZERO : carried[index]);
   }
 
   /** The totals of a group with no events. */
@@ -48,7 +70,7 @@ public final class ExactGroupTotals {
       return Double.NaN;
     }
     return measure.factor().equals(RationalFactor.ONE)
-        ? (double) numerator(measure, index) / (double) denominator(measure, index)
+        ? numerator(measure, index).doubleValue() / denominator(measure, index).doubleValue()
         : decimal(query, index).orElseThrow().doubleValue();
   }
 
@@ -68,10 +90,8 @@ public final class ExactGroupTotals {
     if (isUndefined(measure, index)) {
       return Optional.empty();
     }
-    BigInteger above =
-        measure.factor().numerator().multiply(BigInteger.valueOf(numerator(measure, index)));
-    BigInteger below =
-        measure.factor().denominator().multiply(BigInteger.valueOf(denominator(measure, index)));
+    BigInteger above = measure.factor().numerator().multiply(numerator(measure, index));
+    BigInteger below = measure.factor().denominator().multiply(denominator(measure, index));
     return Optional.of(new BigFraction(above, below));
   }
 
@@ -81,21 +101,21 @@ public final class ExactGroupTotals {
 
   private boolean isUndefined(Measure measure, int index) {
     boolean isNull = measure.numerator().field() != Aggregate.COUNT && sums[SLOTS * index + 2] == 0;
-    return isNull || denominator(measure, index) == 0;
+    return isNull || denominator(measure, index).signum() == 0;
   }
 
-  private long numerator(Measure measure, int index) {
+  private BigInteger numerator(Measure measure, int index) {
     return measure.isExtreme()
-        ? flipped(measure, sums[SLOTS * index + EXTREME])
-        : sums[SLOTS * index];
+        ? BigInteger.valueOf(flipped(measure, sums[SLOTS * index + EXTREME]))
+        : slot(SLOTS * index);
   }
 
   private static long flipped(Measure measure, long value) {
     return measure.numerator().kind() == Aggregate.Kind.MIN ? ~value : value;
   }
 
-  private long denominator(Measure measure, int index) {
-    return measure.denominator().isPresent() ? sums[SLOTS * index + 1] : 1;
+  private BigInteger denominator(Measure measure, int index) {
+    return measure.denominator().isPresent() ? slot(SLOTS * index + 1) : BigInteger.ONE;
   }
 
   void add(Job job, Query query, List<Object> fields, long times) {
@@ -120,14 +140,29 @@ public final class ExactGroupTotals {
   public ExactGroupTotals absorb(ExactGroupTotals other) {
     for (int i = 0; i < sums.length; i++) {
       add(i, other.sums[i]);
+      carry(i, other.carried == null ? BigInteger.ZERO : other.carried[i]);
     }
     return this;
   }
 
   private void add(int index, long amount) {
-    sums[index] =
-        index % SLOTS == EXTREME
-            ? Math.max(sums[index], amount)
-            : Math.addExact(sums[index], amount);
+    try {
+      sums[index] =
+          index % SLOTS == EXTREME
+              ? Math.max(sums[index], amount)
+              : Math.addExact(sums[index], amount);
+    } catch (ArithmeticException overflow) {
+      carry(index, BigInteger.valueOf(amount));
+    }
+  }
+
+  private void carry(int index, BigInteger amount) {
+    if (amount.signum() != 0) {
+      if (carried == null) {
+        carried = new BigInteger[sums.length];
+        Arrays.fill(carried, BigInteger.ZERO);
+      }
+      carried[index] = carried[index].add(amount);
+    }
   }
 }
