@@ -18,7 +18,9 @@ search for a first cut believed the first place that it tried.
 - A first cut must be borne out by eight places spread over the rest of the log.
 
 **What is left.** The window is still `input_lost` if its result was published with offsets that were not checkpointed and
-the cut then falls before them, or if the reader does not know the epoch of its last record.
+the cut then falls before them, or if the reader does not know the epoch of its last record. A withdrawn window's result
+has `events_missing: null`, since no leader is asked about it. In one run of the audit's `arrival`, every total and bill was exact in
+the end, and the only objections were to two results whose missing events were not counted (P14).
 
 **Cost.** One request to the group's coordinator for each round of missed cuts, and up to eight small fetches for each
 partition at a job's start. An older merger reads the withdrawal as a loss, as before. An older node cannot read a

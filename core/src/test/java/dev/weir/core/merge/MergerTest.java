@@ -57,6 +57,18 @@ class MergerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: AUDIT-8, a window that was read past its cut is not counted",
+      withExceptions = AssertionError.class)
+  void leadersAreAskedHowMuchAWithdrawnWindowMisses() {
+    send(0, 0, 0, 10, true, true);
+    OffsetSpan withdrawal = new OffsetSpan(1, 0, 0, true, true, false, OffsetSpan.Doubt.WITHDRAWN);
+    merger.accept(Toy.partial(99, window(0), withdrawal), 1, window(1));
+
+    assertThat(merger.edgesWanted(CUTOFF_MS)).anyMatch(request -> request.partitions().contains(1));
+  }
+
+  @Test
   void repeatsAndOverlapsAreNeverAdded() {
     send(0, 0, 0, 0, true, true);
     send(0, 1, 0, 5, true, false);
