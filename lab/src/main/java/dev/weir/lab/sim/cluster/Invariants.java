@@ -130,7 +130,10 @@ final class Invariants {
       require(span.from() >= reached || span.length() == 0, "no offset is counted twice");
       reached = Math.max(reached, span.to());
       unreported -= span.length();
-      if (!span.lossy()) {
+      // A reader that finds the whole window deleted reports no offsets, at the log's new start.
+      boolean foundNothing =
+          used.lossy() && span.length() == 0 && span.doubt() == OffsetSpan.Doubt.FOLLOWS_DELETED;
+      if (!span.lossy() && !foundNothing) {
         require(span.from() >= first && span.to() <= end, "an offset is in its own window");
       }
       if (!used.lossy()) {
