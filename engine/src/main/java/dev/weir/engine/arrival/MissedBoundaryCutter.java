@@ -6,6 +6,7 @@ import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.engine.CommittedCheckpointText;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
@@ -13,7 +14,6 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.arrival.InputOffsetLookups.Description;
-import dev.weir.engine.group.GroupMembership;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -296,7 +296,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
                   .committed(names.group())
                   .forEach(
                       (p, text) ->
-                          GroupMembership.checkpointIn(text, version)
+                          CommittedCheckpointText.checkpointIn(text, version)
                               .ifPresent(at -> found.put(p, at)));
             });
     found.values().removeIf(at -> !at.topicId().equals(topic.topicId()));

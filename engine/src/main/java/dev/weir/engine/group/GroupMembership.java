@@ -4,6 +4,7 @@ import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.read.Checkpoint;
+import dev.weir.engine.CommittedCheckpointText;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
@@ -61,19 +62,13 @@ public final class GroupMembership implements WorkerThread.Task {
   private static final long EXACT_HANDOVER_PATIENCE_MS = 8000;
 
   /**
-   * A suffix that marks a checkpoint as its writer's last for the partition. The group's generation
-   * follows it, so that it cannot be mistaken for the mark of a later handover.
-   */
-  private static final String LAST = " last";
-
-  /**
    * A partition that was assigned to this node in some generation, and that its old owner has not
    * yet released.
    */
   private record Awaited(int generation, long untilMs) {
     boolean isOver(String committed, long nowMs) {
-      int at = committed.indexOf(LAST);
-      String marked = at < 0 ? "" : committed.substring(at + LAST.length());
+      int at = committed.indexOf(CommittedCheckpointText.LAST);
+      String marked = at < 0 ? "" : committed.substring(at + CommittedCheckpointText.LAST.length());
       return nowMs >= untilMs
           || (marked.matches("\\d{1,9}") && Integer.parseInt(marked) >= generation);
     }
@@ -309,21 +304,8 @@ public final class GroupMembership implements WorkerThread.Task {
 
   private Checkpoint checkpointIn(String text) {
     JobManifest version = context.manifest();
-    return checkpointIn(text, version).orElse(Checkpoint.startOf(version.firstWindowMs()));
-  }
-
-  /** Tells a job's checkpoints from those of an earlier one with the same names. */
-  private static String stampOf(JobManifest version) {
-    return version.firstWindowMs() + "/" + version.seed() + " ";
-  }
-
-  /** The checkpoint in the text of a committed offset, if this version of the job wrote one. */
-  public static Optional<Checkpoint> checkpointIn(String text, JobManifest version) {
-    String stamp = stampOf(version);
-    return Optional.of(text)
-        .filter(any -> any.startsWith(stamp))
-        .flatMap(
-            own -> Checkpoint.parse(own.substring(stamp.length()).replaceFirst(LAST + ".*", "")));
+    return CommittedCheckpointText.checkpointIn(text, version)
+        .orElse(Checkpoint.startOf(version.firstWindowMs()));
   }
 
   /** Lets go of the partitions that have been given to others. */
@@ -355,13 +337,15 @@ public final class GroupMembership implements WorkerThread.Task {
   private void collectCheckpoints() {
     readerThreads
         .takeHandedOver()
-        .forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST + generation)));
+        .forEach(
+            (p, at) -> uncommitted.put(p, offsetOf(at, CommittedCheckpointText.LAST + generation)));
     readerThreads.takeCheckpoints().forEach((p, at) -> uncommitted.put(p, offsetOf(at, "")));
   }
 
   private OffsetAndMetadata offsetOf(Checkpoint at, String mark) {
     return new OffsetAndMetadata(
-        Math.max(0, at.offset()), stampOf(context.manifest()) + at.toText() + mark);
+        Math.max(0, at.offset()),
+        CommittedCheckpointText.stampOf(context.manifest()) + at.toText() + mark);
   }
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {
@@ -398,7 +382,11 @@ public final class GroupMembership implements WorkerThread.Task {
   public void finish() {
     try {
       collectCheckpoints();
-      readerThreads.saved().forEach((p, at) -> uncommitted.put(p, offsetOf(at, LAST + generation)));
+      readerThreads
+          .saved()
+          .forEach(
+              (p, at) ->
+                  uncommitted.put(p, offsetOf(at, CommittedCheckpointText.LAST + generation)));
       consumer.commitSync(offsets(), Duration.ofMillis(500));
     } catch (KafkaException e) {
       LOG.debug("The last checkpoints were not saved", e);

@@ -1,0 +1,30 @@
+package dev.weir.engine;
+
+import dev.weir.core.read.Checkpoint;
+import java.util.Optional;
+
+/** How a checkpoint is spelt in the text of a committed offset. */
+public final class CommittedCheckpointText {
+
+  /**
+   * A suffix that marks a checkpoint as its writer's last for the partition. The group's generation
+   * follows it, so that it cannot be mistaken for the mark of a later handover.
+   */
+  public static final String LAST = " last";
+
+  private CommittedCheckpointText() {}
+
+  /** Tells a job's checkpoints from those of an earlier one with the same names. */
+  public static String stampOf(JobManifest version) {
+    return version.firstWindowMs() + "/" + version.seed() + " ";
+  }
+
+  /** The checkpoint in the text of a committed offset, if this version of the job wrote one. */
+  public static Optional<Checkpoint> checkpointIn(String text, JobManifest version) {
+    String stamp = stampOf(version);
+    return Optional.of(text)
+        .filter(any -> any.startsWith(stamp))
+        .flatMap(
+            own -> Checkpoint.parse(own.substring(stamp.length()).replaceFirst(LAST + ".*", "")));
+  }
+}
