@@ -18,6 +18,7 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Traffic whose skipped ranges hide something that a group's own sample does not show. */
 class SkippedRangeCoverageTest {
@@ -116,6 +117,52 @@ class SkippedRangeCoverageTest {
 
     assertThat(rows.share()).isGreaterThan(STATED);
     assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-1, strays so rare that a window's sample has none",
+      withExceptions = AssertionError.class)
+  void dearStraysAreRememberedFromEarlierWindows() {
+    run(
+        new Bursts(8, 4, 4, 4, partition -> partition == 0 ? 0.1 : 1),
+        SPEND,
+        (partition, inBurst) ->
+            partition == 0
+                ? LongStream.concat(
+                    events(200, () -> event(0, 1000)),
+                    sometimes(0.05, events(1, () -> event(10 + random.nextInt(30), 200_000))))
+                : events(100, () -> event(10 * partition + random.nextInt(10), 1000)));
+
+    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-8, a sum of which no reader has ever seen a value",
+      withExceptions = AssertionError.class)
+  void aSumThatIsNearlyAlwaysZeroIsCoveredInAJobsFirstWindow() {
+    run(
+        new Bursts(60, 0, 1, 1, partition -> 0.05),
+        SPEND,
+        (partition, inBurst) ->
+            events(30, () -> event(random.nextInt(3), random.nextInt(500) == 0 ? 5000 : 0)));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-22, a job's first abort falls wholly in a skipped range",
+      withExceptions = AssertionError.class)
+  void aFirstAbortIsCoveredThoughItWasSkipped() {
+    abortChance = 1.0 / BATCHES;
+    run(
+        new Bursts(60, 0, 1, 1, partition -> 0.3),
+        IMPRESSIONS,
+        (partition, inBurst) -> events(1000, () -> event(0, 1000)));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
   }
 
   private void run(Bursts bursts, int measure, Batches batches) {
