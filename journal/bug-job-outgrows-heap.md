@@ -12,3 +12,7 @@ windows to a larger one.
 
 **Tests.** `GroupsWithoutARowTest.theRowsOfAQueryWithManyColumnsTakeNoMoreThanTwiceTheRoomOfItsTable`,
 `JobHistoryTest.theRowsOfOldLookupTablesAreNotAllKept`, `JobChangerTest`.
+
+A version's id is asked for each record, so the digest of its file is remembered. The file's hash code was tried first, but
+two jobs with the same `--seed` and start then had one id if their files collided
+(`JobHistoryTest.jobsWhoseFilesHaveOneHashCodeHaveDifferentIds`).

@@ -25,3 +25,14 @@ behaviour, for when the open window does not matter.
 
 **Tests.** `ChangeBoundaryTest`, `BillAcrossChangesTest`, and
 `ResultFlattenerTest.aWindowThatStartsBeforeItsQueryGotOtherWindowsHasAKeyOfItsOwn`.
+
+**Found later by `RandomChangesTest`,** which edits a query's windows, clock, columns, filter, panes, lateness and earliness at random:
+
+- A query that was replaced soon after its `lateness` was raised left 20 s in no window. The boundary assumed that it had
+  closed windows which it had not. It now waits until the query has caught up
+  (`ChangeBoundaryTest.aQueryWhoseLatenessWasJustRaisedIsNotReplacedUntilItHasCaughtUp`).
+- A total was billed across a stretch of cumulative windows none of which started in it, and was short by that stretch. It is
+  refused (`BillAcrossChangesTest.aTotalIsNotGivenAcrossTimeInWhichNoWindowStarted`).
+- Cumulative windows were all billed by a new clock or lateness, though some had been published by the old: 5,086 for 2,850.
+  That start is refused, as it was before bills could span a change.
+- Overlapping windows were billed that the query never had, since they ended after it was replaced. They are left out.

@@ -12,9 +12,12 @@ import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.WeakHashMap;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
@@ -59,6 +62,10 @@ public record JobManifest(
   /** The first format in which a job may have more than one version. */
   public static final int FORMAT_WITH_VERSIONS = 2;
 
+  /** By job file, since an id is asked for each record and a file may be large. */
+  private static final Map<String, String> DIGESTS =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
   /** A manifest from before versions is of the first. */
   public JobManifest {
     jobVersion = Math.max(1, jobVersion);
@@ -85,8 +92,11 @@ public record JobManifest(
 
   /** Differs from that of any other version, and of any other job that has had the namespace. */
   public String id() {
-    // It is asked for each record, and a string remembers its hash code however long it is.
-    String text = List.of(jobVersion, firstWindowMs, seed, shards, jobFile.hashCode()) + inputId;
+    String file = DIGESTS.computeIfAbsent(jobFile, JobManifest::digest);
+    return digest(List.of(jobVersion, firstWindowMs, seed, shards, file) + inputId);
+  }
+
+  private static String digest(String text) {
     return Long.toHexString(UUID.nameUUIDFromBytes(text.getBytes(UTF_8)).getMostSignificantBits());
   }
 

@@ -51,6 +51,13 @@ public final class WorkerThread implements AutoCloseable {
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
+  /** Counts part of a long step as a step, so that the calling thread is not taken to be stuck. */
+  public static void noteProgress() {
+    ALIVE.stream()
+        .filter(worker -> worker.thread.equals(Thread.currentThread()))
+        .forEach(worker -> worker.steps.incrementAndGet());
+  }
+
   /** All those of this process that have not ended. */
   static Set<WorkerThread> alive() {
     return Collections.unmodifiableSet(ALIVE);

@@ -38,6 +38,12 @@ class JobHistoryTest {
   }
 
   @Test
+  void jobsWhoseFilesHaveOneHashCodeHaveDifferentIds() {
+    assertThat(new JobManifest("topic: Aa", 10_000, 7, 1, "id").id())
+        .isNotEqualTo(new JobManifest("topic: BB", 10_000, 7, 1, "id").id());
+  }
+
+  @Test
   void theFirstRecordOfAVersionWinsAndJunkIsPassedOver() {
     append("{\"format\":99,\"finished\":1}");
     append(SECOND);

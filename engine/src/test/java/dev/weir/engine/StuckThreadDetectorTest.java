@@ -47,6 +47,24 @@ class StuckThreadDetectorTest {
     assertThat(stuck).doesNotContain("weir-busy", "weir-waiting");
   }
 
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLongStepThatNotesItsProgressCountsAsSeveral() {
+    CompletableFuture<Void> noted = new CompletableFuture<>();
+    Runnable step =
+        () -> {
+          WorkerThread.noteProgress();
+          noted.complete(null);
+          spin();
+        };
+    try (WorkerThread worker = start("progressing", step)) {
+      noted.join();
+      long steps = worker.steps();
+      spins = false;
+      assertThat(steps).isOne();
+    }
+  }
+
   private void spin() {
     while (spins) {
       Thread.onSpinWait();

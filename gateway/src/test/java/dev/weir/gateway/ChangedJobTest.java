@@ -259,6 +259,41 @@ class ChangedJobTest {
   }
 
   @Test
+  void aStreamIsNotResumedPastAWindowThatOvertookTheLastOfTheQueryThatItReplaced()
+      throws Exception {
+    served.add(window(0, 1).commit());
+    Log.Draft overtaken = window(1, 1);
+    String id;
+    try (var stream = served.subscribe("")) {
+      stream.next();
+      replaceFrom(2);
+      served.add(window(2, 1).commit(), overtaken.commitAfter(15_000));
+      id = stream.next().id();
+    }
+    served.add(window(3, 1).commit());
+
+    try (var stream = served.subscribe("")) {
+      String ofTheNewQuery = stream.next().id();
+      served.add(window(4, 1).commit());
+      try (var resumed = served.subscribe("", "Last-Event-ID", ofTheNewQuery)) {
+        assertThat(resumed.next().data().get("window_start").asLong())
+            .isEqualTo(START + 4 * WINDOW);
+      }
+    }
+    assertThat(served.get(PACING + "stream", "Last-Event-ID", id).error()).isEqualTo("410 too_old");
+  }
+
+  @Test
+  void aTotalIsStaleWhileTheLastShortWindowBeforeLongerOnesIsOverdue() throws Exception {
+    served.add(window(0, 5).commit(), window(1, 5).commit());
+    log.change(store, 3, file -> file.replace("'10' SECOND", "'30' SECOND"));
+    store.advanceTo(START + 3 * WINDOW);
+    served.clock = () -> START + 3 * WINDOW + 2500;
+
+    assertThat(served.get(TOTALS).json().get("stale_ms").asInt()).isEqualTo(500);
+  }
+
+  @Test
   void aReplacedQuerysTotalsOutliveItsRowsAlsoOnAGatewayThatStartsLater() throws Exception {
     served.add(window(0, 5).commit());
     replaceFrom(1);

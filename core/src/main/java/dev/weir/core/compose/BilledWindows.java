@@ -36,8 +36,8 @@ final class BilledWindows {
     composition = series.any().composition();
     windows = composition.windows();
     long earliestMs = Math.max(askedFromMs, series.fromMs());
-    lastEndMs =
-        windows.firstEndStartingFrom(Math.min(askedToMs, series.toMs())) - windows.slideMs();
+    long beyondEndMs = windows.firstEndStartingFrom(Math.min(askedToMs, series.toMs()));
+    lastEndMs = Math.min(beyondEndMs - windows.slideMs(), series.lastEndMs());
     // A change may have cut a window. Each side of the cut then counts as a window of its own.
     boolean mayBeCut = addsUp && composition.eventTime().isEmpty();
     boolean beginsAtCut = mayBeCut && earliestMs == series.fromMs() && earliestMs < askedToMs;
@@ -53,6 +53,11 @@ final class BilledWindows {
 
   boolean addsUp() {
     return addsUp;
+  }
+
+  /** Whether some of them were published by another clock or lateness than the rest. */
+  boolean areMixed() {
+    return !addsUp && series.inherits(firstEndMs);
   }
 
   long fromMs() {

@@ -26,14 +26,20 @@ public final class ChangeBoundary {
   /** Over eleven days, with panes of a second. */
   private static final int MOST_CANDIDATES = 1_000_000;
 
-  /** A query that does not carry its open windows over, and what takes its place. */
-  private record Replaced(QueryVersion old, Optional<QueryVersion> next) {}
+  /**
+   * A query that does not carry its open windows over, and what takes its place.
+   *
+   * @param startedMs its windows that end by this time were left to earlier versions
+   */
+  private record Replaced(QueryVersion old, long startedMs, Optional<QueryVersion> next) {}
 
   private final Job nextJob;
   private final long stepMs;
   private final List<Replaced> replaced;
 
-  public ChangeBoundary(Job job, Job nextJob) {
+  /** For the change from the latest of a job's versions to another. */
+  public ChangeBoundary(JobVersions versions, Job nextJob) {
+    Job job = versions.at(Long.MAX_VALUE).compiled().job();
     this.nextJob = nextJob;
     long lengthMs = job.windowLengthMs();
     long nextLengthMs = nextJob.windowLengthMs();
@@ -41,9 +47,28 @@ public final class ChangeBoundary {
     stepMs = lengthMs / common * nextLengthMs;
     replaced =
         job.queries().stream()
-            .map(q -> new Replaced(new QueryVersion(job, q), QueryVersion.in(nextJob, q.name())))
+            .map(
+                q ->
+                    new Replaced(
+                        new QueryVersion(job, q),
+                        startedMs(versions, q.name()),
+                        QueryVersion.in(nextJob, q.name())))
             .filter(query -> query.next().filter(next -> carriesOver(query.old(), next)).isEmpty())
             .toList();
+  }
+
+  private static long startedMs(JobVersions versions, String name) {
+    long startedMs = 0;
+    for (var each = versions.at(0);
+        each.endMs() != Long.MAX_VALUE;
+        each = versions.at(each.endMs())) {
+      Optional<QueryVersion> query = QueryVersion.in(each.compiled().job(), name);
+      if (query.isPresent()) {
+        Job next = versions.at(each.endMs()).compiled().job();
+        startedMs = Math.max(startedMs, query.get().handoverMs(each.endMs(), next));
+      }
+    }
+    return startedMs;
   }
 
   private static boolean carriesOver(QueryVersion old, QueryVersion next) {
@@ -104,6 +129,9 @@ public final class ChangeBoundary {
   /** Whether all the time before the boundary is in some window that is published. */
   private boolean losesNothing(Replaced query, long boundaryMs) {
     long handoverMs = query.old().handoverMs(boundaryMs, nextJob);
+    if (handoverMs < query.startedMs()) {
+      return false; // Its lateness has just been raised, and it has yet to close a window.
+    }
     long lastEndMs = query.old().windows().endAtOrBefore(handoverMs);
     // Windows in event time always span the boundary, so it can only be asked that none is absent.
     return handoverMs < boundaryMs

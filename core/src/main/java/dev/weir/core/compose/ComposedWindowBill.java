@@ -81,13 +81,14 @@ public final class ComposedWindowBill {
     for (WindowSeries series : WindowSeries.of(versions, name)) {
       if (atMs < toMs && atMs < series.toMs()) {
         BilledWindows windows = windowsIn(series, fromMs, toMs);
-        // In event time, the rest of a window that a change has cut cannot be told from its start.
-        boolean mayLeaveAGap = windows.addsUp() && series.any().query().isInEventTime();
-        long firstMs = mayLeaveAGap ? nextStartMs(series, series.fromMs()) : series.fromMs();
+        // The rest of a window that a change has cut can be billed only as time on the log's clock.
+        boolean billsCuts = windows.addsUp() && !series.any().query().isInEventTime();
+        long firstMs = billsCuts ? series.fromMs() : series.firstStartMs();
         if (atMs < firstMs) {
           throw hasNoWindows(atMs, Math.min(firstMs, toMs));
         }
         if (!windows.isEmpty()) {
+          requireUnmixed(windows);
           found.add(windows);
         }
         atMs = series.toMs();
@@ -102,6 +103,15 @@ public final class ComposedWindowBill {
     return found;
   }
 
+  private void requireUnmixed(BilledWindows windows) {
+    if (windows.areMixed()) {
+      throw new SetupException(
+          ("The clock, lateness or earliness of '%s' was changed among the windows that start at %s."
+                  + " Leave that time out with --from and --to.")
+              .formatted(name, Instant.ofEpochMilli(windows.fromMs())));
+    }
+  }
+
   private static BilledWindows windowsIn(WindowSeries series, long fromMs, long toMs) {
     QueryVersion any = series.any();
     BilledWindows each = new BilledWindows(series, fromMs, toMs, false);
@@ -110,10 +120,6 @@ public final class ComposedWindowBill {
         !ResultSchedule.of(any.job(), any.query()).overlaps()
             && !publishing.get(publishing.size() - 1).query().isSelective();
     return addsUp ? new BilledWindows(series, fromMs, toMs, true) : each;
-  }
-
-  private static long nextStartMs(WindowSeries series, long timeMs) {
-    return series.any().windows().startOf(series.any().windows().firstEndStartingFrom(timeMs));
   }
 
   private SetupException hasNoWindows(long fromMs, long toMs) {

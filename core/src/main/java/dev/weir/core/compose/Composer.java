@@ -113,7 +113,7 @@ public final class Composer {
   }
 
   /** A lead-in that some query needs before the version's first pane, if that is the next. */
-  Optional<LeadIn> neededLeadIn() {
+  public Optional<LeadIn> neededLeadIn() {
     return nextPaneMs() != version.firstMs()
         ? Optional.empty()
         : queries.values().stream()
@@ -122,7 +122,8 @@ public final class Composer {
             .map(query -> new LeadIn(query, version));
   }
 
-  void adopt(LeadIn finished) {
+  /** Goes on from where a lead-in has brought its query. */
+  public void adopt(LeadIn finished) {
     queries.put(finished.query().name(), finished.query());
   }
 
@@ -172,6 +173,11 @@ public final class Composer {
   /** Undoes {@link #prepare}, to make room. */
   void unprepare() {
     queries.values().forEach(QueryComposer::unprepare);
+  }
+
+  /** False between a lead-in and the next pane, if it holds windows that a snapshot would lose. */
+  boolean canBeSaved() {
+    return queries.values().stream().noneMatch(QueryComposer::hasOverdueWindows);
   }
 
   void write(WireWriter out) {

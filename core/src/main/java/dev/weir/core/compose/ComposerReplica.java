@@ -112,7 +112,7 @@ public final class ComposerReplica {
       claim();
     } else if (leads && !inHand.isEmpty()) {
       publish();
-    } else if (leads && isSnapshotDue()) {
+    } else if (leads && isSnapshotDue() && composer.canBeSaved()) {
       saveSnapshot();
     } else if (!inHand.isEmpty() || !addNextPane()) {
       if (inHand.isEmpty() && !setup.ofRecounts()) {

@@ -7,7 +7,7 @@ import java.util.List;
  * for those, so its first results lack them. For their recounts the panes are read again under the
  * new version, into a second composer of the query, which then takes the place of the first.
  */
-final class LeadIn {
+public final class LeadIn {
 
   /** One thread reads it, and all later recounts of composed windows wait for that. */
   static final long LONGEST_MS = 3_600_000;
@@ -44,18 +44,17 @@ final class LeadIn {
     return query;
   }
 
-  long nextPaneMs() {
+  public long nextPaneMs() {
     return nextPaneMs;
   }
 
-  boolean isDone() {
+  public boolean isDone() {
     return nextPaneMs >= endMs;
   }
 
   /** Takes every shard's result for the next pane. */
-  void add(List<PaneResult> panes) {
+  public void add(List<PaneResult> panes) {
     query.add(nextPaneMs, panes);
     nextPaneMs += paneMs;
-    query.closeUnowed(nextPaneMs);
   }
 }

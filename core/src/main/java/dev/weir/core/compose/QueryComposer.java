@@ -48,6 +48,12 @@ final class QueryComposer {
    */
   private SliceTotals olderPart;
 
+  /**
+   * The windows that it took over, and that a shorter lateness had already closed. They are built
+   * before a later pane can add to their slices, and published with the version's first pane.
+   */
+  private final List<ComposedWindow> overdue = new ArrayList<>();
+
   QueryComposer(PaneColumns columns, int shards, long mostBytes, long sinceMs, long startedMs) {
     this.startedMs = startedMs;
     this.columns = columns;
@@ -106,9 +112,8 @@ final class QueryComposer {
     return new QueryComposer(columns, shards, mostBytes, paneMs, startedMs);
   }
 
-  /** As {@link #close}, but only the windows that it does not publish. */
-  void closeUnowed(long paneEndMs) {
-    close(Math.min(paneEndMs, composition.closeMs(startedMs)), Composer.Demand.ALL);
+  boolean hasOverdueWindows() {
+    return !overdue.isEmpty();
   }
 
   /** Passes over the windows that close by a time. */
@@ -125,6 +130,7 @@ final class QueryComposer {
 
   /** Takes every shard's result for the next pane. */
   void add(long paneMs, List<PaneResult> ofAllShards) {
+    overdue.addAll(closeBy(paneMs, any -> true));
     // A shard to which no group can belong is left out, since it would only widen the bounds.
     List<PaneResult> panes =
         ofAllShards.stream()
@@ -248,9 +254,18 @@ final class QueryComposer {
   /** Closes the windows that take no more events once a pane has ended. */
   List<ComposedWindow> close(long paneEndMs, Composer.Demand demand) {
     List<ComposedWindow> closed = new ArrayList<>();
-    for (; isClosed(nextEndMs, paneEndMs); nextEndMs += windows.slideMs()) {
-      closeWindow(nextEndMs, wasInexact -> demand.wants(paneEndMs, wasInexact))
-          .ifPresent(closed::add);
+    if (hasOverdueWindows() && demand.wants(paneEndMs, true)) {
+      closed.addAll(overdue);
+    }
+    overdue.clear();
+    closed.addAll(closeBy(paneEndMs, wasInexact -> demand.wants(paneEndMs, wasInexact)));
+    return closed;
+  }
+
+  private List<ComposedWindow> closeBy(long timeMs, Predicate<Boolean> isWanted) {
+    List<ComposedWindow> closed = new ArrayList<>();
+    for (; isClosed(nextEndMs, timeMs); nextEndMs += windows.slideMs()) {
+      closeWindow(nextEndMs, isWanted).ifPresent(closed::add);
     }
     return closed;
   }

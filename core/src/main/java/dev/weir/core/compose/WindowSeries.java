@@ -21,6 +21,9 @@ final class WindowSeries {
   private final long fromMs;
   private long toMs = FOR_EVER;
 
+  /** Its windows that end by this time were published by an earlier series with the same ones. */
+  private long inheritedUntilMs;
+
   private WindowSeries(long fromMs) {
     this.fromMs = fromMs;
   }
@@ -33,7 +36,11 @@ final class WindowSeries {
       if (query.isPresent()) {
         if (all.isEmpty() || last(all).toMs != FOR_EVER) {
           long beganMs = all.isEmpty() ? 0 : last(all).toMs;
-          all.add(new WindowSeries(Math.max(beganMs, firstMs(versions, version, query.get()))));
+          var next = new WindowSeries(Math.max(beganMs, firstMs(versions, version, query.get())));
+          all.stream()
+              .filter(earlier -> earlier.any().windows().equals(query.get().windows()))
+              .forEach(next::follow);
+          all.add(next);
         }
         last(all).add(query.get(), versions, version.endMs());
       }
@@ -50,6 +57,18 @@ final class WindowSeries {
     return QueryVersion.in(before, query.query().name()).isPresent()
         ? 0
         : query.windows().startOf(query.windows().endAfter(version.firstMs()));
+  }
+
+  private void follow(WindowSeries earlier) {
+    inheritedUntilMs = Math.max(inheritedUntilMs, last(earlier.publishers).untilMs());
+  }
+
+  /**
+   * Whether a window was published by another clock or lateness. Only cumulative ones can be, since
+   * they share their start with later ones.
+   */
+  boolean inherits(long endMs) {
+    return endMs <= inheritedUntilMs;
   }
 
   private void add(QueryVersion query, JobVersions versions, long endMs) {
@@ -84,6 +103,18 @@ final class WindowSeries {
 
   long toMs() {
     return toMs;
+  }
+
+  /** The start of its first whole window, or its own end if it has none. */
+  long firstStartMs() {
+    long endMs = any().windows().firstEndStartingFrom(fromMs);
+    return endMs > lastEndMs() ? toMs : Math.min(toMs, any().windows().startOf(endMs));
+  }
+
+  /** The end of the last window that it publishes, or that a change cuts short. */
+  long lastEndMs() {
+    long untilMs = last(publishers).untilMs();
+    return untilMs == FOR_EVER ? FOR_EVER : any().windows().endAfter(untilMs - 1);
   }
 
   /** Any of its versions, since they all have the same windows. */

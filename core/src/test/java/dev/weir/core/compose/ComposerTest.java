@@ -182,6 +182,24 @@ class ComposerTest {
     return answer.rows().get(0).measures().get(0).arm();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-25, a window that is open at a change of its query lacks cut_by",
+      withExceptions = AssertionError.class)
+  void aWindowThatIsOpenWhenItsQueryIsReplacedSaysThatItWasCutByTimestamps() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(4000));
+    QueryComposer before = composerOf(job, FIRST_PANE_MS);
+    Result pane = job.result(FIRST_PANE_MS, 0, List.of("a"), Bound.exact(1));
+    before.add(FIRST_PANE_MS, List.of(PaneResult.of(pane.withCutByTimestamps(true))));
+    QueryComposer after =
+        composerOf(new CountingJob(WindowSpec.tumble(2000)), FIRST_PANE_MS + 1000);
+    after.succeed(before);
+
+    ComposedWindow window = after.close(FIRST_PANE_MS + 2000, Composer.Demand.ALL).get(0);
+
+    assertThat(window.result().cutByTimestamps()).isTrue();
+  }
+
   private static QueryComposer composerOf(CountingJob job, long sinceMs) {
     PaneColumns shape = new PaneColumns(job.compiled, job.compiled.outputs().get(0));
     return new QueryComposer(shape, 1, 100_000, sinceMs, sinceMs);

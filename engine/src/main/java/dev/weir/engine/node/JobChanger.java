@@ -10,6 +10,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.compose.CompiledJobVersions;
 import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.merge.JobVersionSealer;
 import dev.weir.engine.read.InputSourceFactory;
@@ -161,7 +162,7 @@ public final class JobChanger {
     Job nextJob = JobFile.parse(jobFile);
     requireAbleNodes(RunningNodeFinder.read(kafka, topics, clock.getAsLong()), nextJob);
     // A change must be refused before it creates a topic or fences a publisher.
-    long likelyMs = boundaryMs(job, nextJob, last.firstWindowMs() + 1);
+    long likelyMs = boundaryMs(history, nextJob, last.firstWindowMs() + 1);
     createTopics(last.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), nextJob);
     String id =
         TransactionalId.ofChangers(admin, topics.ofVersion(last.jobVersion()), last.shards())
@@ -179,7 +180,7 @@ public final class JobChanger {
       }
 
       JobVersionSealer seal = new JobVersionSealer(kafka, admin, last, job);
-      long fromMs = boundaryMs(job, nextJob, seal.publishedUntilMs() + 1);
+      long fromMs = boundaryMs(history, nextJob, seal.publishedUntilMs() + 1);
       JobManifest next = last.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
       commit(producer, seal, history, next, nextJob);
       deleteScratch(history);
@@ -189,8 +190,8 @@ public final class JobChanger {
     }
   }
 
-  private long boundaryMs(Job job, Job nextJob, long notBeforeMs) {
-    ChangeBoundary boundary = new ChangeBoundary(job, nextJob);
+  private long boundaryMs(JobHistory history, Job nextJob, long notBeforeMs) {
+    ChangeBoundary boundary = new ChangeBoundary(new CompiledJobVersions(() -> history), nextJob);
     long earliestMs = Math.max(clock.getAsLong() + NOTICE_MS, notBeforeMs);
     return cutsWindows ? boundary.firstOfPanesMs(earliestMs) : boundary.firstMs(earliestMs);
   }

@@ -162,6 +162,7 @@ public final class LeadInRecount {
       WorkerThread.rest(waitMs);
     } else {
       throttle.run(input::step);
+      WorkerThread.noteProgress(); // A busy pane takes one thread minutes.
     }
   }
 

@@ -113,6 +113,18 @@ class BillAcrossChangesTest {
   }
 
   @Test
+  void aTotalIsNotGivenAcrossTimeInWhichNoWindowStarted() {
+    String cumulative =
+        "SELECT g, %s FROM TABLE(CUMULATE(TABLE t, DESCRIPTOR(log_time), INTERVAL '10' SECOND, INTERVAL '60' SECOND))"
+                .formatted(BOTH)
+            + " GROUP BY window_start, window_end, g";
+    Job tumbling = job(tumble(BOTH, "log_time", 10));
+    ChangedJob job = new ChangedJob(tumbling).then(20, job(cumulative)).then(40, tumbling);
+
+    assertThatThrownBy(() -> bill(job, 0, 60)).hasMessageContaining("has no windows");
+  }
+
+  @Test
   void aRatioIsRoundedOnlyWithItsColumn() {
     String column = "FLOOR(SUM(cost) / SUM(cost * 3) * COUNT(*) * 3) AS whole";
 
@@ -128,19 +140,17 @@ class BillAcrossChangesTest {
         IntStream.of(5, 10, 15, 20, 60).mapToObj(s -> job(tumble(BOTH, time, s))).toList();
     for (int seed = 0; seed < 200; seed++) {
       SplittableRandom random = new SplittableRandom(seed);
-      Job last = jobs.get(random.nextInt(jobs.size()));
-      ChangedJob job = new ChangedJob(last);
+      ChangedJob job = new ChangedJob(jobs.get(random.nextInt(jobs.size())));
       List<Integer> cuts = new ArrayList<>(List.of(0, 1200, random.nextInt(1200)));
       for (int change = 0, second = 0; change < 4; change++) {
         Job next = jobs.get(random.nextInt(jobs.size()));
-        ChangeBoundary boundary = new ChangeBoundary(last, next);
+        ChangeBoundary boundary = new ChangeBoundary(job, next);
         long earliestMs = START_MS + (second + random.nextInt(8, 100)) * 1000L;
         boolean mayCut = time.equals("log_time") && random.nextBoolean();
         long atMs = mayCut ? boundary.firstOfPanesMs(earliestMs) : boundary.firstMs(earliestMs);
         second = (int) ((atMs - START_MS) / 1000);
         job.then(second, next);
         cuts.add(second);
-        last = next;
       }
       List<Integer> sorted = cuts.stream().distinct().sorted().toList();
       double events = 0;

@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.compose.ChangeBoundary;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.query.JobFile;
 import org.junit.jupiter.api.Test;
 
 class ChangeBoundaryTest {
@@ -18,7 +20,8 @@ class ChangeBoundaryTest {
 
   /** In seconds, for a change that could take effect 12 s into the day. */
   private static long boundary(String sql, String nextSql) {
-    return (new ChangeBoundary(job(sql), job(nextSql)).firstMs(START_MS + 12_000) - START_MS)
+    return (new ChangeBoundary(new ChangedJob(job(sql)), job(nextSql)).firstMs(START_MS + 12_000)
+            - START_MS)
         / 1000;
   }
 
@@ -44,6 +47,17 @@ class ChangeBoundaryTest {
   @Test
   void inEventTimeTheLastOldWindowClosesFirst() {
     assertThat(boundary(tumble(SPEND, "made", 60), tumble(SPEND, "made", 5))).isEqualTo(65);
+  }
+
+  @Test
+  void aQueryWhoseLatenessWasJustRaisedIsNotReplacedUntilItHasCaughtUp() {
+    String sql = tumble(SPEND, "made", 10);
+    Job patient = JobFile.parse(ChangedJob.file(sql, "lateness: 60s", 5));
+    var boundary =
+        new ChangeBoundary(
+            new ChangedJob(job(sql)).then(105, patient), job(tumble(SPEND, "made", 5)));
+
+    assertThat(boundary.firstMs(START_MS + 110_000)).isEqualTo(START_MS + 160_000);
   }
 
   @Test

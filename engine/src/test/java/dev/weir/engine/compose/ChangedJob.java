@@ -28,8 +28,12 @@ final class ChangedJob implements JobVersions {
 
   /** Without {@code q} if its SQL is empty. */
   static Job job(String sql, String... moreFields) {
-    return JobFile.parse(
-        """
+    String limits = sql.contains("made") ? "lateness: 5s\nearliness: 5s" : "";
+    return JobFile.parse(file(sql, limits, 5, moreFields));
+  }
+
+  static String file(String sql, String limits, int paneSeconds, String... moreFields) {
+    return """
         topic: t
         %s
         fields:
@@ -41,11 +45,11 @@ final class ChangedJob implements JobVersions {
           live: {sql: "%s"}
           %s
         """
-            .formatted(
-                sql.contains("made") ? "lateness: 5s\nearliness: 5s" : "",
-                String.join("\n  ", moreFields),
-                tumble("COUNT(*) AS n", "log_time", 5),
-                sql.isEmpty() ? "" : "q: {sql: \"" + sql + "\"}"));
+        .formatted(
+            limits,
+            String.join("\n  ", moreFields),
+            tumble("COUNT(*) AS n", "log_time", paneSeconds),
+            sql.isEmpty() ? "" : "q: {sql: \"" + sql + "\"}");
   }
 
   ChangedJob then(int second, Job next) {

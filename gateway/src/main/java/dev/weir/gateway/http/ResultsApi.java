@@ -180,7 +180,7 @@ final class ResultsApi {
   /** How long ago the first window that was asked for, but is not in the range, was due. */
   private long staleMs(RequestedWindowRange.Asked asked, RequestedWindowRange range, Query query) {
     boolean whole = asked.toMs().filter(toMs -> toMs <= range.toMs()).isPresent();
-    ResultSchedule schedule = store.schedule(query);
+    ResultSchedule schedule = store.scheduleAt(query, range.toMs());
     return whole ? 0 : Math.max(0, nowMs - schedule.dueMs(range.toMs() + schedule.slideMs()));
   }
 

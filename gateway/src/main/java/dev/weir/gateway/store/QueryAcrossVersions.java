@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * One query through consecutive versions of the job, for as long as it keeps its groups and its
@@ -239,7 +240,30 @@ final class QueryAcrossVersions {
             "The query was replaced after this event id. Resume with job_version=%d to get its last windows, and then subscribe without Last-Event-ID."
                 .formatted(old.last().jobVersion()));
       }
+      if (old.hasLedPast(this, cursor, shards)) {
+        throw new UnanswerableException(
+            UnanswerableException.Why.FORGOTTEN,
+            "The query was replaced, and some of its new windows came before this event id."
+                + " Subscribe again without Last-Event-ID, and use history for the gap.");
+      }
     }
+  }
+
+  /**
+   * Whether a stream of this query may have taken a cursor past results of its replacement, as it
+   * does if those were published before its own last.
+   */
+  private boolean hasLedPast(QueryAcrossVersions replacement, ResultsCursor cursor, int shards) {
+    return IntStream.range(0, shards).anyMatch(shard -> replacement.lastOffset(cursor, shard) >= 0)
+        && IntStream.range(0, shards)
+            .allMatch(shard -> replacement.lastOffset(cursor, shard) <= lastOffset(cursor, shard));
+  }
+
+  /** Where the last of a shard's results that a cursor covers is, or -1. */
+  private long lastOffset(ResultsCursor cursor, int shard) {
+    return versions.stream()
+        .mapToLong(each -> each.lastOffset(cursor, shard))
+        .reduce(-1, Math::max);
   }
 
   /** When the last of the results that are held up to a cursor was committed, or 0. */

@@ -347,6 +347,11 @@ final class QueryResultHistory {
         .orElse(0);
   }
 
+  long lastOffset(ResultsCursor cursor, int shard) {
+    Long offset = shard < shards ? byOffset.get(shard).floorKey(cursor.offset(shard)) : null;
+    return offset == null ? -1 : offset;
+  }
+
   /** A shard's first result after an offset, or null. */
   ShardResult after(int shard, long offset) {
     var entry = shard < shards ? byOffset.get(shard).higherEntry(offset) : null;
