@@ -18,3 +18,17 @@ checked, and a plain query's `unlisted`, which is a worst case from counts of ev
 **Tests.** `SecurityTest.onlyATokenForEveryGroupLearnsFromTheAuditWhatTheyAddUpTo` and
 `aBreakdownDoesNotTellALimitedTokenHowMuchOthersLeftUnlisted`. The cases are `gateway/audit-leaks-spend` and
 `known/audit-leaks-spend`.
+
+**Found later,** by the promises check (`burst-small`, seed 2701, P49). That cost made one campaign's total of a sampled breakdown
+unbounded for its own token, and bounded for a token for all. Both now get it from a plain query with the same events, if the job has
+one (`TotalsOfWholes`), which is narrower than either was. `cumulative` and the dashboard do not. The test is
+`SecurityTest.aCampaignsTotalOfABreakdownIsBoundedAndTheSameWhoeverAsks`.
+
+**Also.** Whether to hide went by the version that was asked about. A change of the key can make a query a breakdown, or stop it
+being one, while its history and streams run on, and the amounts showed again. It now goes by each window's own version. A dashboard
+for limited tokens therefore no longer shares its sums with one for all groups. The tests are
+`SecurityTest.norDoesItOnceItsFieldHasJoinedTheKey` and `norDoesAStreamWhoseQueryBecomesABreakdown`.
+
+**Still open (GATEWAY-20).** A composed window with more groups than fit in 64 MB adds the real amounts of those that it drops to
+`unlisted`, and to the `high` of a group that one of its slices dropped. A gateway cannot tell that part from a worst case.
+`SecurityTest.aComposedWindowDoesNotTellALimitedTokenWhatItsDroppedGroupsHad` is expected to fail.

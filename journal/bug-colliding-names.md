@@ -21,3 +21,7 @@ tree only if they are of one comparable class, which lists and buffers are not. 
 **Cost.** Each mix of a reader's hash has one more multiplication. No format changed.
 
 **Tests.** `ExtremeInputTest`, `GroupInternerTest` and `CellHashTableTest`.
+
+**Found later.** Callers choose names too. Streams share a rendered event by their filter, so thousands of filters with one hash code
+were searched one by one for every window. `GroupFilter` is now comparable, which `GroupFilterTest` shows. Its hash code takes no seed,
+since it decides where a long total is cut, and two gateways must round alike.

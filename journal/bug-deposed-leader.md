@@ -12,3 +12,7 @@ partition grows, or the leader is the only replica in sync.
 refuses from five seconds on until Kafka drops them from the in-sync set, since it cannot tell that from a split.
 
 **Test.** `GatewayIT.saysThatItIsBehindWhileNoOtherReplicaVouchesForTheLeader`. The scenario is `deposed`.
+
+**Found later,** by the same scenario with seed 2701. As the split healed, a replica named the new leader, and that answer was taken
+to vouch for the end that the deposed one had kept giving. For half a second `latest` was 24 s old. An end is now kept with its
+leader's epoch, and counts only for that leader. `PartitionEndTest` shows the rule.

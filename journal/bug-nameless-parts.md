@@ -18,3 +18,9 @@ the breakdown's own fields apart, and exact windows with no long values, are as 
 **Tests.** `ApiTest.aTotalOfSeveralPartsAllowsForTheEventsThatHaveNoName` and
 `shardsOfABreakdownThatLeaveOutAsMuchAsEachOtherAreBothAllowedFor`. The case is
 `gateway/breakdown-total-exact-and-short`.
+
+**Found later.** `BreakdownTotals` adds single windows, and so missed what only the sums know. A total by a field that ended with a
+window short of stragglers was exact and too low, and one across a raised confidence stated the new one with the old bounds. Such a
+range, or one across a change of the key, is now added up from the sums, with wider bounds. Shards also add for windows from before
+their field joined the key. The tests are `ApiTest.aBreakdownThatEndsWithAWindowThatLacksStragglersIsNotExact`,
+`ChangedJobTest.aBreakdownAtALowerConfidenceIsOfNoUseEither` and `whatEachShardOfABreakdownLeftOutAddsUpAfterItsFieldHasJoinedTheKey`.

@@ -22,3 +22,7 @@ leaves the width of the upper bound unspent. `pace` may now be null, which gener
 `byDefaultItWaitsForARecountHoweverLongThatTakes` and `itTellsItsBidderBeforeItGivesUp`. The cases are
 `gateway/pace-forgets-after-change`, `pace-forgets-after-higher-confidence`, `bot-respends-after-new-where` and
 `bot-overspends-on-estimate`.
+
+**Still open.** P46 promises a finite `pace`, and over a changed measure there is none. Any figure would be a guess at what the old
+windows held of a measure that they never had, and a guess that is too low is this bug. `ChangedJobTest.everyTotalHasAFinitePace` is
+expected to fail.

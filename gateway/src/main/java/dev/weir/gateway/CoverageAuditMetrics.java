@@ -158,7 +158,7 @@ final class CoverageAuditMetrics {
           .map(
               query -> {
                 long toMs = store.latest(query).map(WindowResult::endMs).orElse(0L);
-                return store.audit(query, toMs - scope.rangeMs, toMs);
+                return store.totals().audit(query, toMs - scope.rangeMs, toMs);
               });
     } catch (UnanswerableException e) {
       return Optional.empty();

@@ -195,6 +195,29 @@ class ApiTest {
   }
 
   @Test
+  void aBreakdownThatEndsWithAWindowThatLacksStragglersIsNotExact() throws Exception {
+    served.add(
+        log.window(0, 0).row("c1", "east", 100).commit(),
+        log.window(0, 1).commit(),
+        log.window(0, 0).phone("c1", exact(100)).commit(),
+        log.window(0, 1).with("query", "pacing_by_device").commit(),
+        log.window(1, 0).missingInput().with("stragglers_before", 5).commit());
+
+    JsonNode spend = ask("breakdown?by=device").at("/rows/0/measures/spend");
+
+    assertThat(spend.get("low").asInt()).isEqualTo(100);
+    assertThat(spend.get("high").isNull()).isTrue();
+  }
+
+  @Test
+  void aRangeMayEndAtTheLastInstantThatALongCanHold() throws Exception {
+    publish(0);
+    served.clock = () -> START + WINDOW;
+
+    assertThat(ask("totals?to=%2B292278994-08-17T07:12:55.807Z")).isEqualTo(ask("totals"));
+  }
+
+  @Test
   void shardsOfABreakdownThatLeaveOutAsMuchAsEachOtherAreBothAllowedFor() throws Exception {
     for (int shard = 0; shard < 2; shard++) {
       served.add(log.window(0, shard).with("query", "pacing_by_device").unlisted(50).commit());

@@ -18,6 +18,7 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChangedJobTest {
@@ -105,12 +106,27 @@ class ChangedJobTest {
 
   @Test
   void aMeasureThatWasChangedHasNoPaceOverTheTimeBeforeIt() throws Exception {
-    served.add(window(0, 5).commit());
-    log.change(store, 1, file -> file.replace("max: 1000000", "max: 1000000, optional: true"));
-    served.add(window(1, 7).commit());
+    changeTheMeasureAfterOneWindow();
 
     assertThat(served.get(TOTALS).json().at("/rows/0/pace/spend").isNull()).isTrue();
     assertThat(served.get(PACING + "totals").json().at("/rows/0/pace/spend").asInt()).isEqualTo(7);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: GATEWAY-5, no pace over the time before a measure was changed",
+      withExceptions = AssertionError.class)
+  void everyTotalHasAFinitePace() throws Exception {
+    changeTheMeasureAfterOneWindow();
+
+    assertThat(served.get(TOTALS).json().at("/rows/0/pace/spend").asInt())
+        .isGreaterThanOrEqualTo(12);
+  }
+
+  private void changeTheMeasureAfterOneWindow() {
+    served.add(window(0, 5).commit());
+    log.change(store, 1, file -> file.replace("max: 1000000", "max: 1000000, optional: true"));
+    served.add(window(1, 7).commit());
   }
 
   @Test
@@ -124,6 +140,33 @@ class ChangedJobTest {
     assertThat(served.get(TOTALS).json().get("windows").asInt()).isEqualTo(3);
     assertThat(served.get(PACING + "history?from=" + START).json().get("missing_windows").asInt())
         .isZero();
+  }
+
+  @Test
+  void aBreakdownAtALowerConfidenceIsOfNoUseEither() throws Exception {
+    served.add(
+        log.window(0, 0).row("c1", "east", bound(5, 4, 6), 1, 0).commit(),
+        log.window(0, 0).phone("c1", bound(5, 4, 6)).commit());
+    log.change(store, 1, file -> file.replace("target: 25%", "target: 25%\n    confidence: 99%"));
+    served.add(window(1, 7).commit(), log.window(1, 0).phone("c1", exact(7)).commit());
+
+    assertThat(total(PACING + "breakdown?by=device&from=" + START, "spend"))
+        .isEqualTo(json(bound(12, 7, null)));
+  }
+
+  @Test
+  void whatEachShardOfABreakdownLeftOutAddsUpAfterItsFieldHasJoinedTheKey() throws Exception {
+    Log sharded = new Log(2);
+    ResultStore its = sharded.store(Long.MAX_VALUE);
+    its.add(sharded.window(0, 0).phone("c1", exact(1)).unlisted(50).commit());
+    its.add(sharded.window(0, 1).phone("c2", exact(1)).unlisted(50).commit());
+    sharded.change(its, 1, Log::withDeviceInKey);
+    its.advanceTo(START + WINDOW);
+
+    try (Served other = new Served(Gateway.Options.local(0)).serve(its, Duration.ofMinutes(1))) {
+      JsonNode totals = other.get("/api/queries/pacing_by_device/totals").json();
+      assertThat(totals.at("/rows/0/measures/spend/high").asInt()).isEqualTo(102);
+    }
   }
 
   @Test

@@ -69,6 +69,12 @@ public final class Log {
     store.addJobVersion(++jobVersion, job, firstMs + nth * WINDOW);
   }
 
+  /** A job file in which the query by device is no longer a breakdown. */
+  public static String withDeviceInKey(String file) {
+    return file.replace("region|type", "region|type|device")
+        .replace("device: {type: text, optional: true}", "device: {type: text}");
+  }
+
   /** Begins a result for the job's nth window. */
   public Draft window(int nth, int shard) {
     return new Draft(firstMs + nth * WINDOW, shard);
@@ -159,6 +165,14 @@ public final class Log {
               "ctr",
               ctr),
           reasons);
+    }
+
+    /** Makes it a result of the breakdown by device, with a row for a campaign's phones. */
+    public Draft phone(String campaign, Map<String, Object> spend) {
+      return with("query", "pacing_by_device")
+          .row(
+              Map.of("campaign_id", campaign, "region", "east", "device", "phone"),
+              Map.of("spend", spend, "impressions", exact(1)));
     }
 
     public Draft row(Map<String, ?> group, Map<String, ?> measures, String... reasons) {

@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.MACSigner;
@@ -21,6 +22,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.http.HttpListener;
+import dev.weir.gateway.store.ResultStore;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -31,6 +33,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecurityTest {
 
@@ -57,6 +61,7 @@ class SecurityTest {
 
   private final Log log = new Log(1);
   private final long tomorrowMs = System.currentTimeMillis() + 86_400_000;
+  private final ResultStore store = log.store(Long.MAX_VALUE);
   private Path secret;
   private Served served;
 
@@ -67,24 +72,16 @@ class SecurityTest {
         new Served(
                 Served.options(
                     TokenVerifier.signedWith(secret, PARTIES), URI.create("http://[::1]:1")))
-            .serve(log);
+            .serve(store, Duration.ofMinutes(1));
     long theirs = Long.parseLong(THEIR_SPEND);
     served.add(
         log.window(0, 0).row("mine", "east", 4242).row("theirs", "east", theirs).commit(),
-        log.window(0, 0)
-            .with("query", "pacing_by_device")
-            .row(phone("mine"), Map.of("spend", exact(4242), "impressions", exact(1)))
-            .row(phone("theirs"), Map.of("spend", exact(theirs), "impressions", exact(1)))
-            .commit());
+        log.window(0, 0).phone("mine", exact(4242)).phone("theirs", exact(theirs)).commit());
   }
 
   @AfterEach
   void stop() {
     served.close();
-  }
-
-  private static Map<String, String> phone(String campaign) {
-    return Map.of("campaign_id", campaign, "region", "east", "device", "phone");
   }
 
   private String[] bearer(AccessRights access) {
@@ -197,20 +194,82 @@ class SecurityTest {
       strings = {"latest", "history", "totals", "cumulative", "totals?by=region&campaign_id=mine"})
   void aBreakdownDoesNotTellALimitedTokenHowMuchOthersLeftUnlisted(String question)
       throws Exception {
-    String path = "/api/queries/pacing_by_device/" + question;
-    served.add(
-        log.window(1, 0).row("mine", "east", 9000).row("theirs", "east", 5151).commit(),
-        log.window(1, 0)
-            .with("query", "pacing_by_device")
-            .unlisted(5151)
-            .row(phone("mine"), Map.of("spend", exact(0), "impressions", exact(1)))
-            .commit());
+    publishABreakdownThatLeavesOut(5151);
 
+    assertOnlyATokenForEveryGroupSees(5151, question);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"latest", "history", "totals", "cumulative"})
+  void norDoesItOnceItsFieldHasJoinedTheKey(String question) throws Exception {
+    publishABreakdownThatLeavesOut(5151);
+    log.change(store, 2, Log::withDeviceInKey);
+    store.advanceTo(Log.START + 2 * Log.WINDOW);
+
+    assertOnlyATokenForEveryGroupSees(5151, question);
+  }
+
+  @Test
+  void aCampaignsTotalOfABreakdownIsBoundedAndTheSameWhoeverAsks() throws Exception {
+    publishABreakdownThatLeavesOut(5151);
+    String path = "/api/queries/pacing_by_device/totals?campaign_id=mine";
+    String[] everyone = bearer(new AccessRights(true, Map.of(), false, tomorrowMs));
+    String[] manager = bearer(new AccessRights(true, MINE, false, tomorrowMs));
+
+    JsonNode rows = served.get(path, manager).json().get("rows");
+
+    assertThat(rows.at("/0/measures/spend/high").asInt()).isEqualTo(9000);
+    assertThat(rows.at("/0/measures").fieldNames())
+        .toIterable()
+        .containsExactly("spend", "impressions");
+    assertThat(rows).isEqualTo(served.get(path, everyone).json().get("rows"));
+  }
+
+  @Test
+  void norDoesAStreamWhoseQueryBecomesABreakdown() throws Exception {
+    log.change(store, 1, Log::withDeviceInKey);
+    served.add(log.window(1, 0).phone("mine", exact(1)).unlisted(30).commit());
+    String[] manager = bearer(new AccessRights(true, MINE, false, tomorrowMs));
+    try (var stream = served.streamAt("/api/queries/pacing_by_device/stream", manager)) {
+      assertThat(stream.next().data().at("/unlisted/spend/high").asInt()).isEqualTo(30);
+
+      log.change(store, 2, file -> file);
+      served.add(log.window(2, 0).phone("mine", exact(1)).unlisted(5151).commit());
+
+      assertThat(stream.next().data().at("/unlisted/spend/high").isNull()).isTrue();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: GATEWAY-20, the amounts of a composed window's dropped groups",
+      withExceptions = AssertionError.class)
+  void aComposedWindowDoesNotTellALimitedTokenWhatItsDroppedGroupsHad() throws Exception {
+    log.change(store, 2, file -> file.replaceFirst("'10' SECOND", "'20' SECOND"));
+    served.add(
+        log.window(2, 0)
+            .with("window_end", Log.START + 4 * Log.WINDOW)
+            .with("reasons", List.of("accuracy"))
+            .unlisted(5151)
+            .commit());
+    String[] manager = bearer(new AccessRights(true, MINE, false, tomorrowMs));
+
+    assertThat(served.get(PACING + "latest", manager).text()).doesNotContain("5151");
+  }
+
+  private void publishABreakdownThatLeavesOut(long spend) {
+    served.add(
+        log.window(1, 0).row("mine", "east", 9000).row("theirs", "east", spend).commit(),
+        log.window(1, 0).phone("mine", exact(0)).unlisted(spend).commit());
+  }
+
+  private void assertOnlyATokenForEveryGroupSees(long amount, String question) throws Exception {
+    String path = "/api/queries/pacing_by_device/" + question;
     assertThat(served.get(path, bearer(new AccessRights(true, Map.of(), false, tomorrowMs))).text())
-        .contains("5151");
+        .contains("" + amount);
     assertThat(served.get(path, bearer(new AccessRights(true, MINE, false, tomorrowMs))).text())
         .contains("spend")
-        .doesNotContain("5151");
+        .doesNotContain("" + amount);
   }
 
   @Test

@@ -87,7 +87,7 @@ public final class JobHealth {
         .map(
             toMs -> {
               long fromMs = Math.max(store.firstPositionMs(leadQuery()), toMs - DAY_MS);
-              WindowCountsByCertainty counts = store.counts(leadQuery(), fromMs, toMs);
+              WindowCountsByCertainty counts = store.totals().counts(leadQuery(), fromMs, toMs);
               return new Backlog(
                   counts.estimated(),
                   counts.open(),
@@ -105,7 +105,9 @@ public final class JobHealth {
   private boolean auditAlarm(Query query) {
     return latestEndMs(query).stream()
         .flatMap(
-            toMs -> Stream.of(DAY_MS / 24, DAY_MS).map(ms -> store.audit(query, toMs - ms, toMs)))
+            toMs ->
+                Stream.of(DAY_MS / 24, DAY_MS)
+                    .map(ms -> store.totals().audit(query, toMs - ms, toMs)))
         .anyMatch(audit -> audit.overall().alarm());
   }
 

@@ -35,9 +35,7 @@ record AuthorizedGroupFilter(
     }
     List<Field> fields = fields(job, query);
     GroupFilter filter =
-        job.isBreakdown(query) && !access.readsEveryGroup()
-            ? GroupFilter.ALL.hidingUnlisted()
-            : GroupFilter.ALL;
+        access.readsEveryGroup() ? GroupFilter.ALL : GroupFilter.ALL.hidingUnlisted();
     for (int position = 0; position < fields.size(); position++) {
       String name = fields.get(position).name();
       Set<String> granted = access.only().get(name);

@@ -90,12 +90,12 @@ final class DashboardTotalsCache {
 
   /** For the totals from one start. */
   private long mostBytes() {
-    return store.totalsMemory().mostBytes() / 4;
+    return store.totals().memory().mostBytes() / 4;
   }
 
   /** Counts a start as several if it is large, which may evict it or others. */
   private synchronized void weigh(Start start, long bytes) {
-    long weight = 1 + bytes * MOST_STARTS / store.totalsMemory().mostBytes();
+    long weight = 1 + bytes * MOST_STARTS / store.totals().memory().mostBytes();
     if (weight > 1 && start.equals(byKey.get(start.key))) {
       keys.add(start.caller, start.key, weight);
     }
@@ -172,9 +172,9 @@ final class DashboardTotalsCache {
       try {
         if (running == null) {
           running = addUp(toMs);
-          audit = store.audit(query, key.fromMs, toMs);
+          audit = store.totals().audit(query, key.fromMs, toMs);
         } else if (toMs > runningToMs) {
-          running.add(store.span(query, runningToMs, toMs));
+          running.add(store.totals().span(query, runningToMs, toMs));
         }
         runningToMs = Math.max(runningToMs, toMs);
         refreshLater();
@@ -194,8 +194,8 @@ final class DashboardTotalsCache {
 
     private TotalsAccumulator addUp(long toMs) {
       int[] by = query.stated().groupBy().isEmpty() ? new int[0] : new int[] {0};
-      requireMemory(store.bytesToTotal(query, key.fromMs, toMs, key.limits, by));
-      return store.span(query, key.fromMs, toMs).running(key.limits, by);
+      requireMemory(store.totals().bytesToTotal(query, key.fromMs, toMs, key.limits, by));
+      return store.totals().span(query, key.fromMs, toMs).running(key.limits, by);
     }
 
     private void requireMemory(long bytes) {
@@ -222,13 +222,14 @@ final class DashboardTotalsCache {
         long toMs;
         synchronized (this) {
           toMs = runningToMs;
-          if (running == null || !isDue(running.counts(), store.counts(query, key.fromMs, toMs))) {
+          if (running == null
+              || !isDue(running.counts(), store.totals().counts(query, key.fromMs, toMs))) {
             return;
           }
         }
         long startNs = System.nanoTime();
         TotalsAccumulator fresh = addUp(toMs);
-        CoverageAudit freshAudit = store.audit(query, key.fromMs, toMs);
+        CoverageAudit freshAudit = store.totals().audit(query, key.fromMs, toMs);
         synchronized (this) {
           running = fresh;
           audit = freshAudit;

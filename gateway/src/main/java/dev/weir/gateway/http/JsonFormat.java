@@ -11,6 +11,7 @@ import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CumulativeSeries;
+import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.ServedBound;
@@ -273,13 +274,14 @@ final class JsonFormat {
       out.writeNumberField("events_late", window.sum(result -> result.summary().eventsLate()));
       out.writeNumberField("events_wild", window.sum(result -> result.summary().eventsWild()));
     }
+    GroupFilter reader = window.breakdown() ? selection.filter() : GroupFilter.ALL;
     out.writeObjectFieldStart("unlisted");
     for (ResultColumn measure : window.query().columns()) {
       if (measure.isAdditive()) {
         out.writeObjectFieldStart(measure.name());
-        double least = selection.filter().disclose(window.leastUnlisted(measure.name()));
+        double least = reader.disclose(window.leastUnlisted(measure.name()));
         number(out, LOW, digits(Math.max(Bound.NO_LOW, least)));
-        number(out, HIGH, digits(selection.filter().disclose(window.unlisted(measure.name()))));
+        number(out, HIGH, digits(reader.disclose(window.unlisted(measure.name()))));
         out.writeEndObject();
       }
     }

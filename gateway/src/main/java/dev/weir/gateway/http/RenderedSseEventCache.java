@@ -3,6 +3,7 @@ package dev.weir.gateway.http;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.store.StreamCursors;
 import dev.weir.gateway.store.WindowResult;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -63,7 +64,7 @@ final class RenderedSseEventCache {
     this.store = store;
   }
 
-  /** As {@link ResultStore#next} answered since the last {@link #forget}. */
+  /** As {@link StreamCursors#next} answered since the last {@link #forget}. */
   Optional<Event> after(ResultsCursor cursor, AuthorizedGroupFilter selection) {
     Map<ResultsCursor, Optional<Event>> known =
         byQuery.computeIfAbsent(store.keyOf(selection.query()), name -> new HashMap<>());
@@ -71,6 +72,7 @@ final class RenderedSseEventCache {
         cursor,
         from ->
             store
+                .cursors()
                 .next(selection.query(), from)
                 .map(step -> new Event(step.window(), step.cursor())));
   }

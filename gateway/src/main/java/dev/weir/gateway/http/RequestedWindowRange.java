@@ -22,6 +22,9 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
   private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5})([smh])");
   private static final Map<String, Long> UNIT_MS = Map.of("s", 1000L, "m", 60_000L, "h", 3600_000L);
 
+  /** Times further from 1970 are taken for this, so that rounding them cannot overflow. */
+  private static final long FURTHEST_MS = 999_999_999_999_999L;
+
   /** A range as it was asked for. Nothing in it depends on the gateway's clock. */
   record Asked(Optional<Long> fromMs, Optional<Long> toMs, Optional<String> last, ZoneId zone) {
 
@@ -90,9 +93,11 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
 
   private static long time(String name, String text) {
     try {
-      return text.matches("[0-9]{1,15}")
-          ? Long.parseLong(text)
-          : OffsetDateTime.parse(text).toInstant().toEpochMilli();
+      long timeMs =
+          text.matches("[0-9]{1,15}")
+              ? Long.parseLong(text)
+              : OffsetDateTime.parse(text).toInstant().toEpochMilli();
+      return Math.max(-FURTHEST_MS, Math.min(FURTHEST_MS, timeMs));
     } catch (DateTimeException | ArithmeticException e) {
       throw ApiError.badRequest(
           "Write '" + name + "' in milliseconds since 1970, or like 2027-01-15T08:00:00Z.");

@@ -6,14 +6,12 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
-import dev.weir.gateway.store.BreakdownTotals;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CumulativeSeries;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.TotalsRules;
-import dev.weir.gateway.store.WindowCountsByCertainty;
 import dev.weir.gateway.store.WindowResult;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -74,7 +72,7 @@ final class ResultsApi {
     RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     RequestedWindowRange range = resolve(asked, query);
-    if (csv && !isUniform(query, range)) {
+    if (csv && !store.isUniform(query, range.fromMs(), range.toMs())) {
       throw ApiError.badRequest(
           "The query's measures were changed within this range, and CSV has one header. Shorten the range, or ask for JSON.");
     }
@@ -156,10 +154,9 @@ final class ResultsApi {
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
     Comparator<GroupTotal> order = sort.map(key -> order(key, by, measures)).orElse(LARGEST_FIRST);
     RequestedWindowRange range = resolve(asked, query);
-    requireMemory(selection, range, positions);
-    Sum sum = add(selection, range, positions);
+    TotalsAdder.Sum sum = new TotalsAdder(store, job, selection, range, alone).add(positions);
     List<GroupTotal> all =
-        sum.totals.stream()
+        sum.totals().stream()
             .filter(total -> search.isEmpty() || mentions(total.group(), search))
             .sorted(order)
             .toList();
@@ -169,7 +166,7 @@ final class ResultsApi {
             range,
             range.clipped() && store.beganWithAChange(query),
             staleMs(asked, range, query),
-            sum.counts,
+            sum.counts(),
             byFields,
             measures,
             all.size(),
@@ -209,8 +206,8 @@ final class ResultsApi {
       throw ApiError.badRequest(
           "That is over %d points. Lengthen 'step' or shorten the range.".formatted(MOST_POINTS));
     }
-    requireMemory(selection, range, new int[0]);
-    CumulativeSeries series = store.series(query, range.fromMs(), range.toMs(), stepMs);
+    new TotalsAdder(store, job, selection, range, alone).requireMemory(new int[0]);
+    CumulativeSeries series = store.totals().series(query, range.fromMs(), range.toMs(), stepMs);
     return JsonFormat.cumulative(
         query,
         range,
@@ -226,46 +223,9 @@ final class ResultsApi {
     params.rejectRest();
     AuthorizedGroupFilter.take(job, query, params, access);
     RequestedWindowRange range = resolve(asked, query);
-    CoverageAudit audit = store.audit(query, range.fromMs(), range.toMs());
+    CoverageAudit audit = store.totals().audit(query, range.fromMs(), range.toMs());
     return JsonFormat.audit(
         query, range, access.readsEveryGroup() ? audit : audit.withoutAmounts());
-  }
-
-  private void requireMemory(
-      AuthorizedGroupFilter selection, RequestedWindowRange range, int[] by) {
-    long bytes =
-        store.bytesToTotal(selection.query(), range.fromMs(), range.toMs(), selection.filter(), by);
-    store.totalsMemory().require(bytes, alone);
-  }
-
-  private record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts) {}
-
-  private Sum add(AuthorizedGroupFilter selection, RequestedWindowRange range, int[] by) {
-    Query query = selection.query();
-    for (Query whole : job.queries()) {
-      Optional<BreakdownTotals> breakdown = BreakdownTotals.of(job, whole, query);
-      if (breakdown.isPresent()
-          && by.length > 0
-          && AuthorizedGroupFilter.mayRead(job, whole, access)
-          && isUniform(whole, range)
-          && isUniform(query, range)
-          && store.firstPositionMs(whole) <= range.fromMs()) {
-        List<BreakdownTotals.Pair> pairs =
-            BreakdownTotals.Pair.match(
-                store.recountedWindows(whole, range.fromMs(), range.toMs()),
-                store.recountedWindows(query, range.fromMs(), range.toMs()));
-        int missing = (int) windowsIn(range, query) - pairs.size();
-        return new Sum(
-            breakdown.get().totals(pairs, missing, selection.filter(), by),
-            store.counts(query, range.fromMs(), range.toMs()));
-      }
-    }
-    var sums = store.totals(query, range.fromMs(), range.toMs(), selection.filter(), by);
-    return new Sum(sums.totals(), sums.counts());
-  }
-
-  private boolean isUniform(Query query, RequestedWindowRange range) {
-    return store.isUniform(query, range.fromMs(), range.toMs());
   }
 
   private static double size(GroupTotal total) {

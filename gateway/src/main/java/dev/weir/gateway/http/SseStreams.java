@@ -2,6 +2,7 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Query;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.StreamCursors;
 import dev.weir.gateway.store.TotalsRules;
 import dev.weir.gateway.store.WindowResult;
 import io.micrometer.core.instrument.Counter;
@@ -52,7 +53,8 @@ final class SseStreams implements AutoCloseable {
           subscriber.evict();
         };
     open = new FairShareResourceLimiter<>(MOST_SUBSCRIBERS, evictor);
-    memory = new FairShareResourceLimiter<>(source.store().totalsMemory().mostBytes() / 2, evictor);
+    memory =
+        new FairShareResourceLimiter<>(source.store().totals().memory().mostBytes() / 2, evictor);
     Gauge.builder("weir.gateway.subscribers", open::size)
         .description("Open streams")
         .register(meters);
@@ -84,10 +86,10 @@ final class SseStreams implements AutoCloseable {
         Optional.ofNullable(lastId)
             .filter(id -> !id.isEmpty())
             .map(id -> SseEventId.parse(store, id));
-    ResultStore.Head head =
+    StreamCursors.Head head =
         resumed
             .map(id -> resume(selection.query(), id))
-            .orElseGet(() -> store.head(selection.query()));
+            .orElseGet(() -> store.cursors().head(selection.query()));
     long latestEndMs =
         dashboard
             .flatMap(any -> store.latest(selection.query()))
@@ -120,10 +122,10 @@ final class SseStreams implements AutoCloseable {
         });
   }
 
-  private ResultStore.Head resume(Query query, SseEventId id) {
-    source.store().requireResumable(query, id.cursor());
-    source.store().requireUnchanged(query, id.cursor(), id.asOfMs());
-    return new ResultStore.Head(Optional.empty(), id.cursor());
+  private StreamCursors.Head resume(Query query, SseEventId id) {
+    source.store().cursors().requireResumable(query, id.cursor());
+    source.store().cursors().requireUnchanged(query, id.cursor(), id.asOfMs());
+    return new StreamCursors.Head(Optional.empty(), id.cursor());
   }
 
   /** Tells every subscriber that there may be a new window. */

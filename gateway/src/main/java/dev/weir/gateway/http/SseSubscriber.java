@@ -2,6 +2,7 @@ package dev.weir.gateway.http;
 
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.store.StreamCursors;
 import dev.weir.gateway.store.UnanswerableException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -77,7 +78,7 @@ final class SseSubscriber {
             failure -> streamThread.execute(() -> failed(failure)));
   }
 
-  void begin(ResultStore.Head head, Optional<SseEventId> resumed, long latestEndMs) {
+  void begin(StreamCursors.Head head, Optional<SseEventId> resumed, long latestEndMs) {
     cursor = head.cursor();
     unchecked = resumed;
     if (ending) {
@@ -131,7 +132,7 @@ final class SseSubscriber {
     if (nowMs - eventSinceMs < PING_MS) {
       return;
     }
-    if (store.isBehind(cursor)) {
+    if (store.cursors().isBehind(cursor)) {
       end(ApiError.catchingUp("This gateway has not reached that event id. Try another."));
     } else {
       send(text(":\n\n"));
@@ -147,7 +148,7 @@ final class SseSubscriber {
     try {
       next = streamThread.events.after(cursor, selection);
       if (next.isPresent() && unchecked.isPresent()) {
-        store.requireUnchanged(selection.query(), cursor, unchecked.get().asOfMs());
+        store.cursors().requireUnchanged(selection.query(), cursor, unchecked.get().asOfMs());
         unchecked = Optional.empty();
       }
     } catch (UnanswerableException cause) {

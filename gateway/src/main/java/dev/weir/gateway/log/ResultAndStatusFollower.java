@@ -167,7 +167,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
     if (!resultReader.holdsAny()) {
       addedAsOfMs = Math.max(addedAsOfMs, completeAsOfMs);
     }
-    currentAsOfMs = Math.max(currentAsOfMs, Math.min(completeAsOfMs, results.confirmLeaders()));
+    currentAsOfMs = Math.max(currentAsOfMs, results.confirmEnds());
   }
 
   private static void pollStatuses(TopicTailer statuses) {

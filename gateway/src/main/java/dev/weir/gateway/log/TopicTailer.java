@@ -48,17 +48,12 @@ final class TopicTailer implements AutoCloseable {
   private final Fetcher fetcher;
   private final ObjIntConsumer<FetchedBatch> onBatch;
   private final long[] positions;
-  private final long[] atEndMs;
+  private final PartitionEnd[] ends;
   private final Set<Node> asking = new HashSet<>();
 
   // When each replica was last asked who leads, and when it was asked for its last answer.
   private final Map<Node, Long> consultedMs = new HashMap<>();
   private final Map<Node, Long> heardMs = new HashMap<>();
-
-  /**
-   * When each partition last grew, which it does only if its in-sync replicas follow its leader.
-   */
-  private final long[] grewMs;
 
   private long firstLeaderMs;
   private long retryMs;
@@ -71,8 +66,8 @@ final class TopicTailer implements AutoCloseable {
     this.fetcher = Fetcher.ofUncommitted(brokers);
     this.onBatch = onBatch;
     this.positions = positions;
-    this.atEndMs = new long[positions.length];
-    this.grewMs = new long[positions.length];
+    this.ends = new PartitionEnd[positions.length];
+    Arrays.setAll(ends, partition -> new PartitionEnd());
   }
 
   /** Above 0, and steady whatever is done to this machine's clock. */
@@ -114,15 +109,18 @@ final class TopicTailer implements AutoCloseable {
   }
 
   /**
-   * The last time at which every partition's leader is known to have led. One that is cut off from
-   * its cluster goes on answering with no new records, so it is not believed on its own word.
+   * The last time at which it is known to have read every partition to its true end. A leader that
+   * is cut off from its cluster goes on answering with no new records, so it is not believed on its
+   * own word.
    */
-  long confirmLeaders() {
+  long confirmEnds() {
     long nowMs = nowMs();
     long oldestMs = nowMs;
     for (int partition = 0; partition < positions.length; partition++) {
-      long confirmedMs = brokers.leaderOf(partition).map(its -> confirm(its, nowMs)).orElse(0L);
-      oldestMs = Math.min(oldestMs, Math.max(confirmedMs, grewMs[partition]));
+      Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
+      int epoch = leader.map(BrokerClient.Leader::epoch).orElse(-1);
+      long vouchedMs = leader.map(its -> confirm(its, nowMs)).orElse(0L);
+      oldestMs = Math.min(oldestMs, ends[partition].trueAsOfMs(epoch, vouchedMs));
     }
     return oldestMs;
   }
@@ -174,21 +172,21 @@ final class TopicTailer implements AutoCloseable {
       positions[partition] = fetched.resumeOffset(want.offset());
     }
     if (positions[partition] > want.offset()) {
-      grewMs[partition] = atEndMs[partition];
+      ends[partition].grew(want.leaderEpoch());
     }
     if (positions[partition] >= fetched.visibleEnd()) {
-      atEndMs[partition] = askedAtMs;
+      ends[partition].reached(want.leaderEpoch(), askedAtMs);
     }
   }
 
   /** Everything that was committed before this {@link #nowMs} has been handed over; 0 at first. */
   long completeAsOfMs() {
-    return Arrays.stream(atEndMs).min().orElseThrow();
+    return Arrays.stream(ends).mapToLong(PartitionEnd::reachedMs).min().orElseThrow();
   }
 
   /** The same for one partition. */
   long completeAsOfMs(int partition) {
-    return atEndMs[partition];
+    return ends[partition].reachedMs();
   }
 
   @Override

@@ -166,6 +166,10 @@ final class DaySums {
         .outOf((int) ((toMs - fromMs) / windowMs));
   }
 
+  boolean lacksStragglers(long fromMs, long toMs) {
+    return !shortIn(fromMs, toMs).isEmpty();
+  }
+
   /** The entries of each window in a range that lacks stragglers. */
   private List<List<WindowIndexEntry>> shortIn(long fromMs, long toMs) {
     return shortWindows.in(rules.schedule(), fromMs, toMs, this::entries).stream()

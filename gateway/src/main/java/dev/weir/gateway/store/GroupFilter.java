@@ -1,6 +1,9 @@
 package dev.weir.gateway.store;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -11,7 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Picks groups: each restricted position of a group must hold one of the allowed values. */
-public final class GroupFilter {
+public final class GroupFilter implements Comparable<GroupFilter> {
 
   public static final GroupFilter ALL = new GroupFilter(new TreeMap<>(), false);
 
@@ -36,8 +39,8 @@ public final class GroupFilter {
   }
 
   /**
-   * The same groups, for someone who may not know how much is unlisted. In a breakdown that is what
-   * the groups of others really had, so they are told only whether it is nothing.
+   * The same groups, for someone who may not know how much a breakdown leaves unlisted. That is
+   * what the groups of others really had, so they are told only whether it is nothing.
    */
   public GroupFilter hidingUnlisted() {
     return new GroupFilter(allowed, true);
@@ -47,7 +50,7 @@ public final class GroupFilter {
     return hidesUnlisted;
   }
 
-  /** A bound on what is unlisted, as whoever has this filter may know it. */
+  /** A bound on what a breakdown leaves unlisted, as whoever has this filter may know it. */
   public double disclose(double unlisted) {
     return hidesUnlisted && unlisted != 0
         ? Math.copySign(Double.POSITIVE_INFINITY, unlisted)
@@ -97,6 +100,22 @@ public final class GroupFilter {
       }
     }
     return true;
+  }
+
+  /** Lets a map keep filters in a tree when callers choose values whose hash codes collide. */
+  @Override
+  public int compareTo(GroupFilter other) {
+    return Arrays.compare(spelling(), other.spelling(), GroupKeyValues.VALUE_ORDER);
+  }
+
+  private String[] spelling() {
+    List<String> words = new ArrayList<>(List.of(Boolean.toString(hidesUnlisted)));
+    allowed.forEach(
+        (position, values) -> {
+          words.add(position + ":" + values.size());
+          words.addAll(values);
+        });
+    return words.toArray(String[]::new);
   }
 
   @Override

@@ -39,7 +39,7 @@ final class OtherVersionContribution implements ShardContribution {
     Set<String> shared = new HashSet<>(to.meaning().measuresSharedWith(from.meaning()));
     shared.removeIf(name -> from.rules().isSigned(name) != to.rules().isSigned(name));
     List<String> names = from.rules().slotNames();
-    boolean isSureEnough = from.query().stated().confidence() >= to.query().stated().confidence();
+    boolean isSureEnough = from.isAsSureAs(to);
     if (isSureEnough && names.equals(to.rules().slotNames()) && shared.containsAll(names)) {
       return UnaryOperator.identity();
     }

@@ -150,6 +150,19 @@ final class QueryAcrossVersions {
         .allMatch(part -> part.history.meaning().equals(like.meaning()));
   }
 
+  /**
+   * Whether the windows in a range can be added up as one version's, with nothing else to allow
+   * for: they have its measures and strata and at least its confidence, and lack no stragglers.
+   */
+  boolean windowsSuffice(QueryResultHistory as, long fromMs, long toMs) {
+    return isUniform(as, fromMs, toMs)
+        && parts(fromMs, toMs).stream()
+            .allMatch(
+                part ->
+                    part.history.isSampledLike(as)
+                        && !part.history.periods().lacksStragglers(part.fromMs, part.toMs));
+  }
+
   List<WindowResult> windows(long fromMs, long toMs) {
     return parts(fromMs, toMs).stream()
         .flatMap(part -> part.history.windows(part.fromMs, part.toMs).stream())
@@ -171,7 +184,7 @@ final class QueryAcrossVersions {
       Iterator<ShardResult> found = rows.at(history, best).iterator();
       for (WindowResult window : windows) {
         List<ShardResult> shards = window.shards().stream().map(any -> found.next()).toList();
-        recounted.add(WindowResult.of(history.query(), history.schedule(), shards));
+        recounted.add(WindowResult.of(history.rules(), shards));
       }
     }
     return recounted;
@@ -281,7 +294,7 @@ final class QueryAcrossVersions {
    *
    * @param loadedFromMs results of earlier windows may be in the log and not yet in the store
    */
-  Optional<ResultStore.Step> next(ResultsCursor cursor, int shards, long loadedFromMs) {
+  Optional<StreamCursors.Step> next(ResultsCursor cursor, int shards, long loadedFromMs) {
     requireResumable(cursor);
     for (ShardResult result = after(cursor, shards);
         result != null;
@@ -293,7 +306,7 @@ final class QueryAcrossVersions {
         break;
       }
       if (window.isPresent() && window.get().shards().stream().allMatch(cursor::covers)) {
-        return Optional.of(new ResultStore.Step(window.get(), cursor));
+        return Optional.of(new StreamCursors.Step(window.get(), cursor));
       }
     }
     return Optional.empty();

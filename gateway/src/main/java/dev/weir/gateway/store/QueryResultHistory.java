@@ -97,6 +97,19 @@ final class QueryResultHistory {
     return meaning;
   }
 
+  /** Whether its bounds are as sure as another version's, and rest on the same group fields. */
+  boolean isSampledLike(QueryResultHistory other) {
+    return isAsSureAs(other) && inStrata().equals(other.inStrata());
+  }
+
+  boolean isAsSureAs(QueryResultHistory other) {
+    return query.stated().confidence() >= other.query.stated().confidence();
+  }
+
+  private List<Boolean> inStrata() {
+    return query.groupBy().stream().map(job.strata()::contains).toList();
+  }
+
   TotalsRules rules() {
     return rules;
   }
@@ -361,6 +374,6 @@ final class QueryResultHistory {
   private Optional<WindowResult> whole(ShardResult[] parts) {
     return Arrays.asList(parts).contains(null)
         ? Optional.empty()
-        : Optional.of(WindowResult.of(query, schedule, List.of(parts)));
+        : Optional.of(WindowResult.of(rules, List.of(parts)));
   }
 }

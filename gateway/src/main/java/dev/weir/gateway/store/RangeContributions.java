@@ -20,6 +20,7 @@ public final class RangeContributions {
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
 
   private long edition;
+  private boolean hasBreakdown;
 
   RangeContributions(TotalsRules rules) {
     this.rules = rules;
@@ -29,18 +30,21 @@ public final class RangeContributions {
   void add(List<? extends ShardContribution> shards) {
     if (!shards.isEmpty()) {
       stretches.add(List.copyOf(shards));
+      hasBreakdown |= rules.isBreakdown();
     }
   }
 
   void addAll(RangeContributions other) {
     stretches.addAll(other.stretches);
     count(other.counts);
+    hasBreakdown |= other.hasBreakdown;
   }
 
   /** Adds another range, whose pieces may have to be converted. */
   void addAll(RangeContributions other, UnaryOperator<ShardContribution> convert) {
     other.stretches.forEach(shards -> stretches.add(shards.stream().map(convert).toList()));
     count(other.counts);
+    hasBreakdown |= other.hasBreakdown;
     edition = Math.max(edition, other.edition);
   }
 
@@ -53,6 +57,11 @@ public final class RangeContributions {
    */
   long edition() {
     return edition;
+  }
+
+  /** Whether the query was a breakdown in any of it, which a change of the job's key can alter. */
+  boolean hasBreakdown() {
+    return hasBreakdown;
   }
 
   void count(WindowCountsByCertainty more) {

@@ -18,22 +18,18 @@ import java.util.stream.Stream;
  * a question that reaches outside it, so two gateways give the same answer or one gives none.
  *
  * <p>Thread safe. The lock is held to find immutable pieces, never to add them up or send them.
+ * {@link RangeTotals} and {@link StreamCursors} share it.
  */
 public final class ResultStore {
-
-  /** A window, and the cursor of a subscriber that has received it. */
-  public record Step(WindowResult window, ResultsCursor cursor) {}
-
-  /** Where a new subscriber begins. */
-  public record Head(Optional<WindowResult> latest, ResultsCursor cursor) {}
 
   private final int shards;
   private final long firstWindowMs;
   private final long budgetBytes;
-  private final RepeatedTotalsCache early = new RepeatedTotalsCache();
   private final RecountRate recountRate = new RecountRate();
   private final QueryHistoryCatalog catalog;
   private final StoreLoadProgress progress;
+  private final RangeTotals totals;
+  private final StreamCursors cursors;
   private volatile String resultsTopicId = "";
   private RowCache cache;
   private long version;
@@ -48,7 +44,17 @@ public final class ResultStore {
     this.shards = shards;
     this.firstWindowMs = firstWindowMs;
     this.budgetBytes = budgetBytes;
+    totals = new RangeTotals(this, catalog, progress, TotalsMemory.beside(budgetBytes));
+    cursors = new StreamCursors(this, catalog, progress);
     clear();
+  }
+
+  public RangeTotals totals() {
+    return totals;
+  }
+
+  public StreamCursors cursors() {
+    return cursors;
   }
 
   /** Forgets everything. */
@@ -247,8 +253,7 @@ public final class ResultStore {
   }
 
   /** The rows at some places in the log, in order. */
-  private synchronized List<ShardResult> rows(
-      QueryResultHistory history, List<ResultLocation> wanted) {
+  synchronized List<ShardResult> rows(QueryResultHistory history, List<ResultLocation> wanted) {
     Iterator<ShardResult> others =
         cache.get(wanted.stream().filter(each -> history.rows(each).isEmpty()).toList()).iterator();
     return wanted.stream().map(each -> history.rows(each).orElseGet(others::next)).toList();
@@ -408,85 +413,12 @@ public final class ResultStore {
     return catalog.lineage(query).held(fromMs);
   }
 
-  /** The same windows, with the recount in place of each result that has one. */
-  public synchronized List<WindowResult> recountedWindows(Query query, long fromMs, long toMs) {
-    progress.requireResultsFrom(fromMs);
-    return totalled(query, fromMs).recountedWindows(fromMs, toMs, this::rows);
+  /** How many different groups the rows that were read again have. */
+  synchronized int cachedGroups() {
+    return cache.groups();
   }
 
-  public synchronized WindowCountsByCertainty counts(Query query, long fromMs, long toMs) {
-    return totalled(query, fromMs).counts(fromMs, toMs);
-  }
-
-  /** What covers a range whose ends are window boundaries. */
-  public RangeContributions span(Query query, long fromMs, long toMs) {
-    return spans(query, List.of(fromMs, toMs)).get(0);
-  }
-
-  public TotalsMemory totalsMemory() {
-    return TotalsMemory.beside(budgetBytes);
-  }
-
-  /** About the most memory that any total of a query needs. */
-  private synchronized long mostBytesToTotal(Query query) {
-    long groups = catalog.lineage(query).groups() + cache.groups();
-    return TotalsMemory.bytesFor(catalog.history(query).rules(), groups, groups);
-  }
-
-  /** The memory that totals of a span need, or 0 if it is too little to be worth counting. */
-  public long bytesToTotal(Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
-    return mostBytesToTotal(query) <= totalsMemory().smallBytes()
-        ? 0
-        : span(query, fromMs, toMs).bytesToTotal(filter, by, totalsMemory().mostBytes());
-  }
-
-  /** The totals of a span. It is quicker for a long range that is asked about again. */
-  public TotalsAccumulator totals(
-      Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
-    long cutMs = roundUp(query, RepeatedTotalsCache.cutMs(fromMs, toMs, filter));
-    if (cutMs == fromMs || cutMs >= toMs) {
-      return span(query, fromMs, toMs).running(filter, by);
-    }
-    List<RangeContributions> parts = spans(query, List.of(fromMs, cutMs, toMs));
-    TotalsAccumulator totals = early.running(keyOf(query), fromMs, cutMs, parts.get(0), filter, by);
-    totals.add(parts.get(1));
-    return totals;
-  }
-
-  /** The same span, cut at the first window boundary from each multiple of a step. */
-  public CumulativeSeries series(Query query, long fromMs, long toMs, long stepMs) {
-    List<Long> boundsMs = new ArrayList<>(List.of(fromMs));
-    long atMs = fromMs;
-    do {
-      long nextStepMs = (atMs / stepMs + 1) * stepMs;
-      atMs = Math.min(toMs, roundUp(query, nextStepMs));
-      boundsMs.add(atMs);
-    } while (atMs < toMs);
-    return new CumulativeSeries(
-        rulesOfSaved(keyOf(query)), boundsMs.subList(1, boundsMs.size()), spans(query, boundsMs));
-  }
-
-  private long roundUp(Query query, long timeMs) {
-    return scheduleAt(query, timeMs).roundUp(timeMs);
-  }
-
-  private synchronized List<RangeContributions> spans(Query query, List<Long> boundsMs) {
-    return totalled(query, boundsMs.get(0)).spans(catalog.history(query), boundsMs, this::rows);
-  }
-
-  /** How the bounds of the windows that start in a range have held, as far as recounts show. */
-  public synchronized CoverageAudit audit(Query query, long fromMs, long toMs) {
-    return totalled(query, fromMs).audit(catalog.history(query), fromMs, toMs);
-  }
-
-  /** A query's lineage, if its sums have all that there is from a time on. */
-  private QueryAcrossVersions totalled(Query query, long fromMs) {
-    progress.requireSumsFrom(fromMs);
-    requireWithinHorizon(query, fromMs);
-    return catalog.lineage(query);
-  }
-
-  private void requireWithinHorizon(Query query, long fromMs) {
+  synchronized void requireWithinHorizon(Query query, long fromMs) {
     QueryAcrossVersions lineage = catalog.lineage(query);
     long oldestMs =
         lineage.latest().map(WindowResult::endMs).or(lineage::summedToMs).orElse(0L) - horizonMs();
@@ -498,29 +430,6 @@ public final class ResultStore {
     }
   }
 
-  public synchronized Head head(Query query) {
-    return new Head(latest(query), catalog.lineage(query).head(progress.tail()));
-  }
-
-  /** Throws unless every window after a cursor can still be sent. */
-  public synchronized void requireResumable(Query query, ResultsCursor cursor) {
-    if (!catalog.history(query).hasReached(cursor, progress.tail())) {
-      throw rebuilding() ? StoreLoadProgress.stillRebuilding() : QueryResultHistory.cannotResume();
-    }
-    catalog.lineage(query).requireResumable(cursor);
-    catalog.lineage(query).requirePastReplaced(cursor, shards, rebuilding());
-  }
-
-  /** Throws if a cursor covers a result that was committed after the cursor was given out. */
-  public synchronized void requireUnchanged(Query query, ResultsCursor cursor, long givenMs) {
-    if (catalog.lineage(query).lastCommitMs(cursor) > givenMs) {
-      throw new UnanswerableException(
-          UnanswerableException.Why.FORGOTTEN,
-          "The results topic has lost its end since this event id. Subscribe again without"
-              + " Last-Event-ID, and use history for the gap.");
-    }
-  }
-
   public synchronized long newestCommitMs() {
     return newestCommitMs;
   }
@@ -528,18 +437,6 @@ public final class ResultStore {
   /** How often it has forgotten everything, after which a cursor may mean something else. */
   public synchronized int clearings() {
     return clearings;
-  }
-
-  /** Whether a cursor comes from a gateway that has read further than this one. */
-  public synchronized boolean isBehind(ResultsCursor cursor) {
-    return !progress.head().covers(cursor);
-  }
-
-  /** The first window after a resumable cursor, if there is one yet. */
-  public synchronized Optional<Step> next(Query query, ResultsCursor cursor) {
-    return isBehind(cursor)
-        ? Optional.empty()
-        : catalog.lineage(query).next(cursor, shards, progress.loadedFromMs());
   }
 
   private void put(ShardQuarterHourSums sums) {

@@ -62,7 +62,8 @@ interface ShardContribution {
 
     @Override
     public UnlistedAllowance unlistedBeside(int row) {
-      return totalling.rowsAllowForUnlisted() ? totalling.noneUnlisted() : unlisted();
+      // A breakdown's row allows for what its own group's sample missed, but not for other groups'.
+      return totalling.isBreakdown() ? unlisted() : totalling.noneUnlisted();
     }
 
     @Override

@@ -38,6 +38,7 @@ public final class TotalsAccumulator {
   private final Set<String> reasons = new HashSet<>();
   private final BitSet unmeasuredSlots = new BitSet();
   private boolean hasUnseen;
+  private boolean hasBreakdown;
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
 
   /** The sums of a group or a total, with those of open windows kept apart for pacing. */
@@ -77,6 +78,7 @@ public final class TotalsAccumulator {
     copy.reasons.addAll(reasons);
     copy.unmeasuredSlots.or(unmeasuredSlots);
     copy.hasUnseen = hasUnseen;
+    copy.hasBreakdown = hasBreakdown;
     copy.counts = counts;
     return copy;
   }
@@ -94,6 +96,7 @@ public final class TotalsAccumulator {
   /** Adds a span of the same query that shares no window with those so far. */
   public void add(RangeContributions span) {
     counts = counts.plus(span.counts());
+    hasBreakdown |= span.hasBreakdown();
     span.stretches().forEach(pieces -> pieces.forEach(this::addRows));
     span.stretches().forEach(this::addUnlisted);
   }
@@ -147,7 +150,7 @@ public final class TotalsAccumulator {
   private UnlistedAllowance unlistedIn(List<ShardContribution> shards) {
     UnlistedAllowance first = shards.get(0).unlisted();
     boolean alike =
-        rules.rowsAllowForUnlisted()
+        !hasBreakdown
             && shards.stream()
                 .allMatch(
                     piece ->
@@ -187,7 +190,7 @@ public final class TotalsAccumulator {
   private GroupTotal finish(Parts parts) {
     double[] sums = parts.bounded.clone();
     BoundAccumulator.addAll(sums, parts.open);
-    UnlistedAllowance owed = parts.owed.disclosedTo(filter);
+    UnlistedAllowance owed = hasBreakdown ? parts.owed.disclosedTo(filter) : parts.owed;
     owed.addTo(sums);
     GroupTotal total = rules.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
     double[] bounded = parts.bounded.clone();

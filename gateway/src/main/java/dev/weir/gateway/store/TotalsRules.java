@@ -13,6 +13,8 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -180,9 +182,8 @@ public final class TotalsRules {
         breakdown, window.eventsUnopened() > 0, !luckAlone, onTarget);
   }
 
-  /** A breakdown's row allows for what its own group's sample missed, but not for other groups'. */
-  boolean rowsAllowForUnlisted() {
-    return !breakdown;
+  boolean isBreakdown() {
+    return breakdown;
   }
 
   // Ceilings are upper limits on something unseen, one for each slot.
@@ -257,19 +258,38 @@ public final class TotalsRules {
       Set<String> windowReasons,
       boolean hasUnseen,
       int missingWindows) {
-    Set<String> reasons = new TreeSet<>(windowReasons);
-    reasons.remove(ACCURACY);
+    Set<String> reasons = new HashSet<>(windowReasons);
     if (missingWindows > 0) {
       addCeilings(sums, bySlot(slot -> NO_LIMIT));
       reasons.add(MISSING_INPUT);
     }
     List<ServedBound> bounds = totalled.stream().map(measure -> bound(sums, measure)).toList();
+    Basis inexact = hasUnseen || missingWindows > 0 ? Basis.EXTRAPOLATED : Basis.SAMPLED;
+    return judged(key, bounds, inexact, reasons, Map.of());
+  }
+
+  /** A total of the same events by a query that has all of this one's measures. */
+  GroupTotal restate(GroupTotal total, TotalsRules its) {
+    List<ServedBound> bounds =
+        totalled.stream().map(its.totalled::indexOf).map(total.bounds()::get).toList();
+    Map<String, Double> pace = new LinkedHashMap<>(total.pace());
+    pace.keySet().retainAll(slotNames());
+    return judged(total.group(), bounds, total.basis(), total.reasons(), pace);
+  }
+
+  private GroupTotal judged(
+      GroupKeyValues key,
+      List<ServedBound> bounds,
+      Basis inexact,
+      Collection<String> inherited,
+      Map<String, Double> pace) {
+    Set<String> reasons = new TreeSet<>(inherited);
+    reasons.remove(ACCURACY);
     if (bounds.stream().anyMatch(this::offTarget)) {
       reasons.add(ACCURACY);
     }
-    Basis inexact = hasUnseen || missingWindows > 0 ? Basis.EXTRAPOLATED : Basis.SAMPLED;
     Basis basis = bounds.stream().allMatch(ServedBound::isExact) ? Basis.EXACT : inexact;
-    return new GroupTotal(key, bounds, basis, List.copyOf(reasons), Map.of());
+    return new GroupTotal(key, bounds, basis, List.copyOf(reasons), pace);
   }
 
   /**

@@ -1,7 +1,6 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.Query;
-import dev.weir.core.job.ResultSchedule;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -13,20 +12,27 @@ import java.util.function.ToLongFunction;
  * A query's final result for a window: that of every shard, in shard order.
  *
  * @param committedMs when the last shard was committed, by the log's clock
+ * @param breakdown whether the query was one when this was published
  */
 public record WindowResult(
-    Query query, List<ShardResult> shards, long committedMs, boolean late, List<String> reasons) {
+    Query query,
+    List<ShardResult> shards,
+    long committedMs,
+    boolean late,
+    List<String> reasons,
+    boolean breakdown) {
 
-  static WindowResult of(Query query, ResultSchedule schedule, List<ShardResult> shards) {
+  static WindowResult of(TotalsRules rules, List<ShardResult> shards) {
     long committedMs = 0;
     boolean late = false;
     Set<String> reasons = new TreeSet<>();
     for (ShardResult result : shards) {
       committedMs = Math.max(committedMs, result.committedMs());
-      late |= result.late(schedule);
+      late |= result.late(rules.schedule());
       reasons.addAll(result.summary().reasons());
     }
-    return new WindowResult(query, shards, committedMs, late, List.copyOf(reasons));
+    return new WindowResult(
+        rules.query(), shards, committedMs, late, List.copyOf(reasons), rules.isBreakdown());
   }
 
   public long startMs() {

@@ -94,9 +94,9 @@ class SavedSumsTest {
     store.restore(new DaySumsSnapshot(snapshot.results(), snapshot.recounts(), List.of(odd)));
     store.firstOffsets(store.newestSummedMs());
     store.add(log.window(3, 0).row("c1", "east", 1).commit());
-    store.audit(PACING, START, START + 4 * WINDOW);
+    store.totals().audit(PACING, START, START + 4 * WINDOW);
     try {
-      store.span(PACING, START, START + 4 * WINDOW).totals(GroupFilter.ALL, 0);
+      store.totals().span(PACING, START, START + 4 * WINDOW).totals(GroupFilter.ALL, 0);
     } catch (UnanswerableException refusal) {
       // Any other exception would be a 500.
     }

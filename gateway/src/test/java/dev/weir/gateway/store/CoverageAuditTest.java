@@ -30,7 +30,7 @@ class CoverageAuditTest {
     }
     store.add(result.commit());
     store.addRecount(recount.recount());
-    return store.audit(PACING, START, Long.MAX_VALUE).byBasis().get(Basis.EXTRAPOLATED);
+    return store.totals().audit(PACING, START, Long.MAX_VALUE).byBasis().get(Basis.EXTRAPOLATED);
   }
 
   @Test
@@ -61,7 +61,7 @@ class CoverageAuditTest {
     }
     store.add(result.commit());
     store.addRecount(recount.recount());
-    return store.audit(PACING, START, Long.MAX_VALUE);
+    return store.totals().audit(PACING, START, Long.MAX_VALUE);
   }
 
   private static List<Slice> alarms(Map<Slice, CoverageAudit.Score> scores) {
@@ -101,7 +101,7 @@ class CoverageAuditTest {
     for (int nth = 0; nth < CoverageAudit.RECENT_WINDOWS; nth++) {
       recountAWindowWith(GROUPS / 5);
     }
-    CoverageAudit audit = store.audit(PACING, START, Long.MAX_VALUE);
+    CoverageAudit audit = store.totals().audit(PACING, START, Long.MAX_VALUE);
 
     assertThat(audit.overall().alarm()).isTrue();
     assertThat(alarms(audit.byMeasure().get("spend"))).isEmpty();
@@ -117,7 +117,7 @@ class CoverageAuditTest {
       store.add(result.commit());
       store.addRecount(log.window(nth, 0).row("c1", "east", 111).recount());
     }
-    var spend = store.audit(PACING, START, Long.MAX_VALUE).byMeasure().get("spend");
+    var spend = store.totals().audit(PACING, START, Long.MAX_VALUE).byMeasure().get("spend");
 
     assertThat(spend.get(Slice.UNREAD)).isEqualTo(new CoverageAudit.Score(1, 0, false));
     assertThat(spend.get(Slice.ROWS).checked()).isZero();

@@ -76,7 +76,8 @@ class CoverageTest {
 
   private void total(SampledHour hour, String name, int from, int to, int... by) {
     Query wholes = hour.job.queries().get(0);
-    RangeContributions span = hour.store.span(wholes, START + from * WINDOW, START + to * WINDOW);
+    RangeContributions span =
+        hour.store.totals().span(wholes, START + from * WINDOW, START + to * WINDOW);
     score(name, span.totals(GroupFilter.ALL, by), hour.truth.subList(from, to), by);
   }
 

@@ -63,7 +63,7 @@ class RecountTest {
   }
 
   private static RangeContributions span(ResultStore store, int from, int to) {
-    return patiently(() -> store.span(PACING, START + from * WINDOW, START + to * WINDOW));
+    return patiently(() -> store.totals().span(PACING, START + from * WINDOW, START + to * WINDOW));
   }
 
   private static GroupTotal total(ResultStore store, int from, int to) {
@@ -123,7 +123,8 @@ class RecountTest {
       }
       long toMs = START + (nth + 1) * WINDOW;
       int[] by = nth % 3 == 0 ? new int[] {1} : new int[0];
-      TotalsAccumulator repeated = patiently(() -> store.totals(PACING, START, toMs, one, by));
+      TotalsAccumulator repeated =
+          patiently(() -> store.totals().sum(PACING, START, toMs, one, by));
 
       RangeContributions fresh = span(store, 0, nth + 1);
       assertThat(repeated.totals()).containsExactlyInAnyOrderElementsOf(fresh.totals(one, by));
@@ -188,8 +189,8 @@ class RecountTest {
     for (int from = 0; from < 2 * HOUR; from += 45) {
       assertThat(total(second, from, 2 * HOUR + 50)).isEqualTo(total(first, from, 2 * HOUR + 50));
     }
-    assertThat(second.audit(PACING, START, Long.MAX_VALUE))
-        .isEqualTo(first.audit(PACING, START, Long.MAX_VALUE));
+    assertThat(second.totals().audit(PACING, START, Long.MAX_VALUE))
+        .isEqualTo(first.totals().audit(PACING, START, Long.MAX_VALUE));
   }
 
   @Test
@@ -201,7 +202,7 @@ class RecountTest {
     recount(store, log.window(2, 0).missingInput().recount());
 
     assertThat(total(store, 2, 3)).isEqualTo(before);
-    assertThat(store.audit(PACING, START, Long.MAX_VALUE).windows()).isZero();
+    assertThat(store.totals().audit(PACING, START, Long.MAX_VALUE).windows()).isZero();
   }
 
   @Test
@@ -210,11 +211,11 @@ class RecountTest {
     publish(store, 0, 2);
 
     recount(store, log.window(0, 0).row("c\ud8000", "east", truth(0, 0)).recount());
-    CoverageAudit agreed = store.audit(PACING, START, Long.MAX_VALUE);
+    CoverageAudit agreed = store.totals().audit(PACING, START, Long.MAX_VALUE);
     recount(store, log.window(1, 0).row("c\ud8000", "east", truth(1, 0) + 1).recount());
 
     assertThat(agreed.byBasis().get(Basis.EXACT)).isEqualTo(new CoverageAudit.Score(7, 7, false));
-    assertThat(store.audit(PACING, START, Long.MAX_VALUE).byBasis().get(Basis.EXACT))
+    assertThat(store.totals().audit(PACING, START, Long.MAX_VALUE).byBasis().get(Basis.EXACT))
         .isEqualTo(new CoverageAudit.Score(14, 13, true));
     assertThat(total(store, 0, 2).bounds().get(0).high()).isEqualTo(truth(0, 2, 2) + 1);
   }
@@ -228,7 +229,7 @@ class RecountTest {
 
       recount(store, recount.recount());
 
-      assertThat(store.audit(PACING, START, Long.MAX_VALUE).overall().alarm()).isTrue();
+      assertThat(store.totals().audit(PACING, START, Long.MAX_VALUE).overall().alarm()).isTrue();
     }
   }
 

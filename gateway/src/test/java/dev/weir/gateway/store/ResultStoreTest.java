@@ -24,7 +24,8 @@ class ResultStoreTest {
   private static final int HOUR = 360;
 
   private static GroupTotal total(ResultStore store, int from, int to) {
-    RangeContributions span = store.span(PACING, START + from * WINDOW, START + to * WINDOW);
+    RangeContributions span =
+        store.totals().span(PACING, START + from * WINDOW, START + to * WINDOW);
     return span.totals(GroupFilter.ALL).get(0);
   }
 
@@ -61,7 +62,7 @@ class ResultStoreTest {
       for (int turn = 0; turn < 600; turn++) {
         Reader gateway = gateways.get(random.nextInt(2));
         gateway.read(random.nextInt(shards));
-        Optional<ResultStore.Step> step = gateway.store.next(PACING, cursor);
+        Optional<StreamCursors.Step> step = gateway.store.cursors().next(PACING, cursor);
         if (step.isPresent() && random.nextBoolean()) {
           cursor = ResultsCursor.parse(step.get().cursor().toString(), shards);
           received.add(step.get().window().startMs());
@@ -155,7 +156,7 @@ class ResultStoreTest {
     assertRefused(UnanswerableException.Why.CATCHING_UP, () -> spend(store, 0, 2));
     assertRefused(
         UnanswerableException.Why.CATCHING_UP,
-        () -> store.requireResumable(PACING, ResultsCursor.start(1)));
+        () -> store.cursors().requireResumable(PACING, ResultsCursor.start(1)));
   }
 
   @Test

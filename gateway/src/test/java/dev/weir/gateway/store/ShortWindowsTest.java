@@ -116,19 +116,19 @@ class ShortWindowsTest {
   }
 
   private ServedBound spendOfFirst(int windows) {
-    RangeContributions span = store.span(PACING, START, START + windows * WINDOW);
+    RangeContributions span = store.totals().span(PACING, START, START + windows * WINDOW);
     return span.totals(GroupFilter.ALL, 0, 1).get(0).bounds().get(0);
   }
 
   private void assertExact(int windows, double spend) {
     assertThat(spendOfFirst(windows)).isEqualTo(new ServedBound(spend, spend, spend));
-    assertThat(store.counts(PACING, START, START + windows * WINDOW).open()).isZero();
+    assertThat(store.totals().counts(PACING, START, START + windows * WINDOW).open()).isZero();
   }
 
   private void assertOpen(int windows, double low) {
     assertThat(spendOfFirst(windows).low()).isEqualTo(low);
     assertThat(spendOfFirst(windows).high()).isInfinite();
-    WindowCountsByCertainty counts = store.counts(PACING, START, START + windows * WINDOW);
+    WindowCountsByCertainty counts = store.totals().counts(PACING, START, START + windows * WINDOW);
     assertThat(counts.open()).isEqualTo(1);
     assertThat(counts.all()).isEqualTo(windows);
   }

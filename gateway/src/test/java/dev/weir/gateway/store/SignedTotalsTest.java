@@ -91,7 +91,8 @@ class SignedTotalsTest {
   private GroupTotal total() {
     long toMs = START + windows * WINDOW;
     return store
-        .totals(JOB.queries().get(0), START, toMs, GroupFilter.ALL, new int[0])
+        .totals()
+        .sum(JOB.queries().get(0), START, toMs, GroupFilter.ALL, new int[0])
         .totals()
         .get(0);
   }

@@ -21,7 +21,7 @@ class UnlistedTotalsTest {
   private final ResultStore store = log.store(Long.MAX_VALUE);
 
   private GroupTotal total(int windows, GroupFilter filter, int... by) {
-    return store.span(PACING, START, START + windows * WINDOW).totals(filter, by).get(0);
+    return store.totals().span(PACING, START, START + windows * WINDOW).totals(filter, by).get(0);
   }
 
   private ServedBound spend(int windows, GroupFilter filter, int... by) {

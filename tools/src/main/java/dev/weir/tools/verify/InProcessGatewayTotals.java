@@ -90,7 +90,7 @@ public final class InProcessGatewayTotals {
 
   private TotalsSource source(ResultStore store) {
     return (query, span) -> {
-      var pieces = store.span(query, span.fromMs(), span.toMs());
+      var pieces = store.totals().span(query, span.fromMs(), span.toMs());
       return by ->
           served(query, pieces.running(GroupFilter.ALL, by.stream().mapToInt(i -> i).toArray()));
     };

@@ -154,7 +154,7 @@ final class GatewayTotalsTrial {
   }
 
   CoverageAudit audit(int narrowing) {
-    return audited.get(narrowing).audit(QUERY, SimulatedJobs.START_MS, Long.MAX_VALUE);
+    return audited.get(narrowing).totals().audit(QUERY, SimulatedJobs.START_MS, Long.MAX_VALUE);
   }
 
   /** After how many windows the audit first raised its alarm, or 0. */
@@ -169,10 +169,12 @@ final class GatewayTotalsTrial {
   List<Outcome> outcomes() {
     List<Outcome> outcomes = new ArrayList<>();
     var span =
-        totals.span(
-            QUERY,
-            SimulatedJobs.START_MS,
-            SimulatedJobs.START_MS + windows * SimulatedJobs.WINDOW_MS);
+        totals
+            .totals()
+            .span(
+                QUERY,
+                SimulatedJobs.START_MS,
+                SimulatedJobs.START_MS + windows * SimulatedJobs.WINDOW_MS);
     for (int fields = 0; fields <= 2; fields++) {
       Map<List<String>, List<Spend>> byKey = new HashMap<>();
       for (var group : byGroup.entrySet()) {

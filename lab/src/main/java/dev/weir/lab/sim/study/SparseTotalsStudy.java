@@ -184,6 +184,7 @@ public final class SparseTotalsStudy extends Study {
     long fromMs = SimulatedJobs.START_MS + from * SimulatedJobs.WINDOW_MS;
     TotalsAccumulator running =
         store
+            .totals()
             .span(QUERY, fromMs, fromMs + length * SimulatedJobs.WINDOW_MS)
             .running(GroupFilter.ALL, SUBSETS.get(subset));
     Map<GroupKeyValues, GroupTotal> served = new HashMap<>();
