@@ -18,14 +18,15 @@ first of its window. With a false length the search fails every time, and `Windo
 log by batch headers, and `--start earliest` reads the oldest batches itself. With a false offset it gives that offset, and `SearchedStart` now goes back until it sees a
 batch from before the window.
 
-**Still open.** On a topic that brokers stamp, a reader that skips takes its window's end from the same search,
-without a look at the batch there. A false offset then moves events between two windows' estimates, and can leave the
-first without a recount. Checking would add a fetch to every close under overload, and was not tried. A test in
-`ReaderTest` is expected to fail.
+A false offset could also [move the end of a window that is skipped](bug-skipped-end.md).
+
+**Still open.** `weir verify` reads with a stock consumer, so that it shares no code with the engine. That cannot pass
+a malformed batch, believes false offsets, and does not show where batches begin, so it cannot apply these limits.
+Over such input it fails, or reports right results as wrong. A test in `ForgedBatchesIT` is expected to fail.
 
 **Cost.** A few comparisons for each record, not measured. Valid events beyond the limit are now invalid, and an
-older window that had any no longer replays. `weir verify` and `weir init` still read with a stock consumer, which
-cannot pass a malformed batch.
+older window that had any no longer replays. `weir init` also reads with a stock consumer, and fails if such a
+batch is among the latest.
 
 **Tests.** `FetcherTest`: `aFalseRecordLength…`, `recordsBeyondWhatABatchMayUnpackTo…`, and the seeded fuzzer
 `aBatchOfAnyBytes…` (`-Dweir.fuzz=TRIALS`). `CutInputLogTest.theClockIsHeeded…`. `ForgedBatchesIT`.

@@ -21,9 +21,6 @@ public final class WindowEndLookups {
   /** A cursor as it stood when its leader was asked. */
   private record Asked(PartitionCursor cursor, Leader leader, long windowMs, long position) {}
 
-  /** A stamp further ahead than this may be a producer's, and its batch must be looked at. */
-  private static final long MOST_SKEW_MS = 1000;
-
   private final InputLog log;
   private final Consumer<PartitionCursor> onOutOfRange;
   private final Set<Integer> busy = new HashSet<>();
@@ -88,8 +85,7 @@ public final class WindowEndLookups {
       onOutOfRange.accept(cursor);
     } else {
       cursor.sawEnd(place.visibleEnd(), askedMs);
-      boolean isProof = place.stampMs() <= log.nowMs() + MOST_SKEW_MS;
-      cursor.searched(asked.windowMs(), place.offset(), place.visibleEnd(), isProof);
+      cursor.searched(asked.windowMs(), place.offset(), place.visibleEnd(), place.isRecorded());
     }
   }
 }

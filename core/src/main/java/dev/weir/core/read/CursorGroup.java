@@ -246,7 +246,10 @@ public final class CursorGroup {
   public boolean take(PartitionCursor cursor, EventBatch batch, long nowMs) {
     deliveredMs = nowMs;
     cursor.growth.sawBatch(batch);
-    if (cursor.circularSample() != null) {
+    if (cursor.hasSkippedTooFar(batch)) {
+      cursor.leaveToRecount();
+      return false;
+    } else if (cursor.circularSample() != null) {
       return cursor.takeSampled(batch, decodesAll(), nowMs);
     } else if (waitsAtClose(cursor, batch, nowMs)) {
       cursor.closeBefore(batch, nowMs);

@@ -262,7 +262,9 @@ final class LoadShedder {
     } else if (!skips || passable == 0) {
       // One batch is enough to learn where the log ends, and to let the cursor skip.
       boolean isStale = nowMs - cursor.growth.heardMs() > 3 * schedule.roundMs();
-      long length = isStale || skips ? 1 : 1 + (long) quota;
+      // To close a window takes two: its own last, and the next window's first.
+      long least = cursor.knowsWindowEnd() ? 1 + (long) cursor.growth.batchOffsets() : 1;
+      long length = isStale || skips ? least : 1 + (long) quota;
       return new Turn(length, length);
     }
     long chosen = 1.5 * range < (double) passable ? (long) range : passable;

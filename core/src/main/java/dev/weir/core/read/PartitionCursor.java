@@ -16,7 +16,7 @@ import dev.weir.core.sample.OffsetSpan.Doubt;
 public final class PartitionCursor {
 
   /** What a search by time found: the offsets before {@code until} are in no later window. */
-  private record Searched(long windowMs, long until, boolean isWindowEnd, boolean isProof) {
+  private record Searched(long windowMs, long until, boolean isWindowEnd, boolean isRecorded) {
     static final Searched NOTHING = new Searched(-1, 0, false, false);
   }
 
@@ -84,6 +84,9 @@ public final class PartitionCursor {
   private Searched searched = Searched.NOTHING;
   private long parkedUntilMs;
 
+  /** Where its last sampled range ended. */
+  private long skippedTo;
+
   PartitionCursor(int partition, long windowLengthMs, Checkpoint at) {
     this.partition = partition;
     this.windowLengthMs = windowLengthMs;
@@ -111,6 +114,7 @@ public final class PartitionCursor {
     isConfirmed = false;
     searched = Searched.NOTHING;
     circularSample = null;
+    skippedTo = Checkpoint.UNLOCATED;
     reported = at;
     beginSpan(at.opens());
   }
@@ -296,10 +300,20 @@ public final class PartitionCursor {
    * skipped without being fetched.
    *
    * @param until the first offset stamped at or after the end, or the visible end if there is none
-   * @param isProof whether the record that was found may close the window without being fetched
+   * @param isRecorded whether that is a recorded cut. A broker's answer is only the offset that a
+   *     record claims, so the last offset before it is never skipped, and its stamp checks the rest.
    */
-  public void searched(long ofWindowMs, long until, long visibleEnd, boolean isProof) {
-    searched = new Searched(ofWindowMs, until, until < visibleEnd, isProof);
+  public void searched(long ofWindowMs, long until, long visibleEnd, boolean isRecorded) {
+    searched = new Searched(ofWindowMs, until, until < visibleEnd, isRecorded);
+  }
+
+  /** Whether its next batch shows that a false search has let it skip into a later window. */
+  boolean hasSkippedTooFar(EventBatch batch) {
+    return (circularSample != null || position == skippedTo)
+        && searched.windowMs() == windowMs
+        && Math.max(position, batch.baseOffset()) < searched.until()
+        && batch.isSound()
+        && batch.timestampMs() >= windowEndMs();
   }
 
   /** Whether it has learned where its window ends. */
@@ -313,7 +327,8 @@ public final class PartitionCursor {
    * one that it has read.
    */
   long passable() {
-    return isSearchUsable() ? Math.max(0, searched.until() - position) : 0;
+    long until = searched.isRecorded() ? searched.until() : searched.until() - 1;
+    return isSearchUsable() ? Math.max(0, until - position) : 0;
   }
 
   /** Whether the leader's next answer is likely to make more offsets {@link #passable}. */
@@ -423,7 +438,8 @@ public final class PartitionCursor {
 
   private void leaveRange() {
     lastEpoch = lastEpoch == leaderEpoch ? lastEpoch : EventBatch.UNKNOWN_EPOCH;
-    if (knowsWindowEnd() && searched.isProof() && position == searched.until()) {
+    skippedTo = position;
+    if (knowsWindowEnd() && searched.isRecorded() && position == searched.until()) {
       close();
     }
   }
@@ -473,10 +489,15 @@ public final class PartitionCursor {
 
   /**
    * Withdraws the window's partials, because its end was recorded before offsets that went into
-   * them. The log is whole, so the window is left to a recount, and reading goes on after it.
+   * them. The log is whole, so the window is left to a recount.
    */
   public void ranPastEnd() {
     seenEnd.doubt(position, lastEpoch);
+    leaveToRecount();
+  }
+
+  /** Withdraws the window's partials, and goes on from the next window's start. */
+  void leaveToRecount() {
     partials.sendAll();
     partials.add(
         windowMs, new OffsetSpan(partition, 0, 0, true, true, suspectsLoss(), Doubt.WITHDRAWN));

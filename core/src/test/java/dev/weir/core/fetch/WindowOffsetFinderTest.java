@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partitions 0 and 1 hold the same batches of ten. Each is led by the broker of its number. */
 class WindowOffsetFinderTest {
@@ -38,6 +39,7 @@ class WindowOffsetFinderTest {
   private long stableEnd = Long.MAX_VALUE;
   private long replicating;
   private long logStart;
+  private long claimedAhead;
   private boolean isFit = true;
 
   @Test
@@ -48,6 +50,17 @@ class WindowOffsetFinderTest {
         .containsEntry(
             0, new LeaderWindowOffsets(PartitionWindowOffsets.UNKNOWN_START, 30, 0, true));
     assertThat(asked).containsExactly("search", "search");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-5, a false offset moves the end of a window with unread input",
+      withExceptions = AssertionError.class)
+  void anEndIsNotTakenFromARecordThatClaimsAFalseOffset() {
+    append(BEFORE, INSIDE, AFTER, AFTER);
+    claimedAhead = 10;
+
+    assertThat(find(false)).doesNotContainValue(new LeaderWindowOffsets(-1, 30, 0, true));
   }
 
   @Test
@@ -203,7 +216,7 @@ class WindowOffsetFinderTest {
         .filter(batch -> batch.baseOffset() >= logStart && batch.baseOffset() < visibleEnd)
         .filter(batch -> batch.timestampMs() >= timeMs)
         .findFirst()
-        .map(b -> new InputLog.Place(b.baseOffset(), b.timestampMs(), logStart, visibleEnd))
+        .map(b -> new InputLog.Place(b.baseOffset() + claimedAhead, b.timestampMs(), logStart, visibleEnd))
         .orElse(new InputLog.Place(visibleEnd, -1, logStart, visibleEnd));
   }
 }

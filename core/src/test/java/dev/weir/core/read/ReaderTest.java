@@ -28,7 +28,7 @@ import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReaderTest {
 
@@ -129,21 +129,37 @@ class ReaderTest {
     }
   }
 
-  /** The next window's first record is at offset 10, and has told the broker that it is at 100. */
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: INPUT-5, a false offset moves the end of a window that is skipped",
-      withExceptions = AssertionError.class)
-  void aReaderThatSkipsEndsItsWindowWhereTheStampsDoWhateverASearchSays() {
-    read(block(0, 5, window(0)));
-    live().searched(window(0), 100, 200, true);
-    live().beginCircularSample(live().passable(), live().passable());
-    while (live().circularSample() != null) {
-      boolean isOwn = live().circularSample().next() < 10;
-      read(isOwn ? block(5, 10, window(0)) : block(10, 100, window(1)));
-    }
+  /** The next window's first record is at offset 1,000, and has told the broker otherwise. */
+  @ParameterizedTest
+  @CsvSource({"1001,9000", "5000,9000", "9000,9000"})
+  void aWindowThatAFalseOffsetHadItSkipPastIsWithdrawn(long claimed, long visibleEnd) {
+    skipUpTo(claimed, visibleEnd);
 
-    assertThat(result(0).events()).isEqualTo(10);
+    assertUnknown(0);
+    assertThat(cover(0).used(1).get(0).isLost()).isFalse();
+    assertThat(live().windowMs()).isEqualTo(window(1));
+    assertThat(live().isLocated()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {500, 1000})
+  void aReaderThatSkipsEndsItsWindowWhereTheStampsDoWhateverASearchSays(long claimed) {
+    skipUpTo(claimed, 9000);
+
+    assertThat(result(0).events()).isEqualTo(1000);
+    assertThat(result(0).eventsMissing()).hasValue(0);
+  }
+
+  /** Skips all that a search allows, and reads on until the first window is over. */
+  private void skipUpTo(long claimed, long visibleEnd) {
+    read(block(0, 5, window(0)));
+    live().searched(window(0), claimed, visibleEnd, false);
+    live().beginCircularSample(live().passable(), 1);
+    while (live().windowMs() == window(0)) {
+      CircularSample sample = live().circularSample();
+      long at = sample == null ? live().position() : sample.next();
+      read(block(at, at + 1, window(at < 1000 ? 0 : 1)));
+    }
   }
 
   @Test

@@ -237,7 +237,7 @@ class SheddingTest {
     long start = cursor.circularSample().next();
     Delivery.to(reader, cursor, List.of(block(start, start + 1, window(0))), window(0));
 
-    assertThat(cursor.position()).isEqualTo(50_000);
+    assertThat(cursor.position()).isEqualTo(49_999);
     assertThat(cursor.windowMs()).isEqualTo(window(0));
     assertThat(cursor.passable()).as("it fetches the rest, and sees for itself").isZero();
   }
