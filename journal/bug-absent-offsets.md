@@ -15,5 +15,4 @@ corrupt. Windows by arrival now rest on Kafka's non-public classes too. The comp
 [windows-by-arrival.md](windows-by-arrival.md) is history.
 
 **Tests.** `CutInputLogTest.offsetsThatCompactionRemoved…`, `FetcherTest.aRecordIsAtItsPlace…` and
-`ForgedBatchesIT`. INPUT-6 has no new test: the client that replaced the consumer is covered by
-`RecreationAwareMetadataTest`, and `input/regrown_stall` holds.
+`ForgedBatchesIT`. For INPUT-6, `WindowsByArrivalIT.aPartitionThatIsAddedToARecreatedTopicIsRead`.

@@ -301,7 +301,8 @@ public final class PartitionCursor {
    *
    * @param until the first offset stamped at or after the end, or the visible end if there is none
    * @param isRecorded whether that is a recorded cut. A broker's answer is only the offset that a
-   *     record claims, so the last offset before it is never skipped, and its stamp checks the rest.
+   *     record claims, so the last offset before it is never skipped, and its stamp checks the
+   *     rest.
    */
   public void searched(long ofWindowMs, long until, long visibleEnd, boolean isRecorded) {
     searched = new Searched(ofWindowMs, until, until < visibleEnd, isRecorded);

@@ -216,7 +216,10 @@ class WindowOffsetFinderTest {
         .filter(batch -> batch.baseOffset() >= logStart && batch.baseOffset() < visibleEnd)
         .filter(batch -> batch.timestampMs() >= timeMs)
         .findFirst()
-        .map(b -> new InputLog.Place(b.baseOffset() + claimedAhead, b.timestampMs(), logStart, visibleEnd))
+        .map(
+            b ->
+                new InputLog.Place(
+                    b.baseOffset() + claimedAhead, b.timestampMs(), logStart, visibleEnd))
         .orElse(new InputLog.Place(visibleEnd, -1, logStart, visibleEnd));
   }
 }

@@ -23,7 +23,7 @@ final class CheckedProducer<T> extends KafkaProducer<T, T> {
 
   private static Map<String, Object> complete(Map<String, Object> settings) {
     Map<String, Object> all = new HashMap<>(settings);
-    all.put("bootstrap.servers", SharedKafka.get().bootstrap());
+    all.computeIfAbsent("bootstrap.servers", absent -> SharedKafka.get().bootstrap());
     all.put("max.in.flight.requests.per.connection", 1);
     return all;
   }

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Batches that a broker accepts, and that a consumer or the broker's own search cannot pass. */
 class ForgedBatchesIT {
@@ -102,6 +103,21 @@ class ForgedBatchesIT {
       assertThat(
               await().atMost(Site.PATIENCE).until(() -> timestamps.oldestMs(0), t -> t.isPresent()))
           .hasValue(12_345);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-1, verify cannot read past a malformed batch",
+      withExceptions = AssertionError.class)
+  void verifyAgreesWithResultsOverAMalformedBatch() throws Exception {
+    try (Site site = new Site(folder, "60s")) {
+      site.createInput(1, "LogAppendTime");
+      forge(site, true, FALSE_LENGTH, (byte) 0);
+      site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
+      site.awaitWindowsPast(System.currentTimeMillis());
+
+      site.verify();
     }
   }
 

@@ -44,13 +44,13 @@ final class Site implements AutoCloseable {
   private static final AtomicInteger SITES = new AtomicInteger();
 
   private final String name = "site" + SITES.incrementAndGet();
-  private final KafkaSettings kafka = SharedKafka.get().settings();
+  private final KafkaSettings kafka;
   private final List<ChildProcess> children = new ArrayList<>();
   private final Path folder;
   private final String jobText;
   private final Path job;
   private Map<String, String> environment = Map.of();
-  private List<Object> connection = List.of("--bootstrap", kafka.bootstrap());
+  private List<Object> connection;
 
   Site(Path folder) {
     this(folder, "30s");
@@ -62,7 +62,14 @@ final class Site implements AutoCloseable {
 
   /** Runs a variant of the pacing example. */
   Site(Path folder, String deadline, String example) {
+    this(folder, deadline, example, SharedKafka.get().settings());
+  }
+
+  /** The same on a cluster of the test's own. */
+  Site(Path folder, String deadline, String example, KafkaSettings kafka) {
     this.folder = folder;
+    this.kafka = kafka;
+    connection = List.of("--bootstrap", kafka.bootstrap());
     jobText =
         example
             .replaceAll("(topic:|FROM|TABLE) impressions", "$1 " + input())

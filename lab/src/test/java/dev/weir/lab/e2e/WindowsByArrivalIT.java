@@ -3,6 +3,7 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.query.JobFile;
@@ -118,6 +119,46 @@ class WindowsByArrivalIT {
           .containsExactly(201L, 200L);
       assertThat(total(results, "events_late")).isOne();
       assertThat(total(results, "events_wild")).isOne();
+    }
+  }
+
+  /** A client that remembers the old topic's leader epochs takes the new partition for stale. */
+  @Test
+  void aPartitionThatIsAddedToARecreatedTopicIsRead() throws Exception {
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).heap("256m").start();
+        Site site = new Site(folder, "10s", JobFile.defaultText(), kafka.settings());
+        Admin admin = site.kafka().admin()) {
+      site.createInput(2, "CreateTime");
+      kafka.broker(0).kill(); // Its partitions come back in a later leader epoch.
+      kafka.broker(0).start();
+      kafka.awaitReady();
+      site.startNode("--roles", "reader,merger");
+      awaitWholeWindow(site, 2);
+
+      admin.deleteTopics(List.of(site.input())).all().get();
+      site.createInput(1, "CreateTime");
+      awaitWholeWindow(site, 1);
+      admin.createPartitions(Map.of(site.input(), NewPartitions.increaseTo(2))).all().get();
+
+      awaitWholeWindow(site, 2);
+    }
+  }
+
+  /** Writes to these partitions until a window from now on has events and misses none. */
+  private static void awaitWholeWindow(Site site, int partitions) {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", site.kafka().bootstrap(), "metadata.max.age.ms", 200);
+    try (var producer = Impressions.producer(settings)) {
+      Impressions impressions = new Impressions(site.input());
+      impressions.send(producer, partitions, partitions);
+      long sinceMs = System.currentTimeMillis();
+      site.awaitWindows(
+          windows -> {
+            impressions.send(producer, partitions, partitions);
+            return windows.stream()
+                .filter(window -> window.windowStart() > sinceMs && window.events() > 0)
+                .anyMatch(window -> !window.reasons().contains("missing_input"));
+          });
     }
   }
 
