@@ -211,6 +211,7 @@ class GatewayIT {
       }
       try (Gateway gateway = follow(own.settings(), jobIn("alone"), 0)) {
         awaitAnswer(gateway.port(), "latest", hasError("no_results_yet"));
+        awaitTwoInSync(own.settings(), "alone.results");
 
         // The leader goes on answering, as one does that is cut off and has been replaced.
         own.broker(ids.get(1)).process().signal("STOP");
@@ -219,6 +220,17 @@ class GatewayIT {
 
         awaitAnswer(gateway.port(), "latest", hasError("no_results_yet"));
       }
+    }
+  }
+
+  /** On a busy machine a follower can fall out for a while, and its silence then means nothing. */
+  private static void awaitTwoInSync(KafkaSettings kafka, String topic) {
+    try (Admin admin = kafka.admin()) {
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () -> admin.describeTopics(List.of(topic)).allTopicNames().get().get(topic),
+              described -> described.partitions().get(0).isr().size() == 2);
     }
   }
 
