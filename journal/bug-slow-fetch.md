@@ -22,7 +22,8 @@ whether that was chance.
 for the whole node would need a measure of the queue that a slow CPU or a slow broker does not imitate, and was not
 tried. Nor was the other half of KNOWN-19: busy nodes work a backlog off hardly faster than the clock.
 
-**Cost.** Over a link with a long round trip, large fetches are split, which was not measured. A connection that
-trickles is kept for up to five minutes.
+**Cost.** Over a link with a long round trip, large fetches are split. In one run of each build on each kind of topic,
+behind 100 ms of round trip and behind 400 KB/s, that made no window under load late. A connection that trickles is kept
+for up to five minutes.
 
 **Tests.** `BrokerClientTest`, `FetchSizeLimitTest`. One test there, and `BusyBacklogTest`, are expected to fail.

@@ -145,6 +145,25 @@ class CutInputLogTest {
     assertThat(recountObstacle()).contains(UnrecountableReason.INPUT_LOST);
   }
 
+  /** A lone broker of Kafka 3.9 comes back from a crash in the leader epoch that it had. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-2, a tail that is replaced within one leader epoch is not seen",
+      withExceptions = AssertionError.class)
+  void aBatchThatLiesAcrossTheLastCutShowsThatTheTailWasReplaced() {
+    log.end = 50;
+    runUntil(window(1), 0);
+    log.cuts = log.cuts.plus(read(1, log.end));
+    runUntil(window(1) + 200, 0);
+    log.lastBatchFrom = 20;
+    log.end = 100;
+    runUntil(window(2), 0);
+    log.cuts = log.cuts.plus(read(2, log.end));
+    runUntil(window(2) + 200, 0);
+
+    assertThat(used(1).lossy()).isTrue();
+  }
+
   @Test
   void theClockIsHeededAfterEachBatchOfAFewLongEvents() {
     log.end = 100;
@@ -232,6 +251,7 @@ class CutInputLogTest {
     long mostFetched = 1000;
     long batchOffsets = Integer.MAX_VALUE;
     long compactedUntil;
+    long lastBatchFrom = Long.MAX_VALUE;
 
     /** How long the reader takes over each batch. */
     long scanMs;
@@ -276,7 +296,8 @@ class CutInputLogTest {
       long to = Math.min(from + mostFetched, isFirst ? Math.min(firstEpochEnd, end) : end);
       fetchedOffsets += to - from;
       List<EventBatch> batches = new ArrayList<>();
-      for (long at = Math.max(from, compactedUntil); at < to; at += batchOffsets) {
+      long first = Math.max(Math.min(from, lastBatchFrom), compactedUntil);
+      for (long at = first; at < to; at += batchOffsets) {
         batches.add(Toy.blockOfEpoch(at, Math.min(to, at + batchOffsets), isFirst ? 0 : 1));
       }
       return new Fetched<>(Outcome.READ, batches, end, -1);
