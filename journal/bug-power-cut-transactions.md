@@ -21,7 +21,17 @@ recounts, changes of a job and the export all use it. Decisions and the recount 
 **Cost.** Each replica makes four small requests every 4 s, off the path of a takeover. Aborting needs `Alter` on the
 cluster. Readers wait for one more fsync, of their sampling record.
 
-**Not fixed.** If the id itself was made in the seconds that were lost, nothing ties an open transaction to it, and that
-must be aborted by hand. An id has 16 generations.
+**Two holes in that fix.** If the coordinator was only one transaction behind, aborting the open one made its marker
+acceptable again. The next restart of the coordinator then brought the old id back to life beside the new one, for any
+writer that had not heard of the change. That abort now has a later epoch. And a writer trusted a survey for 20 s, so
+one that outlived a short cut could claim without looking, and commit a forgotten transaction with its own. Between its fence
+and its first write it now needs a survey from the last 5 s, which a takeover from a healthy broker already has.
 
-**Tests.** `PowerCutIT.aShardPublishesAgainThoughItsCoordinatorCanNeverEndItsTransaction`, `TransactionalIdTest`.
+**Not fixed.** If the id itself was made in the seconds that were lost, nothing ties an open transaction to it, and that
+must be aborted by hand. A cut between one commit's markers leaves it committed in some partitions and aborted in others,
+which loses the result if only the ledger had its marker: Kafka's admin client can write an abort, but no commit. Both are
+expected failures in `PowerCutIT`. An id has 16 generations.
+
+**Tests.** `PowerCutIT.aShardPublishesAgainThoughItsCoordinatorCanNeverEndItsTransaction`,
+`anIdThatWasReplacedStaysFencedAfterItsCoordinatorRestarts` and `aWriterThatOutlivesAShortCutDoesNotCommitWhatKafkaForgot`;
+`TransactionalIdTest`.

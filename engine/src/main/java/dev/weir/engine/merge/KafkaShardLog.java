@@ -254,9 +254,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         openPublisher(context.kafka());
       }
       try {
+        publisher.fence();
+        id.requireCurrent(publisherId);
         long offset =
             publisher.claim(new LedgerClaimRecord(node).toBytes(context.manifest().format()));
-        id.requireCurrent(publisherId);
         staleEpochs = 0;
         return offset;
       } catch (InvalidProducerEpochException stale) {

@@ -78,9 +78,13 @@ public final class TransactionalPublisher implements AutoCloseable {
     return kafka.producer(settings);
   }
 
-  /** Fences every earlier publisher, commits a claim to the ledger, and gives its offset. */
-  long claim(byte[] record) {
+  /** Fences every earlier publisher. */
+  void fence() {
     producer.initTransactions();
+  }
+
+  /** After the fence, commits a claim to the ledger, and gives its offset. */
+  long claim(byte[] record) {
     producer.beginTransaction();
     Future<RecordMetadata> claim = send(topics.ledger(), CLAIM_KEY.getBytes(UTF_8), record);
     Transactions.commit(producer);

@@ -162,11 +162,13 @@ final class TransactionSurvey {
                     && transaction.topicPartitions().contains(entry.partition());
             if (entry.isOpen() && (!isTracked || isStuck(id))) {
               ProducerState producer = entry.producer();
+              // With a later epoch, the partition goes on refusing the marker of a stuck id.
+              int epoch = producer.producerEpoch() + (isStuck(id) ? 1 : 0);
               abandoned.add(
                   new AbortTransactionSpec(
                       entry.partition(),
                       producer.producerId(),
-                      (short) producer.producerEpoch(),
+                      (short) epoch,
                       producer.coordinatorEpoch().orElse(0)));
             }
           }

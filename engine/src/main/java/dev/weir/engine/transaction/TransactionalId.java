@@ -46,6 +46,9 @@ public final class TransactionalId {
   private static final long ASK_EVERY_NS = TimeUnit.SECONDS.toNanos(4);
   private static final long TRUSTED_NS = TimeUnit.SECONDS.toNanos(20);
 
+  /** No cluster comes back from a power cut as soon as this. */
+  private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(5);
+
   /** So many digits in base 31 can spell any hash code. */
   private static final int HASH_DIGITS = 7;
 
@@ -142,26 +145,27 @@ public final class TransactionalId {
 
   /** Whether {@link #current} need not wait. */
   public boolean isKnown() {
-    return trusted().isPresent();
+    return answerWithin(TRUSTED_NS).isPresent();
   }
 
   /** The id to use. It waits for Kafka if need be, and throws if that does not answer. */
   public String current() {
-    return trusted().orElseGet(this::ask);
+    return answerWithin(TRUSTED_NS).orElseGet(this::ask);
   }
 
   /**
    * Throws if an id has been replaced. A writer calls it once its producer has fenced all others,
-   * since that producer may have been made long before.
+   * and before it writes. That producer may have been made before a power cut, and would then
+   * commit a forgotten transaction as part of its own.
    */
   public void requireCurrent(String id) {
-    if (!current().equals(id)) {
+    if (!answerWithin(FRESH_NS).orElseGet(this::ask).equals(id)) {
       throw new TimeoutException("The transactional id " + id + " has been replaced.");
     }
   }
 
-  private Optional<String> trusted() {
-    return Optional.ofNullable(answer).filter(a -> a.isYoungerThan(TRUSTED_NS)).map(Answer::id);
+  private Optional<String> answerWithin(long ageNs) {
+    return Optional.ofNullable(answer).filter(a -> a.isYoungerThan(ageNs)).map(Answer::id);
   }
 
   private String ask() {

@@ -29,6 +29,7 @@ class TransactionalPublisherTest {
   @Test
   void writingGivesTheStampThatTheLogPutOnTheResult() {
     TransactionalPublisher publisher = new TransactionalPublisher(new Log(), TOPICS, "job", 0);
+    publisher.fence();
     publisher.claim(new LedgerClaimRecord("node").toBytes(2));
     PriorWindowEvidence none =
         PriorWindowEvidence.none(new CompiledJob(JobFile.parse(JobFile.defaultText())));

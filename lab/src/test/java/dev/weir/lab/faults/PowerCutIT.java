@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.core.recount.InputEnds;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.recount.TimeRangeRecount;
@@ -29,6 +30,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.admin.Admin;
@@ -36,6 +39,7 @@ import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -49,6 +53,7 @@ class PowerCutIT {
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final long WINDOW_MS = 4000;
+  private static final long SHORTEST_CUT_MS = 6000;
   private static final String INPUT = "impressions";
   private static final TopicNames TOPICS = new TopicNames("weir");
   private static final byte[] UNCOMMITTED = "uncommitted".getBytes(UTF_8);
@@ -130,16 +135,15 @@ class PowerCutIT {
   @Test
   void aShardPublishesAgainThoughItsCoordinatorCanNeverEndItsTransaction() {
     node.kill();
-    Producer<byte[], byte[]> publisher =
-        cluster.kafka().producer(Map.of("transactional.id", TOPICS.transactionalId(0)));
-    publisher.initTransactions();
-    writeUncommitted(publisher, TOPICS.results());
-    power.writeBack();
-    for (int later = 0; later < 2; later++) {
-      publisher.abortTransaction();
-      writeUncommitted(publisher, TOPICS.results());
+    var partition = new TopicPartition(TOPICS.results(), 0);
+    try (var publisher = new Writer(TOPICS.transactionalId(0))) {
+      publisher.begin(partition);
+      power.writeBack();
+      for (int later = 0; later < 2; later++) {
+        publisher.producer.abortTransaction();
+        publisher.begin(partition);
+      }
     }
-    publisher.close(Duration.ZERO);
     assertThat(power.cut(0).get(TopicNames.TRANSACTION_LOG)).isPositive();
 
     awaitANodeThatPublishes();
@@ -148,11 +152,6 @@ class PowerCutIT {
         .atMost(PATIENCE)
         .until(() -> results.size() > (results.lastKey() - results.firstKey()) / WINDOW_MS);
     assertThat(unwanted).isEmpty();
-  }
-
-  private static void writeUncommitted(Producer<byte[], byte[]> publisher, String topic) {
-    publisher.beginTransaction();
-    KafkaFutures.await(publisher.send(new ProducerRecord<>(topic, 0, null, UNCOMMITTED)));
   }
 
   @Test
@@ -202,25 +201,156 @@ class PowerCutIT {
       value = "Known issue: AUDIT-1, a transaction of an id that Kafka has wholly forgotten",
       withExceptions = AssertionError.class)
   void aTransactionIsAbortedThoughItsIdWasMadeJustBeforeTheCut() throws InterruptedException {
-    node.kill();
-    var partition = new TopicPartition("output", 0);
-    new InputTopicSpec(partition.topic(), 1, 0, 0).ensure(cluster.kafka());
-    admin.set(partition.topic(), Map.of(TopicSpec.FLUSH, "1"));
+    TopicPartition partition = output("new", true);
     power.writeBack();
-    Producer<byte[], byte[]> writer = cluster.kafka().producer(Map.of("transactional.id", "new"));
-    writer.initTransactions();
-    writeUncommitted(writer, partition.topic());
-    writer.close(Duration.ZERO);
+    try (var writer = new Writer("new")) {
+      writer.begin(partition);
+    }
     power.cut(0);
 
+    usableId("new", List.of(partition));
+    assertThat(hasOpenTransaction(partition)).isFalse();
+  }
+
+  /** The unflushed topic stands for one whose marker was yet to be written. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: AUDIT-1, a power cut between the markers of one commit",
+      withExceptions = AssertionError.class)
+  void aCommitThatReachedOnePartitionIsCompletedInTheOthers() throws InterruptedException {
+    List<TopicPartition> both = List.of(output("marked", true), output("unmarked", false));
+    try (var writer = new Writer("torn")) {
+      writer.begin(both.toArray(TopicPartition[]::new));
+      power.writeBack();
+      writer.producer.commitTransaction();
+    }
+    await().atMost(PATIENCE).until(() -> both.stream().noneMatch(this::hasOpenTransaction));
+    power.cut(0);
+
+    new Writer(usableId("torn", both)).close();
+    await().atMost(PATIENCE).until(() -> both.stream().noneMatch(this::hasOpenTransaction));
+    assertThat(committedIn(both.get(1))).isEqualTo(committedIn(both.get(0)));
+  }
+
+  /**
+   * The coordinator is only one transaction behind, so the partition would take its marker once the
+   * open transaction is gone. A coordinator that is elected sends its markers again.
+   */
+  @Test
+  void anIdThatWasReplacedStaysFencedAfterItsCoordinatorRestarts() throws InterruptedException {
+    TopicPartition partition = output("replaced", true);
+    try (var writer = new Writer("replaced")) {
+      writer.begin(partition);
+      power.writeBack();
+      writer.producer.abortTransaction();
+      writer.begin(partition);
+    }
+    power.cut(0);
+    assertThatThrownBy(() -> new Writer("replaced", 5000).close())
+        .isInstanceOf(TimeoutException.class);
+    await().atMost(PATIENCE).until(() -> !usableId("replaced", List.of(partition)).equals("replaced"));
+
+    cluster.brokers().get(0).stop();
+    cluster.startBrokers();
+
+    usableId("replaced", List.of(partition));
+    assertThatThrownBy(() -> new Writer("replaced", 5000).close())
+        .isInstanceOf(TimeoutException.class);
+  }
+
+  @Test
+  void aWriterThatOutlivesAShortCutDoesNotCommitWhatKafkaForgot() throws InterruptedException {
+    TopicPartition partition = output("survivor", true);
     try (Admin client = cluster.kafka().admin()) {
-      var id = new TransactionalId(client, "new", List.of(partition));
-      TopicAdmin.require("a coordinator", () -> !id.current().isEmpty());
-      var state =
-          KafkaFutures.await(
-              client.describeProducers(List.of(partition)).partitionResult(partition));
-      assertThat(state.activeProducers())
-          .allMatch(each -> each.currentTransactionStartOffset().isEmpty());
+      var id = new TransactionalId(client, "survivor", List.of(partition));
+      try (var writer = new Writer("survivor")) {
+        power.writeBack();
+        writer.begin(partition);
+      }
+      String name = id.current();
+      long askedMs = System.currentTimeMillis();
+      power.cut(0);
+      Wait.untilTime(askedMs + SHORTEST_CUT_MS);
+
+      try (var writer = new Writer(name)) {
+        await().atMost(PATIENCE).ignoreExceptions().untilAsserted(() -> id.requireCurrent(name));
+        writer.begin(partition);
+        writer.producer.commitTransaction();
+      }
+    }
+
+    await().atMost(PATIENCE).until(() -> !hasOpenTransaction(partition));
+    assertThat(committedIn(partition)).isEqualTo(1);
+  }
+
+  /** It has fenced its id's other writers. When it is closed it leaves its transaction open. */
+  private final class Writer implements AutoCloseable {
+    private final Producer<byte[], byte[]> producer;
+
+    Writer(String id) {
+      this(id, PATIENCE.toMillis());
+    }
+
+    Writer(String id, long patienceMs) {
+      producer =
+          cluster.kafka().producer(Map.of("transactional.id", id, "max.block.ms", patienceMs));
+      try {
+        producer.initTransactions();
+      } catch (TimeoutException stuck) {
+        close();
+        throw stuck;
+      }
+    }
+
+    void begin(TopicPartition... partitions) {
+      producer.beginTransaction();
+      for (TopicPartition each : partitions) {
+        KafkaFutures.await(producer.send(new ProducerRecord<>(each.topic(), 0, null, UNCOMMITTED)));
+      }
+    }
+
+    @Override
+    public void close() {
+      producer.close(Duration.ZERO);
+    }
+  }
+
+  /** A new topic for a test that needs no node. */
+  private TopicPartition output(String topic, boolean isFlushed) throws InterruptedException {
+    node.kill();
+    new InputTopicSpec(topic, 1, 0, 0).ensure(cluster.kafka());
+    if (isFlushed) {
+      admin.set(topic, Map.of(TopicSpec.FLUSH, "1"));
+    }
+    return new TopicPartition(topic, 0);
+  }
+
+  private String usableId(String name, List<TopicPartition> partitions) {
+    try (Admin client = cluster.kafka().admin()) {
+      var id = new TransactionalId(client, name, partitions);
+      return await().atMost(PATIENCE).ignoreExceptions().until(id::current, Objects::nonNull);
+    }
+  }
+
+  private boolean hasOpenTransaction(TopicPartition partition) {
+    try (Admin client = cluster.kafka().admin()) {
+      return KafkaFutures.await(
+              client.describeProducers(List.of(partition)).partitionResult(partition))
+          .activeProducers()
+          .stream()
+          .anyMatch(each -> each.currentTransactionStartOffset().isPresent());
+    }
+  }
+
+  private int committedIn(TopicPartition partition) {
+    try (var reader =
+        new CommittedRecordReader<>(
+            cluster.kafka(), partition.topic(), 0, (value, timeMs) -> Optional.of(value))) {
+      int records = 0;
+      while (!reader.isCaughtUp()) {
+        records += reader.poll().size();
+      }
+      return records;
     }
   }
 
