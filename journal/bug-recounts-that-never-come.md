@@ -16,4 +16,4 @@ since it does not read only its own cuts. Composed recounts are not written agai
 On real processes, a node of 0.3 cores that decoded 4% of its input recounted a small open window 209 s after its start. The
 wait grows with the overload: an open window of the full load had not been recounted after 330 s.
 
-**Tests.** `BurstTrackerTest`, `CutsTopicTest`.
+**Tests.** `BurstTrackerTest`, `CutsTopicTest`. Those and `ComposedWindowsIT` each have an expected failure for what is not fixed.

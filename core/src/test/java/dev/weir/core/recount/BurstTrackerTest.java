@@ -5,19 +5,30 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BurstTrackerTest {
 
   private final BurstTracker burst = new BurstTracker();
 
   @Test
-  void aNodeThatAlwaysSamplesKeepsALittleCpuForOpenWindowsOnly() {
+  void aNodeThatAlwaysSamplesKeepsALittleCpuForOpenWindows() {
     shed(0, 100_000);
     assertThat(burst.reservedShare(true, 100_000)).isZero();
 
     shed(100_000, 200_000);
     assertThat(burst.reservedShare(true, 200_000)).isPositive();
     assertThat(burst.reservedShare(false, 200_000)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-27, nodes that always sample never recount a sampled window",
+      withExceptions = AssertionError.class)
+  void aNodeThatAlwaysSamplesRecountsSampledWindowsInTheEnd() {
+    shed(0, 86_400_000);
+
+    assertThat(burst.reservedShare(false, 86_400_000)).isPositive();
   }
 
   @Test

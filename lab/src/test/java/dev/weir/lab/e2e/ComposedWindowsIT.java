@@ -16,13 +16,16 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hopping and event-time windows on real Kafka, against the sums of what was sent. */
 class ComposedWindowsIT {
@@ -109,7 +112,6 @@ class ComposedWindowsIT {
     }
   }
 
-  /** A transaction that is open at the close leaves a pane with missing input. */
   @Test
   void windowsThatMissedInputAreRecountedByNodesAndByTheCommand() throws Exception {
     try (Site site = new Site(folder, "2s", JOB);
@@ -119,20 +121,13 @@ class ComposedWindowsIT {
       site.startNode();
       site.awaitWindows(windows -> !windows.isEmpty());
       producer.initTransactions();
-      producer.beginTransaction();
+      missInput(site, producer);
       String results = site.topics().results();
-      sellUntil(site, producer, () -> !missingInput(windows(site, results, "timed")).isEmpty());
-      producer.commitTransaction();
 
       for (String query : List.of("hopping", "timed")) {
         RawResultRecord open = missingInput(windows(site, results, query)).get(0);
         String recounts = site.topics().recounts();
-        await()
-            .atMost(Site.PATIENCE)
-            .until(
-                () ->
-                    windows(site, recounts, query).stream()
-                        .anyMatch(each -> each.windowEnd() == open.windowEnd()));
+        await().atMost(Site.PATIENCE).until(() -> isRecounted(site, open));
         assertThat(revenues(site.results(recounts), open)).isEqualTo(truth(open));
 
         String range =
@@ -154,6 +149,53 @@ class ComposedWindowsIT {
                     .toList());
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-27, composed recounts are not written again",
+      withExceptions = AssertionError.class)
+  void recountsAreWrittenAgainIfTheirTopicIsDeleted() throws Exception {
+    try (Site site = new Site(folder, "2s", JOB);
+        Admin admin = site.kafka().admin();
+        var producer =
+            Impressions.producer(Map.of("transactional.id", site.input(), "linger.ms", 0))) {
+      site.createInput(2, "LogAppendTime");
+      ChildProcess node = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      producer.initTransactions();
+      RawResultRecord first = missInput(site, producer);
+      await().atMost(Site.PATIENCE).until(() -> isRecounted(site, first));
+
+      node.stop(Duration.ofSeconds(30));
+      admin.deleteTopics(List.of(site.topics().recounts())).all().get();
+      site.startNode();
+      long restartedMs = System.currentTimeMillis();
+      site.awaitWindows(windows -> windows.stream().anyMatch(each -> each.windowEnd() > restartedMs));
+      RawResultRecord later = missInput(site, producer);
+      await().atMost(Site.PATIENCE).until(() -> isRecounted(site, later)); // They come in order.
+
+      assertThat(isRecounted(site, first)).isTrue();
+    }
+  }
+
+  /** Keeps a transaction open at a close, and gives a new window that missed input for that. */
+  private RawResultRecord missInput(Site site, KafkaProducer<String, String> producer) {
+    long nowMs = System.currentTimeMillis();
+    Supplier<Optional<RawResultRecord>> open =
+        () ->
+            missingInput(windows(site, site.topics().results(), "timed")).stream()
+                .filter(window -> window.windowEnd() + LATENESS_MS > nowMs)
+                .findFirst();
+    producer.beginTransaction();
+    sellUntil(site, producer, () -> open.get().isPresent());
+    producer.commitTransaction();
+    return open.get().orElseThrow();
+  }
+
+  private static boolean isRecounted(Site site, RawResultRecord window) {
+    return windows(site, site.topics().recounts(), window.query()).stream()
+        .anyMatch(each -> each.windowEnd() == window.windowEnd());
   }
 
   @Test
