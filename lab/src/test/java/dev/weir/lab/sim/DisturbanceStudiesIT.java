@@ -10,7 +10,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The two studies whose small forms meet or miss a goal of width by the luck of the seed. Every
- * other demand must hold on every seed, and the goals of width are judged apart.
+ * other demand must hold on every seed. The goals of width must hold on the first, so that bounds
+ * cannot grow unnoticed.
  */
 class DisturbanceStudiesIT {
 
@@ -37,6 +38,12 @@ class DisturbanceStudiesIT {
   @Test
   void aDisturbedNodeOrASlowBrokerCostsOnlyItsShareAndMoreCpuIsNeverWorse() {
     stragglers.forEach(DisturbanceStudiesIT::assertAtWorstTooWide);
+  }
+
+  @Test
+  void theGoalsOfWidthAreMetOnTheFirstSeed() {
+    assertThat(List.of(rescues.get(0), stragglers.get(0)))
+        .allSatisfy(run -> assertThat(run.exit()).as("%s", run).isZero());
   }
 
   @Test
