@@ -29,8 +29,9 @@ and its first write it now needs a survey from the last 5 s, which a takeover fr
 
 **Not fixed.** If the id itself was made in the seconds that were lost, nothing ties an open transaction to it, and that
 must be aborted by hand. A cut between one commit's markers leaves it committed in some partitions and aborted in others,
-which loses the result if only the ledger had its marker: Kafka's admin client can write an abort, but no commit. Both are
-expected failures in `PowerCutIT`. An id has 16 generations.
+which loses the result if only the ledger had its marker: Kafka's admin client can write an abort, but no commit. An
+export that outlives a cut is fenced by the older epoch, and exits as if it had a rival. All three are expected failures in
+`PowerCutIT`. An id has 16 generations.
 
 **Tests.** `PowerCutIT.aShardPublishesAgainThoughItsCoordinatorCanNeverEndItsTransaction`,
 `anIdThatWasReplacedStaysFencedAfterItsCoordinatorRestarts` and `aWriterThatOutlivesAShortCutDoesNotCommitWhatKafkaForgot`;

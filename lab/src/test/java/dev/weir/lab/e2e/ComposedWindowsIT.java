@@ -171,7 +171,8 @@ class ComposedWindowsIT {
       admin.deleteTopics(List.of(site.topics().recounts())).all().get();
       site.startNode();
       long restartedMs = System.currentTimeMillis();
-      site.awaitWindows(windows -> windows.stream().anyMatch(each -> each.windowEnd() > restartedMs));
+      site.awaitWindows(
+          windows -> windows.stream().anyMatch(each -> each.windowEnd() > restartedMs));
       RawResultRecord later = missInput(site, producer);
       await().atMost(Site.PATIENCE).until(() -> isRecounted(site, later)); // They come in order.
 

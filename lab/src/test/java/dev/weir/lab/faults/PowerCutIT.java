@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.core.recount.InputEnds;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.recount.TimeRangeRecount;
@@ -32,6 +34,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.kafka.clients.admin.Admin;
@@ -248,7 +251,9 @@ class PowerCutIT {
     power.cut(0);
     assertThatThrownBy(() -> new Writer("replaced", 5000).close())
         .isInstanceOf(TimeoutException.class);
-    await().atMost(PATIENCE).until(() -> !usableId("replaced", List.of(partition)).equals("replaced"));
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !usableId("replaced", List.of(partition)).equals("replaced"));
 
     cluster.brokers().get(0).stop();
     cluster.startBrokers();
@@ -281,6 +286,46 @@ class PowerCutIT {
 
     await().atMost(PATIENCE).until(() -> !hasOpenTransaction(partition));
     assertThat(committedIn(partition)).isEqualTo(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: AUDIT-1, an export takes a power cut for a rival",
+      withExceptions = AssertionError.class)
+  void anExportThatOutlivesACutGoesOn(@TempDir Path folder) {
+    node.kill();
+    List<String> command =
+        InstallDirectory.weir("export", "--bootstrap", cluster.kafka().bootstrap());
+    try (ChildProcess export = ChildProcess.start(command, folder.resolve("export.log"))) {
+      await().atMost(PATIENCE).until(() -> export.output().contains("Exporting to"));
+      awaitACommitOf(export);
+      power.writeBack();
+      awaitACommitOf(export);
+      awaitACommitOf(export);
+      power.cut(0);
+
+      awaitACommitOf(export);
+      assertThat(export.isAlive()).isTrue();
+    }
+  }
+
+  /** Gives an export a record to pass, and waits until it has done so or has ended. */
+  private void awaitACommitOf(ChildProcess export) {
+    var results = new TopicPartition(TOPICS.results(), 0);
+    var junk = new ProducerRecord<byte[], byte[]>(results.topic(), 0, null, UNCOMMITTED);
+    junk.headers().add(TopicSubscription.JUNK, null);
+    long offset = send(junk).offset();
+    String group = "weir.export-pacing-" + admin.id("weir.rows.pacing");
+    try (var consumer = cluster.kafka().consumer(Map.of("group.id", group))) {
+      await()
+          .atMost(PATIENCE)
+          .pollInSameThread()
+          .ignoreExceptions()
+          .until(
+              () ->
+                  !export.isAlive()
+                      || consumer.committed(Set.of(results)).get(results).offset() > offset);
+    }
   }
 
   /** It has fenced its id's other writers. When it is closed it leaves its transaction open. */
@@ -362,9 +407,13 @@ class PowerCutIT {
   }
 
   private RecordMetadata send() {
+    return send(new ProducerRecord<>(INPUT, EVENT));
+  }
+
+  private RecordMetadata send(ProducerRecord<byte[], byte[]> record) {
     try (var producer =
         cluster.kafka().producer(Map.of("max.in.flight.requests.per.connection", 1))) {
-      return KafkaFutures.await(producer.send(new ProducerRecord<>(INPUT, EVENT)));
+      return KafkaFutures.await(producer.send(record));
     }
   }
 
