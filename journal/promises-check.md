@@ -1,3 +1,58 @@
 # What the check of promises has found
 
-[The check](../lab/promises/README.md) is repeated after each set of fixes. At `b3d01f95`, `check all --seed 11` broke 21 of the 50 promises that it judges.
+[The check](../lab/promises/README.md) is repeated after each set of fixes, by someone who wrote none of them.
+
+| Commit | Seed | Events | Faults | Windows | Broken, of the 50 that it judges |
+|---|--:|--:|--:|--:|---|
+| `b3d01f95` | 11 | | 259 | 1,001 | 21: P1, P2, P3, P9, P10, P11, P14, P15, P18, P20, P21, P23, P25, P28, P39, P40, P41, P44, P45, P48, P49 |
+| `f881921f` | 2701 | 40,399,017 | 259 | 1,021 | 11: P2, P9, P10, P14, P18, P20, P21, P28, P44, P45, P49. With Kafka unflushed, P3 and P39 too |
+
+## All 23 scenarios at `f881921f`
+
+One run took 14 minutes on 32 cores. No result was lost, repeated or revised, every bill that was given was exact, and every
+replay was identical. In the scenario where bounds did worst, 99.83% of them held. `weir kafka` now flushes by default,
+so in this run the power cuts lost no input and no transactions. They were run again unflushed, below.
+
+| Promise | Scenario | What was seen | Cause | State |
+|---|---|---|---|---|
+| P2 | `deposed` | As a split healed, a gateway twice gave a window 24 s old as `latest` | It paired the end that the deposed leader had given with the followers' word for the new leader | [Fixed](bug-deposed-leader.md) in `657bd634` |
+| P49 | `burst-small` | One campaign's total of a sampled breakdown had `high: null` for its own token, and a bound for a token for all | The [fix of a leak](bug-audit-leak.md) withholds `unlisted` from limited tokens. Both answers were true | Fixed in `657bd634` where a plain query has the same events; see `lost-ledger` below |
+| P9, P10, P21, P45 | `broker-clocks` | One exact result had 14,767 of 18,252 events, and so did totals until the next result, 6 s later | A broker's clock stepped back into a final window | [No design can remove it](bug-stragglers.md). The recount and the last totals were exact |
+| P18 | `commit`, `split` | Four shards' results were committed 1.6 to 2.1 s after the deadline, unmarked | The mark is fixed before the commit is asked for | Open |
+| P20 | `commit` | Two results that nobody could see until 1.3 s after the deadline were served as on time | The marker is stamped before it is replicated | Open |
+| P28 | `slow` | 9 of 16 windows were late, and came up to 22 s after their close | Fetches fill the link, and commits queue behind them | Open |
+| P14 | `arrival` | One window had `events_missing: null`. It was flagged, and recounted | Readers had run past a cut by timestamps, and [withdrew the window](bug-cut-before-what-was-read.md) | Open |
+| P44 | `change` | A stream "passed over" two windows | The judge was wrong; see below | |
+
+An earlier run of `change` (seed 1, `245e8465`) also broke P47: a total whose next window was 3.8 s overdue was not `stale`.
+The gateway took that window's length from the newest version of the job, where it was twice as long. That is fixed in `fdfcbd97`.
+
+**The judge of P44** told queries apart by name alone. When a query is replaced during an outage, the backlog publishes the
+old one's windows and the new one's in any order. The stream had every window of its own query and then `job_changed`, as promised.
+It is now excused the later windows if it was told so. That change was read by someone else, who found it as strict.
+
+**Not judged.** `burst` broke nothing, but does not count: it must show a window with under half of its events decoded, and the
+nodes decoded 73% or more. P30, P34, P36, P37, P53, P54 and P57 have no judge. Timed promises are passed over while a run's
+cores are crowded, which left P25 with 61 windows, P26 with 29, P27 with 8 faults and P29 with 16 windows.
+
+## Unflushed Kafka, and three new scenarios
+
+One run each, with seed 2701, on four shared cores that were too crowded to say much about time. The power scenarios pass `--no-flush`,
+which gives brokers the settings that they had at `b3d01f95`. Their steps and their judges are as they were.
+
+| Scenario | Commit | Events | Faults | Windows | Broken |
+|---|---|--:|--:|--:|---|
+| `power-input` | `f881921f` | 184,223 | 3 | 29 | P3, P39 |
+| `power-commits` | `f881921f` | 84,897 | 2 | 17 | None |
+| `power-change`: power is cut just after a change of job | `f881921f` | 128,264 | 2 | 58 | P44, by the judge's error |
+| `lost-ledger`: ledgers are deleted in an outage and in its backlog | `f881921f` | 794,782 | 6 | 64 | P49 |
+| `hostile`: forged batches, events of 14 MB, colliding names | `657bd634` | 187,313 | 7 | 50 | None |
+
+- **P3.** Kafka lost 17,974 events that it had acknowledged and not flushed. Their windows were flagged, and the bills were refused.
+- **P39.** Five windows that lost nothing were given up as `input_lost`: three empty ones inside the outages, and the two in which input resumed,
+  with 9,329 and 43 events. [Nothing in the log shows where a loss ends](bug-power-cut-input.md).
+- **P44** is the mirror image of the error above. A stream that was opened on the new query is said to owe the old query's backlog.
+- **P49** has the cause above, in an event-time query over missing input, for which no plain query stands in.
+
+The first run of `hostile` was stopped and not judged. By a mistake in the scenario, the events of 14 MB went on through its calm ending,
+at about 50 a second. The outage in `lost-ledger` is 40 s, so it does not reach the ten minutes beyond which owed windows used to be dropped.
