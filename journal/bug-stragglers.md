@@ -24,15 +24,21 @@ Counting stragglers in the next window would have been less code, but a window w
 seen. A result is due 2 s after its close, and a clock can step back at any later time. In one run of the audit's `broker-clocks`,
 the objections were to that one result, and to totals asked for in the 5 s after its close.
 
+**What the first fix missed.** Gateways heard of stragglers only from a recount's own records, and the search went back
+only through windows that could still be given one. So a total that ended with the short window stayed exact and short in a job
+with only composed queries, behind a window that had been recounted already, and behind a result that was not closed.
+Now every window or pane is read again, and what is found goes to gateways as a `StragglerNotice`. That is in the input-ends
+topic, since a record of a new kind among the recounts would be an error to the verifier of an older build.
+
 **Still open.** Totals stay open, and are not wrong, if the window had been recounted before its stragglers came, or if
-the query is composed. In a job with only composed queries the next composed window carries the mark. So a total that ends with
-the short window is exact and short until that is published, and for good if no merger could see where the next pane began.
-`ShortWindowsTest` has a test for each, which is expected to fail.
+the query is composed. The second reading has the right rows, but a window's recount may be written only once. Holding
+recounts back would delay them all, and no wait is long enough for a quiet partition. With `recounts: off` nothing looks further
+than the next result, so a total can stay exact and short. `ShortWindowsTest` and `MergerTest` each have a test that is expected to fail.
 
 **Cost.** Two optional fields in a `window` record, and optional tails in a decision and in saved sums. A late window
 may wait up to 5 s for a neighbour's decision; one that can be on time never waits. An older coordinator or gateway
-ignores the fields, so the fix holds once every node is upgraded.
+ignores the fields, so the fix holds once every node is upgraded. Each gateway has one more consumer, which is nearly always idle.
 
 **Tests.** `MergerTest` (four tests, from `aResultSaysHowManyStragglersItFollows…`), `ShortWindowsTest`,
-`ExactPartitionScanTest.theWindowAfterStragglersIsRecountedWithoutThem`, and
-`LostInputIT.stragglersInANewPartitionOrDuringARestartAreFlaggedAndBilled`.
+`ExactPartitionScanTest.theWindowAfterStragglersIsRecountedWithoutThem`,
+`BillTest.stragglersAreFollowedBackIntoAWindowWhoseResultWasNotClosed`, and the three tests of stragglers in `LostInputIT`.

@@ -21,7 +21,7 @@ public record TopicNames(String namespace, int jobVersion) {
   /** The partition of the rescue topic that has plans. */
   public static final int RESCUE_PLANS = 1;
 
-  /** The partition of the input-ends topic that has losses. The first has the ends. */
+  /** The partition of the input-ends topic for losses and stragglers. The first has the ends. */
   public static final int INPUT_LOSSES = 1;
 
   /** Where Kafka records which transactions are committed. */

@@ -92,25 +92,32 @@ public final class PublishedOffsetRanges {
         before.closed() ? before.to() : own.from(), Math.max(before.to(), own.to()), own.closed());
   }
 
-  /** Compares the offsets that a recount found for a window with those of the results. */
+  /**
+   * Compares the offsets that a recount found for a window with those of the results. A predecessor
+   * that is not published yet has no stragglers, since its merger will check it against this one.
+   */
   public Stragglers stragglers(long startMs, List<MergeDecision.Used> recounted) {
     long before = 0;
     long included = 0;
     for (MergeDecision.Used used : recounted) {
-      before += offsetsBetween(before(startMs, used.partition()), used.extent().from());
-      included += offsetsBetween(of(startMs, used.partition()), used.extent().to());
+      PartitionWindowOffsets result = of(startMs, used.partition());
+      if (has(previousOf(startMs)) && result.hasStart()) {
+        before += Math.max(0, used.extent().from() - result.from());
+      }
+      if (result.closed()) {
+        included += Math.max(0, used.extent().to() - result.to());
+      }
     }
     return new Stragglers(before, included);
   }
 
-  /** A result that was not closed was flagged, and so has no stragglers. */
-  private static long offsetsBetween(PartitionWindowOffsets result, long offset) {
-    return result.closed() ? Math.max(0, offset - result.to()) : 0;
+  private long previousOf(long startMs) {
+    return startMs == fromMs ? previousMs : startMs - windowMs;
   }
 
   /** The previous window's extent, as far as it can be relied on. */
   private PartitionWindowOffsets before(long startMs, int partition) {
-    Window previous = windows.get(startMs == fromMs ? previousMs : startMs - windowMs);
+    Window previous = windows.get(previousOf(startMs));
     if (previous == null || previous.isReplaced) {
       return PartitionWindowOffsets.UNKNOWN;
     }

@@ -106,13 +106,18 @@ public final class RecountBacklog {
     }
   }
 
-  /** Takes a window whose result has turned out to lack input, and which has had no recount. */
+  /** Takes a window whose result has turned out to lack input, though it may be settled. */
   public void reopen(long windowMs) {
     if (isWanted(Need.OPEN, jobAt.apply(windowMs).recounts())) {
       incomplete.remove(windowMs);
       waiting.values().forEach(windows -> windows.remove(windowMs));
       waiting.get(Need.OPEN).add(windowMs);
     }
+  }
+
+  /** Whether a window has been recounted, or was found not to need it, even if it was reopened. */
+  public boolean wasSettled(long windowMs) {
+    return settled.has(windowMs);
   }
 
   private static boolean isWanted(Need need, Job.Recounts setting) {

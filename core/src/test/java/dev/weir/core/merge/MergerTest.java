@@ -10,6 +10,7 @@ import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -419,6 +420,19 @@ class MergerTest {
     MergeDecision decision = merger.decide(merger.draft(window(1)), window(2));
     assertThat(MergeDecision.parse(decision.toBytes())).contains(decision);
     assertThat(decision.used()).noneMatch(MergeDecision.Used::isLost);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-5, with recounts off, stragglers that no reader reports in time",
+      withExceptions = AssertionError.class)
+  void aResultSaysThatItFollowsStragglersThoughOnlyTheLeaderKnowsItsStart() {
+    sendWhole(0);
+    publish(window(0));
+    send(1, 0, 10, 20, true, true);
+    merger.hear(window(1), Map.of(1, new LeaderWindowOffsets(14, 20, 0, true)));
+
+    assertThat(result(1).stragglers().before()).isEqualTo(4);
   }
 
   @Test

@@ -73,6 +73,15 @@ class BillTest {
   }
 
   @Test
+  void stragglersAreFollowedBackIntoAWindowWhoseResultWasNotClosed() {
+    published(1, new PartitionWindowOffsets(0, 5, false));
+    published(2, closed(10, 10));
+    List<MergeDecision.Used> found = decision(2, TOPIC, false, closed(14, 14)).used();
+
+    assertThat(known.stragglers(window(2), found)).isEqualTo(new Stragglers(4, 4));
+  }
+
+  @Test
   void aVersionsFirstWindowBeginsWhereALongerOneEnded() {
     known =
         new PublishedOffsetRanges(window(-2), window(1), window(4), Toy.WINDOW_MS, known.input());

@@ -183,11 +183,11 @@ final class RecountCoordinator implements WorkerThread.Task {
           window.obstacle().get().explanation());
     } else {
       exact.increment();
-      if (window.followsStragglers()) {
-        // What has been read of the window before may be without them.
-        inHand.remove(context.history().get().windowBefore(windowMs));
-      }
       LOG.debug("Recounted the window at {}", Instant.ofEpochMilli(windowMs));
+    }
+    if (window.followsStragglers()) {
+      // What has been read of the window before may be without them.
+      inHand.remove(context.history().get().windowBefore(windowMs));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
@@ -46,7 +47,7 @@ import org.apache.kafka.common.TopicPartition;
 final class RecountPublisher implements AutoCloseable {
 
   /** One shard's records for the recounts topic, and those for the composer of recounts. */
-  record ShardRecount(List<byte[]> recounts, List<byte[]> pane, boolean followsStragglers) {}
+  record ShardRecount(List<byte[]> recounts, List<byte[]> pane, long stragglersBefore) {}
 
   // The keys of the recount ledger.
   static final String REQUESTS = "requests";
@@ -210,21 +211,22 @@ final class RecountPublisher implements AutoCloseable {
                   });
           return true;
         });
-    afterStragglers.forEach(windowMs -> reopenWindowBefore(windowMs, reader));
+    afterStragglers.forEach(this::reopenWindowBefore);
   }
 
   /**
-   * Asks for a recount of the window that stragglers left short, unless it has had its one recount.
-   * If they reach further back, that recount will find them before its own start in turn.
+   * Has the window that stragglers left short read again, even if it has had its one recount. If
+   * they reach further back, that reading will find them before its own start in turn.
    */
-  private void reopenWindowBefore(long windowMs, JobTopicRangeReader reader) {
-    JobHistory history = context.history().get();
-    long shortMs = history.windowBefore(windowMs);
-    boolean hasPlainQuery =
-        history.jobAt(shortMs).queries().stream().anyMatch(q -> q.composition().isEmpty());
-    if (hasPlainQuery && !reader.isRecounted(history, shortMs)) {
-      backlog.reopen(shortMs);
-    }
+  private void reopenWindowBefore(long windowMs) {
+    backlog.reopen(context.history().get().windowBefore(windowMs));
+  }
+
+  /** Outside the transaction, since it is true whatever becomes of that. */
+  private void announce(StragglerNotice notice) {
+    byte[] key = key("stragglers " + notice.boundaryMs());
+    var record = context.record(topics.inputEnds(), TopicNames.INPUT_LOSSES, key, notice.toBytes());
+    KafkaFutures.await(context.bulkProducer().send(record));
   }
 
   /** Waits a moment for news. It gives results to the backlog, and returns readers' reports. */
@@ -293,7 +295,8 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   /**
-   * Writes every shard's recount of a window, and the backlog without it, all or nothing.
+   * Writes every shard's recount of a window, and the backlog without it, all or nothing. Of a
+   * reopened window it writes no pane, and no second recount.
    *
    * @param recordsOfShard empty if they cannot be had now
    * @return false if so, and nothing was published
@@ -302,6 +305,8 @@ final class RecountPublisher implements AutoCloseable {
       long windowMs,
       IntFunction<Optional<ShardRecount>> recordsOfShard,
       JobTopicRangeReader reader) {
+    boolean isReopened = backlog.wasSettled(windowMs);
+    boolean isRecounted = isReopened && reader.isRecounted(context.history().get(), windowMs);
     producer.beginTransaction();
     Future<RecordMetadata> first = null;
     int version = context.history().get().at(windowMs).jobVersion();
@@ -311,14 +316,14 @@ final class RecountPublisher implements AutoCloseable {
         Transactions.abort(producer);
         return false;
       }
-      // Before anything is sent, since an open transaction would hold up the reader.
-      if (shard == 0 && records.get().followsStragglers()) {
-        reopenWindowBefore(windowMs, reader);
+      if (shard == 0 && records.get().stragglersBefore() > 0) {
+        announce(new StragglerNotice(windowMs, records.get().stragglersBefore()));
+        reopenWindowBefore(windowMs);
       }
-      for (byte[] record : records.get().pane()) {
+      for (byte[] record : isReopened ? List.<byte[]>of() : records.get().pane()) {
         producer.send(new ProducerRecord<>(topics.paneRecounts(), shard, null, record));
       }
-      for (byte[] record : records.get().recounts()) {
+      for (byte[] record : isRecounted ? List.<byte[]>of() : records.get().recounts()) {
         var sent =
             producer.send(
                 JobVersionHeader.mark(

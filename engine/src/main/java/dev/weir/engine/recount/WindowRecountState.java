@@ -64,7 +64,7 @@ final class WindowRecountState {
   private PartialSelection selection;
 
   private boolean anyTooLarge;
-  private boolean followsStragglers;
+  private long stragglersBefore;
 
   WindowRecountState(
       NodeContext context,
@@ -120,7 +120,7 @@ final class WindowRecountState {
 
   /** Whether the records that it has given show the window before to be short. */
   boolean followsStragglers() {
-    return followsStragglers;
+    return stragglersBefore > 0;
   }
 
   /** Why some of the records that it has given are not a recount. */
@@ -169,7 +169,7 @@ final class WindowRecountState {
         records.addAll(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
       }
     }
-    followsStragglers = stragglers.before() > 0;
+    stragglersBefore = stragglers.before();
     return shardRecount(records, PaneResult.ofRecount(result));
   }
 
@@ -221,7 +221,7 @@ final class WindowRecountState {
         compiled.job().composes()
             ? PaneMessage.ofRecount(version.firstWindowMs(), pane).toRecords()
             : List.of(),
-        followsStragglers);
+        stragglersBefore);
   }
 
   /** Nothing for a composed query, whose windows the composer speaks for. */

@@ -87,9 +87,11 @@ final class RecountFollower implements RetryingThread.Work {
       positions = start();
       resultReader = readers.open(true, positions, all -> all.forEach(this::queue));
     }
-    try (TopicTailer tail = new TopicTailer(kafka, topic, positions, resultReader::take)) {
+    try (TopicTailer tail = new TopicTailer(kafka, topic, positions, resultReader::take);
+        StragglerNoticeReader notices = readers.openNotices(kafka)) {
       while (true) {
         RetryingThread.stopIfClosed();
+        notices.takeNews();
         store.recountsSettled(resultReader.settledBefore(firstWaitingOffsets()));
         long[] before = positions.clone();
         tail.poll(shard -> waiting.get(shard).isEmpty(), TopicTailer.WAIT_MS);

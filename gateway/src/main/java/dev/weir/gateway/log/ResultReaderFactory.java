@@ -5,6 +5,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardResult;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.FetchedBatch;
 import java.util.List;
@@ -41,6 +42,10 @@ final class ResultReaderFactory {
     return store
         .job(version)
         .map(job -> new ShardResultParser(job, version, recounts, shard, groups));
+  }
+
+  StragglerNoticeReader openNotices(KafkaSettings kafka) {
+    return new StragglerNoticeReader(kafka, store, history);
   }
 
   /** Tells the store of the versions that the node has heard of. */

@@ -3,6 +3,7 @@ package dev.weir.gateway.store;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.recount.StragglerNotice;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -185,14 +186,20 @@ public final class ResultStore {
   public synchronized boolean add(ShardResult result) {
     boolean completed = catalog.history(result).add(result);
     catalog.advanceTo(result.committedMs());
-    if (catalog.shortWindows().note(result.positionMs(), result.summary().stragglers())) {
-      recounts++;
-    }
+    add(new StragglerNotice(result.positionMs(), result.summary().stragglersBefore()));
     progress.addedResult(result);
     newestCommitMs = Math.max(newestCommitMs, result.committedMs());
     version++;
     catalog.shrinkTo(budgetBytes);
     return completed;
+  }
+
+  /** Opens totals over the window before a boundary, until a recount has its stragglers. */
+  public synchronized void add(StragglerNotice notice) {
+    if (catalog.shortWindows().note(notice.boundaryMs(), notice.offsets())) {
+      recounts++;
+      version++;
+    }
   }
 
   public synchronized boolean hasResultOf(ShardResult recount) {
@@ -441,6 +448,7 @@ public final class ResultStore {
 
   private void put(ShardQuarterHourSums sums) {
     catalog.history(sums.key().query()).orElseThrow().periods().put(sums);
-    sums.entries().forEach(e -> catalog.shortWindows().note(e.positionMs(), e.stragglers()));
+    sums.entries()
+        .forEach(e -> catalog.shortWindows().note(e.positionMs(), e.stragglers().before()));
   }
 }

@@ -20,10 +20,10 @@ final class ShortWindows {
   private final NavigableMap<Long, Long> foundBefore = new TreeMap<>();
 
   /** Takes what the window that starts at a time says, and returns whether that was news. */
-  boolean note(long startMs, Stragglers stragglers) {
-    boolean isNews = stragglers.before() > foundBefore.getOrDefault(startMs, 0L);
+  boolean note(long startMs, long offsets) {
+    boolean isNews = offsets > foundBefore.getOrDefault(startMs, 0L);
     if (isNews) {
-      foundBefore.put(startMs, stragglers.before());
+      foundBefore.put(startMs, offsets);
     }
     return isNews;
   }

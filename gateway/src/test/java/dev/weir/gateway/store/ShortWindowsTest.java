@@ -5,6 +5,8 @@ import static dev.weir.gateway.Log.START;
 import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.recount.InputLoss;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.gateway.Log;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -73,15 +75,13 @@ class ShortWindowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: COMPOSE-14, stragglers that only a composed window's recount meets",
-      withExceptions = AssertionError.class)
-  void aWindowThatCannotBeRecountedForStragglersOpensTheOneBefore() {
-    store.add(window(2, 0).missingInput().commit());
-    store.addRecount(
-        log.window(2, 0).missingInput().with("unrecountable", "after_stragglers").recount());
+  void aNoticeOpensTheWindowBeforeItsBoundaryThoughTheNextIsNotPublished() {
+    byte[] notice = new StragglerNotice(START + 2 * WINDOW, 5).toBytes();
+    store.add(StragglerNotice.parse(notice).orElseThrow());
 
     assertOpen(2, 200);
+    assertExact(1, 100);
+    assertThat(InputLoss.parse(notice)).isEmpty();
   }
 
   @Test

@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -56,9 +57,11 @@ class LostInputIT {
   // The window records, by the start of their window.
   private final NavigableMap<Long, JsonNode> results = new ConcurrentSkipListMap<>();
   private final NavigableMap<Long, JsonNode> recounts = new ConcurrentSkipListMap<>();
+  private final List<JsonNode> repeats = new CopyOnWriteArrayList<>();
   private final List<TopicSubscription> subscriptions = new ArrayList<>();
 
   @TempDir private Path folder;
+  private String jobText = JobFile.defaultText().replace("'10' SECOND", "'4' SECOND");
   private TestCluster cluster;
   private FaultableHost node;
   private long acknowledged;
@@ -159,6 +162,57 @@ class LostInputIT {
     assertStragglersShow(stoppedMs - WINDOW_MS);
   }
 
+  @Test
+  void aComposedTotalOpensThoughItsStragglersAreSomeWindowsBack() throws IOException {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    jobText = jobText.replace("AS spend,", "AS spend, SUM(cost_micros) + COUNT(*) AS composed,");
+    start(List.of(0, 1), true, 0);
+    long fromMs = windowOf(send(0, 400));
+    awaitExactWindowAfter(fromMs + 3 * WINDOW_MS);
+
+    awaitOpenTotal(fromMs, sendStampedAbout(fromMs));
+  }
+
+  @Test
+  void aTotalOpensThoughItsStragglersComeAfterTheRecounts() throws IOException {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    start(List.of(0, 1), true, 0);
+    long fromMs = windowOf(send(0, 400));
+    awaitExactWindowAfter(fromMs + 3 * WINDOW_MS);
+    long firstMs = sendStampedAbout(fromMs);
+    await().atMost(PATIENCE).until(() -> recounts.containsKey(firstMs));
+    // On a slow machine it was recounted before even these came, and is open already.
+    if (recounts.get(firstMs).has("stragglers_included")) {
+      await().atMost(PATIENCE).until(() -> totalOf(fromMs, firstMs).contains("\"high\":500"));
+    }
+
+    awaitOpenTotal(fromMs, Math.max(firstMs, sendStampedAbout(fromMs)));
+    assertThat(repeats).isEmpty();
+    assertThat(billed()).isEqualTo(acknowledged);
+  }
+
+  /** Puts the leader's clock back to a time for one batch, and gives the window of its stamp. */
+  private long sendStampedAbout(long timeMs) {
+    SkewableHostClock clock = cluster.brokers().get(0).clock();
+    clock.shift((double) (timeMs - System.currentTimeMillis()) / 1e3);
+    Wait.millis(2000); // The broker looks at its clock's setting once a second.
+    long stampMs = send(0, 100);
+    clock.shift(0);
+    return windowOf(stampMs);
+  }
+
+  private void awaitOpenTotal(long firstMs, long lastMs) {
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(totalOf(firstMs, lastMs)).contains("\"high\":null"));
+  }
+
+  /** The gateway's answer for the windows from one start to another, both included. */
+  private String totalOf(long firstMs, long lastMs) {
+    String path = "/api/queries/pacing/totals?from=%d&to=%d";
+    return cluster.httpGet(node, path.formatted(firstMs, lastMs + WINDOW_MS), "");
+  }
+
   /** Some window since a time is flagged, and then recounts and the bill have every event. */
   private void assertStragglersShow(long sinceMs) {
     long lastMs = awaitExactWindowAfter(System.currentTimeMillis());
@@ -197,9 +251,7 @@ class LostInputIT {
   /** Starts Kafka, an input of one partition on some brokers, and a node that answers exactly. */
   private void start(List<Integer> replicas, boolean fakeClocks, int nodeAheadSeconds)
       throws IOException {
-    Path job =
-        Files.writeString(
-            folder.resolve("job.yaml"), JobFile.defaultText().replace("'10' SECOND", "'4' SECOND"));
+    Path job = Files.writeString(folder.resolve("job.yaml"), jobText);
     cluster =
         new TestCluster(
             new TestCluster.Spec(
@@ -238,7 +290,8 @@ class LostInputIT {
             record ->
                 RawResultRecord.parse(record.value(), record.timestamp())
                     .filter(each -> !each.isRow())
-                    .ifPresent(window -> into.put(window.windowStart(), window.json()))));
+                    .map(window -> into.put(window.windowStart(), window.json()))
+                    .ifPresent(repeats::add)));
   }
 
   /** Gives the stamp of the last event. */
