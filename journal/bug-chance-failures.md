@@ -10,6 +10,7 @@ One failure refuses a whole change, so a test must fail only for a reason.
 | `SecurityTest` made three requests within a token's 3 to 4 s | Two of them did not need that token | Only the stream has it |
 | Fourteen waits gave up after 10 s | That is Awaitility's default | They wait as long as the others, for the same conditions |
 | Two forks could be given one port | `FreePorts` let a port go seconds before its process bound it | It also locks a byte of a shared file, until it exits. `FreePortsTest` |
+| `ApiTest.requestsAndAnswersAreBounded` once got no answer on a busy machine | After refusing a body that had not come yet, the gateway closed the connection without saying so, and the client used it again | The 413 has `Connection: close`. `ApiTest.theRefusalOfABodyThatHasNotComeSaysThatTheConnectionEnds` |
 | A hang never ended | Nothing had a time limit | A test is interrupted after 15 minutes, and a fork has a limit too |
 | A missing tool skipped tests, and the run passed | | Under `CI=true` that fails the run |
 

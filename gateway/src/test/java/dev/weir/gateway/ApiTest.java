@@ -5,9 +5,12 @@ import static dev.weir.gateway.Log.WINDOW;
 import static dev.weir.gateway.Log.bound;
 import static dev.weir.gateway.Log.exact;
 import static dev.weir.gateway.Served.PACING;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.net.Socket;
+import java.net.URI;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -362,6 +365,19 @@ class ApiTest {
     assertThat(served.get(PACING + "latest?" + longFilter).error()).isEqualTo("414 too_large");
     assertThat(served.send("GET", PACING + "latest", "body").error()).isEqualTo("413 too_large");
     assertThat(served.send("PUT", PACING + "latest", "").error()).isEqualTo("405 wrong_method");
+  }
+
+  @Test
+  void theRefusalOfABodyThatHasNotComeSaysThatTheConnectionEnds() throws Exception {
+    URI gateway = URI.create(served.gateway.url());
+    try (Socket socket = new Socket(gateway.getHost(), gateway.getPort())) {
+      String request = "GET %slatest HTTP/1.1\r\nHost: localhost\r\nContent-Length: 4\r\n\r\n";
+      socket.getOutputStream().write(request.formatted(PACING).getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))
+          .startsWith("HTTP/1.1 413")
+          .contains("Connection: close");
+    }
   }
 
   @Test

@@ -282,7 +282,8 @@ public final class Router extends Handler.Abstract {
         .tag("status", Integer.toString(problem.status()))
         .register(meters)
         .increment();
-    if (problem.status() == 401) {
+    // Jetty closes a connection whose body was left unread, and says so only if it is told first.
+    if (problem.status() == 401 || problem.status() == 413) {
       channel.hangUpAfterwards();
     }
     channel.finish(problem.describeIn(channel.response()));
