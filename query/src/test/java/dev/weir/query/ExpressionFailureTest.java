@@ -2,14 +2,17 @@ package dev.weir.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An expression that has no value for an event makes that event invalid, and does no more harm. */
 class ExpressionFailureTest {
@@ -37,6 +40,8 @@ class ExpressionFailureTest {
           COUNT(CAST(LN(zero - 1) AS BIGINT))               | LN(zero - 1)
           COUNT(CAST(SQRT(zero - 1) AS BIGINT))             | SQRT(zero - 1)
           COUNT(*) FILTER (WHERE zero = 0 AND 1 / zero > 0) | by zero
+          COUNT(*) FILTER (WHERE CONCAT(zero, '.5') = 0)    | 0.5
+          COUNT(CONCAT(zero, '.5') + 1)                     | 0.5
           """)
   void aFailureIsExplained(String measure, String reason) {
     assertThat(decode(job(measure, "TRUE", ""))).containsIgnoringCase(reason);
@@ -54,6 +59,8 @@ class ExpressionFailureTest {
           SUM(big / zero)                               | zero <> 0                  | ~~
           SUM((zero - 5) * big / zero)                  | zero <> 0                  | ~~
           AVG(CAST(word AS BIGINT))                     | REGEXP(word, '^[0-9]+$')   | ~~
+          COUNT(CAST(CONCAT(zero, '.5') AS INT) + 1)    | TRUE                       | ~~
+          COUNT(COALESCE(CAST(CONCAT(zero, '.5') AS INT), 1)) | CAST(CONCAT(zero, '.5') AS BIGINT) IN (0, 1) | ~~
           SUM(-big - 1)                                 | zero <> 0                  | ~~
           COUNT(TRY_CAST(word AS BIGINT))               | TRUE                       | ~~
           COUNT(TRY_CAST(huge AS DECIMAL(9, 2)))        | TRUE                       | ~~
@@ -77,6 +84,39 @@ class ExpressionFailureTest {
     assertThat(Decoders.hasCheapPeek(job("SUM(zero)", "TRUE", ", UPPER(word)"))).isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          zero                      | 1
+          CHAR_LENGTH(word) / 2     | 1
+          POSITION('?' IN word)     | 1
+          POSITION('?' IN word) - 1 | 0
+          """)
+  void aSubstringIsAStratumUnlessItsLengthMayBeNegative(String length, int strata) {
+    Job job = job("COUNT(*)", "TRUE", ", SUBSTRING(word, 1, " + length + ")");
+
+    assertThat(job.strata()).hasSize(strata);
+    assertThat(decode(job)).isNull();
+  }
+
+  @Test
+  void aNumberMayBeThePatternOfALike() {
+    assertThat(decode(job("COUNT(*)", "word LIKE 12", ""))).isNull();
+  }
+
+  /** Every node parses each version that a job has ever had. */
+  @ParameterizedTest
+  @ValueSource(strings = {"'a!b' ESCAPE '!'", "'a!' ESCAPE '!'", "'a' ESCAPE ''"})
+  void aBadEscapeIsRefusedOnlyInANewFile(String pattern) {
+    String file = file("COUNT(*)", "word LIKE " + pattern, "");
+
+    assertThatThrownBy(() -> JobFile.parse(file)).hasMessageContaining("Write");
+    assertThat(decode(JobFile.parse(file, JobFileRules.UP_TO_FORMAT_2))).isNotNull();
+  }
+
   @Test
   void jobsAreEqualIfTheirExpressionsAre() {
     assertThat(job("SUM(zero + 1)", "TRUE", ""))
@@ -85,8 +125,11 @@ class ExpressionFailureTest {
   }
 
   private static Job job(String measure, String where, String groups) {
-    return JobFile.parse(
-        """
+    return JobFile.parse(file(measure, where, groups));
+  }
+
+  private static String file(String measure, String where, String groups) {
+    return """
         topic: t
         fields:
           big: {type: integer}
@@ -97,7 +140,7 @@ class ExpressionFailureTest {
           q:
             sql: SELECT %s FROM t WHERE %s GROUP BY TUMBLE(INTERVAL '1' SECOND)%s
         """
-            .formatted(measure, where, groups));
+            .formatted(measure, where, groups);
   }
 
   private static String decode(Job job) {

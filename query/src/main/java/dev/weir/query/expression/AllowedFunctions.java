@@ -83,6 +83,9 @@ final class AllowedFunctions {
   static final SqlOperator MODEST_NUMBER =
       own("NUMBER", CastFunctions.class, "modestNumber", TEXT, STRING);
 
+  static final SqlOperator INTEGER_TEXT =
+      own("INTEGER", CastFunctions.class, "integerText", TEXT, STRING);
+
   static final SqlOperatorTable TABLE =
       SqlOperatorTables.chain(
           SqlStdOperatorTable.instance(),

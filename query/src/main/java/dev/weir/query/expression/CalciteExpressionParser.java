@@ -6,8 +6,10 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.JobFileRules;
 import java.math.RoundingMode;
 import java.nio.charset.Charset;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Properties;
+import java.util.Set;
 import org.apache.calcite.avatica.util.Casing;
 import org.apache.calcite.config.CalciteConnectionConfigImpl;
 import org.apache.calcite.jdbc.CalciteSchema;
@@ -31,6 +33,7 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParseException;
@@ -38,6 +41,7 @@ import org.apache.calcite.sql.parser.SqlParser;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlConformance;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
@@ -104,9 +108,11 @@ final class CalciteExpressionParser {
 
   final RexBuilder builder = new RexBuilder(types);
   final RelDataType rowType;
-  private final JobFileRules rules;
+  final JobFileRules rules;
+  private final List<Field> fields;
 
   CalciteExpressionParser(List<Field> fields, JobFileRules rules) {
+    this.fields = fields;
     this.rules = rules;
     RelDataTypeFactory.Builder row = types.builder();
     fields.forEach(
@@ -126,14 +132,23 @@ final class CalciteExpressionParser {
 
   /** The expression, in which every field's name is in double quotes. */
   RexNode translate(String expression) throws SqlParseException {
+    RexNode node = translate(expression, new SqlShuttle());
+    if (rules == JobFileRules.UP_TO_FORMAT_2) {
+      return node;
+    }
+    AllowedFunctions.checkResolved(node);
+    // What may be null cannot be part of a stratum, so it is not made so without need.
+    return mayCutNegativeLength(node) ? translate(expression, new NegativeLengths()) : node;
+  }
+
+  private RexNode translate(String expression, SqlShuttle rewriter) throws SqlParseException {
     // The constant keeps Calcite from dropping the projection when it only repeats the table.
     String sql = "SELECT (" + expression + ") AS \"value\", 0 AS \"constant\" FROM \"event\"";
     var syntax = SqlParser.config().withUnquotedCasing(Casing.TO_UPPER).withConformance(DIALECT);
     SqlNode select = SqlParser.create(sql, syntax).parseQuery();
     AllowedFunctions.check(((SqlSelect) select).getSelectList().get(0));
-    if (rules == JobFileRules.CURRENT) {
-      select = select.accept(new NegativeLengths());
-    }
+
+    Casts casts = new Casts(select);
 
     CalciteCatalogReader catalog = catalog();
     SqlValidator validator =
@@ -151,14 +166,11 @@ final class CalciteExpressionParser {
     RelNode plan =
         new SqlToRelConverter(
                 null, validator, catalog, cluster, StandardConvertletTable.INSTANCE, settings)
-            .convertQuery(select, true, true)
+            .convertQuery(select.accept(rewriter), true, true)
             .rel;
     Project checked = (Project) plan.accept(new ConvertToChecked(builder, true));
-    if (rules == JobFileRules.CURRENT) {
-      AllowedFunctions.checkResolved(checked.getProjects().get(0));
-    }
     return RexUtil.expandSearch(builder, null, checked.getProjects().get(0))
-        .accept(new Casts())
+        .accept(casts)
         .accept(new CalciteKeywordCodegenFix(types));
   }
 
@@ -176,14 +188,26 @@ final class CalciteExpressionParser {
     return new CalciteCatalogReader(root, List.of(), types, config);
   }
 
+  private boolean mayCutNegativeLength(RexNode node) {
+    if (!(node instanceof RexCall call)) {
+      return false;
+    }
+    List<RexNode> operands = call.getOperands();
+    return (isSubstringWithLength(call.getOperator(), operands.size())
+            && ValueRange.of(operands.get(2), fields).low().signum() < 0)
+        || operands.stream().anyMatch(this::mayCutNegativeLength);
+  }
+
+  private static boolean isSubstringWithLength(SqlOperator operator, int operands) {
+    return operands == 3 && operator.getName().matches("(?i)SUBSTR(ING)?");
+  }
+
   /** A substring of negative length is null, as in Flink, so its type must allow for that. */
   private static final class NegativeLengths extends SqlShuttle {
     @Override
     public SqlNode visit(SqlCall original) {
       SqlCall call = (SqlCall) super.visit(original);
-      boolean hasLength =
-          call.operandCount() == 3 && call.getOperator().getName().matches("(?i)SUBSTR(ING)?");
-      if (hasLength && !(call.operand(2) instanceof SqlLiteral)) {
+      if (isSubstringWithLength(call.getOperator(), call.operandCount())) {
         // Any negative length gives null anyway, so this changes nothing but the type.
         SqlParserPos at = call.getParserPosition();
         SqlNode negative = SqlLiteral.createExactNumeric("-1", at);
@@ -200,6 +224,23 @@ final class CalciteExpressionParser {
 
   /** Makes a cast to an integer drop the fraction, as Flink's does, and guards casts of text. */
   private final class Casts extends RexShuttle {
+
+    /** Calcite adds casts of its own, under which '12.5' = 12 must fail and not be true. */
+    private final Set<SqlParserPos> written = new HashSet<>();
+
+    Casts(SqlNode unvalidated) {
+      unvalidated.accept(
+          new SqlBasicVisitor<Void>() {
+            @Override
+            public Void visit(SqlCall call) {
+              if (call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST))) {
+                written.add(call.getParserPosition());
+              }
+              return super.visit(call);
+            }
+          });
+    }
+
     @Override
     public RexNode visitCall(RexCall original) {
       RexCall call = (RexCall) super.visitCall(original);
@@ -214,6 +255,10 @@ final class CalciteExpressionParser {
         operand = builder.makeCall(from, SqlStdOperatorTable.TRUNCATE, List.of(operand));
       } else if (SqlTypeUtil.isDecimal(call.getType()) && SqlTypeUtil.isCharacter(from)) {
         operand = builder.makeCall(from, AllowedFunctions.MODEST_NUMBER, List.of(operand));
+      } else if (SqlTypeUtil.isIntType(call.getType())
+          && SqlTypeUtil.isCharacter(from)
+          && written.contains(call.getParserPosition())) {
+        operand = builder.makeCall(from, AllowedFunctions.INTEGER_TEXT, List.of(operand));
       }
       return call.clone(call.getType(), List.of(operand));
     }

@@ -1,8 +1,8 @@
 package dev.weir.query.expression;
 
+import dev.weir.core.job.JobFileRules;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Objects;
 import org.apache.calcite.avatica.util.TimeUnitRange;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
@@ -10,6 +10,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.fun.SqlLikeOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -26,8 +27,10 @@ final class FlinkCallRewriter extends RexShuttle {
   private static final int MILLISECOND_DIGITS = 3;
 
   private final RexBuilder builder;
+  private final JobFileRules rules;
 
-  FlinkCallRewriter(RexBuilder builder) {
+  FlinkCallRewriter(RexBuilder builder, JobFileRules rules) {
+    this.rules = rules;
     this.builder = builder;
   }
 
@@ -68,16 +71,29 @@ final class FlinkCallRewriter extends RexShuttle {
   }
 
   private RexNode like(RexCall call) {
-    List<String> constants =
-        call.getOperands().stream().skip(1).map(RexLiteral::stringValue).toList();
-    if (constants.stream().anyMatch(Objects::isNull)) {
+    List<RexNode> operands = call.getOperands();
+    // Any other constant is null, or a number that is cast to text, and neither has a wildcard.
+    if (!operands.stream().skip(1).allMatch(FlinkCallRewriter::isTextLiteral)) {
       return call;
     }
-    boolean caseSensitive = ((SqlLikeOperator) call.getOperator()).isCaseSensitive();
-    String regex =
-        LikePattern.toRegex(
-            constants.get(0), constants.size() > 1 ? constants.get(1) : null, caseSensitive);
-    return text(call, "like", call.getOperands().get(0), builder.makeLiteral(regex));
+    try {
+      String regex =
+          LikePattern.toRegex(
+              RexLiteral.stringValue(operands.get(1)),
+              operands.size() > 2 ? RexLiteral.stringValue(operands.get(2)) : null,
+              ((SqlLikeOperator) call.getOperator()).isCaseSensitive());
+      return text(call, "like", operands.get(0), builder.makeLiteral(regex));
+    } catch (ExpressionException badEscape) {
+      if (rules == JobFileRules.CURRENT) {
+        throw badEscape;
+      }
+      return call; // A stored version must still be read. As before, this fails on each event.
+    }
+  }
+
+  private static boolean isTextLiteral(RexNode node) {
+    return RexUtil.removeCast(node) instanceof RexLiteral literal
+        && literal.getTypeName() == SqlTypeName.CHAR;
   }
 
   private RexNode trim(RexCall call) {
@@ -122,7 +138,6 @@ final class FlinkCallRewriter extends RexShuttle {
     if (SqlTypeUtil.isCharacter(from)) {
       String respelling =
           switch (to.getSqlTypeName()) {
-            case TINYINT, SMALLINT, INTEGER, BIGINT -> "integerText";
             case BOOLEAN -> "booleanText";
             case DATE -> "dateText";
             case TIMESTAMP -> "timestampText";

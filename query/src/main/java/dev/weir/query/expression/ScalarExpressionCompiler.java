@@ -5,6 +5,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.JobFileRules;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import org.apache.calcite.rel.type.RelDataType;
@@ -76,10 +77,19 @@ public final class ScalarExpressionCompiler {
 
   /** False also if the expression is wrong, which {@link #compile} explains. */
   public static boolean isExactNumber(String sql, List<Field> fields, JobFileRules rules) {
+    return typeOf(sql, fields, rules).filter(ScalarExpressionCompiler::isExact).isPresent();
+  }
+
+  /** The same for a number that is no decimal either. */
+  public static boolean isInteger(String sql, List<Field> fields, JobFileRules rules) {
+    return typeOf(sql, fields, rules).filter(SqlTypeUtil::isIntType).isPresent();
+  }
+
+  private static Optional<RelDataType> typeOf(String sql, List<Field> fields, JobFileRules rules) {
     try {
-      return isExact(new CalciteExpressionParser(fields, rules).translate(sql).getType());
+      return Optional.of(new CalciteExpressionParser(fields, rules).translate(sql).getType());
     } catch (SqlParseException | RuntimeException | AssertionError wrong) {
-      return false;
+      return Optional.empty();
     }
   }
 

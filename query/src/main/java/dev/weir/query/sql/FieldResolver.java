@@ -155,6 +155,13 @@ record FieldResolver(SqlTableSchema schema, String table, List<LookupJoin> joins
             forCalcite(expression), schema.uniquelyNamed(), schema.rules());
   }
 
+  /** Whether an expression is one of an event, and of an integer type. */
+  boolean isInteger(Expression expression) {
+    return !hasAggregate(expression)
+        && ScalarExpressionCompiler.isInteger(
+            forCalcite(expression), schema.uniquelyNamed(), schema.rules());
+  }
+
   private String forCalcite(Expression expression) {
     return TOKEN
         .matcher(expression.toString())

@@ -163,7 +163,7 @@ final class PostAggregateTranslator {
   private boolean dividesGroupedIntegers(BinaryExpression pair) {
     return pair instanceof Division
         && !SqlParsing.columnsIn(pair).isEmpty()
-        && scope.isExactNumber(pair);
+        && scope.isInteger(pair);
   }
 
   private Optional<PostAggregateExpression> function(String name, List<Expression> arguments) {

@@ -109,6 +109,15 @@ class ComposedQueryTest {
             round -> assertThat(round.mode()).isEqualTo(RoundingMode.DOWN));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"j / 2.0", "1.5 / j", "j * 1.0 / 2"})
+  void dividingWithADecimalKeepsTheFractionBesideAnAggregate(String quotient) {
+    var column = parse("SELECT SUM(x) + " + quotient + " m FROM t GROUP BY @, j").columns().get(0);
+
+    assertThat(((PostAggregateExpression.Arithmetic) column.value()).right())
+        .isInstanceOf(PostAggregateExpression.Arithmetic.class);
+  }
+
   @Test
   void aQueryThatOnlyChoosesGroupsGivesTheirCounts() {
     assertThat(parse("SELECT k FROM t GROUP BY @, k HAVING SUM(x) > 3").columns())
