@@ -122,7 +122,7 @@ final class RunCommand implements Callable<Integer> {
   private Gateway listen(PrometheusMeterRegistry meters) {
     Gateway gateway = http.listen(meters);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
-    var detector = new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, gateway::threadIsStuck);
+    var detector = new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, gateway::markStuck);
     new WorkerThread("stuck-threads", detector, new CompletableFuture<>());
     return gateway;
   }

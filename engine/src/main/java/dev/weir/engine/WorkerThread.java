@@ -28,9 +28,11 @@ public final class WorkerThread implements AutoCloseable {
   private static final long STOP_TIMEOUT_MS = 3000;
   private static final Set<WorkerThread> ALIVE = ConcurrentHashMap.newKeySet();
 
+  private static final ThreadLocal<AtomicLong> PROGRESS = ThreadLocal.withInitial(AtomicLong::new);
+
   private final Task task;
   private final Thread thread;
-  private final AtomicLong steps = new AtomicLong();
+  private final AtomicLong progress = new AtomicLong();
   private volatile boolean running = true;
 
   public WorkerThread(String name, Task task, CompletableFuture<Void> failure) {
@@ -48,14 +50,13 @@ public final class WorkerThread implements AutoCloseable {
 
   /** Waits inside a step, unless the worker is stopped meanwhile. */
   public static void rest(long millis) {
+    noteProgress(); // A loop that polls through a long outage adds up CPU time, but does not spin.
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
   }
 
-  /** Counts part of a long step as a step, so that the calling thread is not taken to be stuck. */
+  /** For a step that may rightly take minutes, so that its thread is not taken for stuck. */
   public static void noteProgress() {
-    ALIVE.stream()
-        .filter(worker -> worker.thread.equals(Thread.currentThread()))
-        .forEach(worker -> worker.steps.incrementAndGet());
+    PROGRESS.get().incrementAndGet();
   }
 
   /** All those of this process that have not ended. */
@@ -67,17 +68,18 @@ public final class WorkerThread implements AutoCloseable {
     return thread;
   }
 
-  /** How many steps it has finished. */
-  long steps() {
-    return steps.get();
+  /** Grows with each step, rest and note of progress. */
+  long progress() {
+    return progress.get();
   }
 
   private void run() {
+    PROGRESS.set(progress);
     ALIVE.add(this);
     try {
       while (running) {
         task.step();
-        steps.incrementAndGet();
+        progress.incrementAndGet();
       }
     } finally {
       ALIVE.remove(this);

@@ -190,13 +190,9 @@ public final class Gateway implements AutoCloseable {
     LOG.error("Thread {} has died, so /healthz fails until a restart", thread.getName(), cause);
   }
 
-  /** The same for a thread that spins without getting anywhere. */
-  public void threadIsStuck(Thread thread) {
-    router.markBroken("Thread " + thread.getName() + " is stuck. Restart this node.");
-    LOG.error(
-        "Thread {} is stuck, so /healthz fails until a restart. It is at {}",
-        thread.getName(),
-        List.of(thread.getStackTrace()));
+  /** Fails /healthz for as long as any threads are named. */
+  public void markStuck(List<String> threads) {
+    router.markStuck(threads);
   }
 
   /** Makes /readyz succeed on a node that does not have the gateway role. */

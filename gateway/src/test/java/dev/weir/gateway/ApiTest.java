@@ -399,6 +399,16 @@ class ApiTest {
   }
 
   @Test
+  void aThreadThatIsStuckFailsTheHealthCheckUntilItMovesOn() throws Exception {
+    served.gateway.markStuck(List.of("weir-reader-0"));
+    assertThat(served.get("/healthz").error()).isEqualTo("503 broken");
+    assertThat(served.get("/healthz").text()).contains("weir-reader-0");
+
+    served.gateway.markStuck(List.of());
+    assertThat(served.get("/healthz").status()).isEqualTo(200);
+  }
+
+  @Test
   void aNodeWithoutTheRoleIsReadyButServesNoResults() throws Exception {
     try (Served node = new Served(Gateway.Options.local(0))) {
       assertThat(node.get("/readyz").error()).isEqualTo("503 starting");

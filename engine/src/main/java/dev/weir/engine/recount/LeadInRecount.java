@@ -2,6 +2,7 @@ package dev.weir.engine.recount;
 
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowArithmetic;
@@ -49,6 +50,7 @@ public final class LeadInRecount {
   private final List<List<Partial>> partials = new ArrayList<>();
 
   private long bytesLeft = Runtime.getRuntime().maxMemory() / 12;
+  private boolean lacksSchema;
 
   LeadInRecount(
       NodeContext context, RecountCpuThrottle throttle, Job job, String query, long paneMs) {
@@ -65,20 +67,24 @@ public final class LeadInRecount {
             Decoders.of(compiled.job()),
             history.first().seed(),
             history.first().shards(),
-            (partition, offset, why) -> {});
+            (partition, offset, why) -> lacksSchema |= why.startsWith(Decoder.NO_SCHEMA));
   }
 
-  /** Every shard's result, or nothing while the earlier versions still owe results. */
+  /** Every shard's result, or nothing while the earlier versions still owe results or a missing schema may yet come. */
   public Optional<List<PaneResult>> run() {
     List<JobManifest> versions = history.between(fromMs, toMs);
     if (versions.stream().anyMatch(history.unfinished()::contains)) {
       return Optional.empty();
     }
+    boolean schemasAreSettled = context.clock().nowMs() >= toMs + Decoder.SCHEMA_LAG_MS;
     for (JobManifest version : versions) {
       Optional<UnrecountableReason> obstacle = read(version);
       if (obstacle.isPresent()) {
         return Optional.of(List.of(PaneResult.unrecountable(fromMs, 0, obstacle.get())));
       }
+    }
+    if (lacksSchema && !schemasAreSettled) {
+      return Optional.empty();
     }
     return Optional.of(IntStream.range(0, scanning.shards()).mapToObj(this::paneOf).toList());
   }

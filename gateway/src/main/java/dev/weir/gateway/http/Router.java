@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Currency;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -72,6 +73,7 @@ public final class Router extends Handler.Abstract {
   private volatile HealthMetrics healthMeters;
   private volatile boolean readyWithoutApi;
   private volatile String whyBroken;
+  private volatile List<String> stuckThreads = List.of();
   private volatile String whyNotStarted = "This node is starting.";
 
   public Router(
@@ -114,6 +116,11 @@ public final class Router extends Handler.Abstract {
   /** Makes /healthz fail from now on. */
   public void markBroken(String why) {
     whyBroken = why;
+  }
+
+  /** Makes /healthz fail until no thread is named. */
+  public void markStuck(List<String> threads) {
+    stuckThreads = threads;
   }
 
   /** Declares the node ready although it will serve no results. */
@@ -169,6 +176,10 @@ public final class Router extends Handler.Abstract {
       case "/healthz" -> {
         if (whyBroken != null) {
           throw new ApiError(503, "broken", whyBroken);
+        }
+        List<String> stuck = stuckThreads;
+        if (!stuck.isEmpty()) {
+          throw new ApiError(503, "broken", "Threads " + stuck + " are stuck. Restart this node.");
         }
         yield Reply.json(Map.of("status", "alive"));
       }
