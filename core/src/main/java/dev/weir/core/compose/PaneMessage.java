@@ -88,7 +88,7 @@ public final class PaneMessage {
     return pane.length;
   }
 
-  Optional<PaneResult> pane(CompiledJob compiled) {
+  public Optional<PaneResult> pane(CompiledJob compiled) {
     return PaneResult.parse(compiled, pane);
   }
 

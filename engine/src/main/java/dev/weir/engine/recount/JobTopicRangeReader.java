@@ -1,6 +1,10 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.compose.PaneMessage;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
+import dev.weir.core.merge.Result;
+import dev.weir.core.wire.MessageFragments;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.recount.InputLoss;
 import dev.weir.core.recount.PublishedOffsetRanges;
@@ -156,6 +160,33 @@ final class JobTopicRangeReader implements AutoCloseable {
                 .filter(result -> windowsMs.contains(result.windowMs()))
                 .ifPresent(result -> found.put(result.windowMs(), result));
             return found.size() < windowsMs.size();
+          });
+    }
+    return found;
+  }
+
+  /** The same for what a shard handed to the composers. A refusal to recount is left out. */
+  NavigableMap<Long, Result> panes(
+      Function<TopicNames, String> topic,
+      int shard,
+      JobHistory history,
+      NavigableSet<Long> panesMs) {
+    NavigableMap<Long, Result> found = new TreeMap<>();
+    if (!panesMs.isEmpty()) {
+      Job job = history.jobAt(panesMs.first());
+      MessageFragments fragments = new MessageFragments();
+      readSince(
+          new TopicPartition(topic.apply(new TopicNames(job.namespace())), shard),
+          panesMs.first() + job.windowLengthMs(),
+          record -> {
+            fragments
+                .join(record.value(), record.offset())
+                .flatMap(PaneMessage::parse)
+                .filter(message -> panesMs.contains(message.paneMs()))
+                .flatMap(message -> message.pane(new CompiledJob(history.jobAt(message.paneMs()))))
+                .filter(pane -> !pane.recounted() || pane.obstacle().isEmpty())
+                .ifPresent(pane -> found.put(pane.result().windowMs(), pane.result()));
+            return found.size() < panesMs.size();
           });
     }
     return found;

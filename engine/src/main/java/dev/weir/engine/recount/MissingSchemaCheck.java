@@ -10,7 +10,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
@@ -18,6 +20,8 @@ import org.apache.kafka.clients.admin.Admin;
  * so a bill takes such events for invalid only if nodes could not read as many at the time.
  */
 public final class MissingSchemaCheck {
+
+  private record Counts(long invalid, long missing) {}
 
   private MissingSchemaCheck() {}
 
@@ -36,7 +40,7 @@ public final class MissingSchemaCheck {
     Map<Long, Long> unreadable;
     try (Admin admin = kafka.admin();
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin)) {
-      unreadable = unreadableAtTheTime(reader, history, byWindow);
+      unreadable = unreadableAtTheTime(reader, history, byWindow.navigableKeySet());
     }
     byWindow.forEach(
         (windowMs, events) -> {
@@ -52,23 +56,44 @@ public final class MissingSchemaCheck {
 
   /** By window, the events that were invalid, or else left unread and never recounted. */
   private static Map<Long, Long> unreadableAtTheTime(
-      JobTopicRangeReader reader, JobHistory history, NavigableMap<Long, Long> windows) {
-    boolean hasRecounts =
-        windows.keySet().stream().anyMatch(w -> history.jobAt(w).recounts() != Job.Recounts.OFF);
+      JobTopicRangeReader reader, JobHistory history, NavigableSet<Long> windows) {
     Map<Long, Long> invalid = new TreeMap<>();
     Map<Long, Long> unread = new TreeMap<>();
     for (int shard = 0; shard < history.latest().shards(); shard++) {
-      var found = reader.summaries(TopicNames::results, shard, history, windows.navigableKeySet());
-      if (hasRecounts) {
-        found.putAll(
-            reader.summaries(TopicNames::recounts, shard, history, windows.navigableKeySet()));
-      }
-      for (PublishedWindowSummary summary : found.values()) {
-        invalid.merge(summary.windowMs(), summary.invalid(), Long::sum);
-        unread.merge(summary.windowMs(), summary.missing(), Math::max);
-      }
+      ofShard(reader, shard, history, windows)
+          .forEach(
+              (windowMs, counts) -> {
+                invalid.merge(windowMs, counts.invalid, Long::sum);
+                unread.merge(windowMs, counts.missing, Math::max);
+              });
     }
     unread.forEach((windowMs, events) -> invalid.merge(windowMs, events, Long::sum));
     return invalid;
+  }
+
+  /** A recount takes a result's place. A job of composed queries alone has panes of both. */
+  private static Map<Long, Counts> ofShard(
+      JobTopicRangeReader reader, int shard, JobHistory history, NavigableSet<Long> windows) {
+    Map<Long, Counts> found = new TreeMap<>();
+    for (boolean ofRecounts : List.of(false, true)) {
+      NavigableSet<Long> plain = new TreeSet<>();
+      NavigableSet<Long> composed = new TreeSet<>();
+      for (long windowMs : windows) {
+        Job job = history.jobAt(windowMs);
+        if (!ofRecounts || job.recounts() != Job.Recounts.OFF) {
+          boolean hasPlain = job.queries().stream().anyMatch(q -> q.composition().isEmpty());
+          (hasPlain ? plain : composed).add(windowMs);
+        }
+      }
+      reader
+          .summaries(ofRecounts ? TopicNames::recounts : TopicNames::results, shard, history, plain)
+          .forEach((ms, result) -> found.put(ms, new Counts(result.invalid(), result.missing())));
+      reader
+          .panes(ofRecounts ? TopicNames::paneRecounts : TopicNames::panes, shard, history, composed)
+          .forEach(
+              (ms, pane) ->
+                  found.put(ms, new Counts(pane.eventsInvalid(), pane.eventsMissing().orElse(0))));
+    }
+    return found;
   }
 }

@@ -2,6 +2,7 @@ package dev.weir.lab.e2e;
 
 import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
@@ -101,18 +102,45 @@ class SchemaRegistryIT {
           .isEqualTo(records(site, site.topics().results()));
 
       registry.forget(1);
-      ChildProcess bill =
-          site.start(
-              "recount",
-              "--namespace",
-              JobFile.parse(site.jobText()).namespace(),
-              "--from",
-              fromMs,
-              "--to",
-              outageMs);
-      assertThat(bill.awaitExit(Site.PATIENCE)).as(bill::output).isOne();
-      assertThat(bill.output()).contains("the registry has no schema for");
+      assertThatNoBillIsGiven(site, fromMs, outageMs);
     }
+  }
+
+  @Test
+  void aComposedQuerysBillTellsJunkFromASchemaThatIsLost() throws Exception {
+    String job = JOB.stripTrailing() + " HAVING SUM(price) > 0\n";
+    try (LocalRegistry registry = new LocalRegistry();
+        Site site = new Site(folder, "2s", job.formatted(registry.address()));
+        var producer = new CheckedProducer<>(Map.of(), new ByteArraySerializer())) {
+      registry.register(1, "AVRO", FIRST);
+      site.createInput(2, "LogAppendTime");
+      site.startNode();
+      long fromMs = site.awaitWindows(windows -> windows.size() > 6).get(0).windowStart();
+      send(site, producer, framed(1, Events.avro(FIRST, "{\"price\":2}")));
+      site.awaitWindowsPast(System.currentTimeMillis());
+      send(site, producer, framed(99, new byte[] {4}));
+      long toMs = System.currentTimeMillis() + Site.WINDOW_MS;
+      await()
+          .atMost(Site.PATIENCE)
+          .until(
+              () ->
+                  records(site, site.topics().recounts()).stream()
+                      .anyMatch(record -> record.contains("invalid_input")));
+
+      assertThat(site.run("recount", "--from", fromMs, "--to", toMs))
+          .contains("100 of the 200 events are invalid");
+
+      registry.forget(1);
+      assertThatNoBillIsGiven(site, fromMs, toMs);
+    }
+  }
+
+  private static void assertThatNoBillIsGiven(Site site, long fromMs, long toMs) {
+    String namespace = JobFile.parse(site.jobText()).namespace();
+    ChildProcess bill =
+        site.start("recount", "--namespace", namespace, "--from", fromMs, "--to", toMs);
+    assertThat(bill.awaitExit(Site.PATIENCE)).as(bill::output).isOne();
+    assertThat(bill.output()).contains("the registry has no schema for");
   }
 
   private static void send(Site site, KafkaProducer<byte[], byte[]> producer, byte[] value) {
