@@ -2,7 +2,6 @@ package dev.weir.query.expression;
 
 import java.time.DateTimeException;
 import java.time.LocalDate;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -47,7 +46,7 @@ public final class CastFunctions {
   /** Takes Flink's other words for true and false. */
   @Strict
   public static String booleanText(String text) {
-    return switch (text.toLowerCase(Locale.ROOT)) {
+    return switch (TextFunctions.lower(text)) {
       case "t", "y", "yes", "1" -> "true";
       case "f", "n", "no", "0" -> "false";
       default -> text;

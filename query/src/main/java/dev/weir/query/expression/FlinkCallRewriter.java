@@ -58,6 +58,8 @@ final class FlinkCallRewriter extends RexShuttle {
               operands.get(1),
               operandOr(call, 2, 1),
               operandOr(call, 3, 1));
+      case "UPPER" -> text(call, "upper", operands.get(0));
+      case "LOWER" -> text(call, "lower", operands.get(0));
       case "TRIM" -> operands.get(1) instanceof RexLiteral ? call : trim(call);
       case "LOG10" ->
           own(

@@ -1,8 +1,10 @@
 package dev.weir.query.expression;
 
 import java.util.BitSet;
+import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import org.apache.calcite.linq4j.function.SemiStrict;
 import org.apache.calcite.linq4j.function.Strict;
@@ -19,7 +21,41 @@ public final class TextFunctions {
   /** Patterns are constants of the job, so this cannot grow with the input. */
   private static final Map<String, Pattern> LIKES = new ConcurrentHashMap<>();
 
+  /**
+   * The JDK copies the whole text for each letter that grows when its case changes, as ß and İ do,
+   * and reads a whole word for each Σ. So it is given no more than this at a time.
+   */
+  private static final int PIECE = 64;
+
+  private static final Pattern FINAL_SIGMA = Pattern.compile("(?<=[\\p{L}\\p{M}])Σ(?!\\p{L})");
+
   private TextFunctions() {}
+
+  @Strict
+  public static String upper(String text) {
+    return byPieces(text, piece -> piece.toUpperCase(Locale.ROOT));
+  }
+
+  /** Only Σ depends on its neighbours, so it is changed before the text is cut. */
+  @Strict
+  public static String lower(String text) {
+    String withoutSigma =
+        text.length() <= PIECE || text.indexOf('Σ') < 0 ? text : FINAL_SIGMA.matcher(text).replaceAll("ς").replace('Σ', 'σ');
+    return byPieces(withoutSigma, piece -> piece.toLowerCase(Locale.ROOT));
+  }
+
+  private static String byPieces(String text, UnaryOperator<String> change) {
+    if (text.length() <= PIECE) {
+      return change.apply(text);
+    }
+    StringBuilder changed = new StringBuilder(text.length());
+    for (int start = 0, end; start < text.length(); start = end) {
+      end = Math.min(text.length(), start + PIECE);
+      end += end < text.length() && Character.isHighSurrogate(text.charAt(end - 1)) ? 1 : 0;
+      changed.append(change.apply(text.substring(start, end)));
+    }
+    return changed.toString();
+  }
 
   /** Takes a regular expression from {@link LikePattern}. */
   @Strict

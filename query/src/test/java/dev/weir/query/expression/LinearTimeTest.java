@@ -7,6 +7,7 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.JobFileRules;
 import java.util.List;
+import java.util.Locale;
 import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -36,6 +37,29 @@ class LinearTimeTest {
           """)
   void aSearchEnds(String sql, long expected) {
     assertThat(evaluate(sql, SLASHES)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '~',
+      textBlock =
+          """
+          CHAR_LENGTH(UPPER("long"))           ; ß ; 8000000
+          CHAR_LENGTH(LOWER("long"))           ; İ ; 8000000
+          POSITION('ς' IN LOWER("long"))       ; Σ ; 4000000
+          TRY_CAST("long" AS BOOLEAN) IS NULL  ; İ ; 1
+          """)
+  void aChangeOfCaseEnds(String sql, String letter, long expected) {
+    assertThat(evaluate(sql, letter.repeat(4_000_000))).isEqualTo(expected);
+  }
+
+  @Test
+  void aLongTextChangesCaseAsInTheJdk() {
+    String text = "Straße 𐐨𐐀 İzmir, ΟΔΟΣ ΣΑΣ. Σ ǆ!".repeat(300);
+
+    assertThat(evaluate("UPPER(\"long\")", text)).isEqualTo(text.toUpperCase(Locale.ROOT));
+    assertThat(evaluate("LOWER(\"long\")", text)).isEqualTo(text.toLowerCase(Locale.ROOT));
   }
 
   @Test

@@ -1,0 +1,113 @@
+package dev.weir.query.binary;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.weir.core.sample.EventBatch;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A producer can send ids without end, and each question to the registry takes a round trip. */
+class JunkSchemaIdsTest {
+
+  private static final int IDS = 50;
+  private static final int FRAME_BYTES = 5;
+
+  private final AtomicInteger questions = new AtomicInteger();
+  private final HttpServer registry;
+  private final String address;
+
+  JunkSchemaIdsTest() throws IOException {
+    registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    registry.createContext(
+        "/",
+        exchange -> {
+          questions.incrementAndGet();
+          exchange.sendResponseHeaders(404, 0);
+          exchange.getResponseBody().write("{\"error_code\":40403}".getBytes(UTF_8));
+          exchange.close();
+        });
+    registry.start();
+    // A process remembers answers by address, and a port may be used again.
+    address = "http://127.0.0.1:" + registry.getAddress().getPort() + "/" + UUID.randomUUID();
+  }
+
+  @AfterEach
+  void stop() {
+    registry.stop(0);
+  }
+
+  @Test
+  void aReaderAsksAboutOneIdOfABatchAndGoesOn() {
+    SchemaCache.at(address).find(0); // The client's first question is slower than a reader waits.
+
+    assertThat(new SchemaReadyBatchGate(address).test(new Junk(1, IDS + 1, 0, IDS))).isFalse();
+    assertThat(questions.get()).isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-10, a recount or a bill asks about each junk id in turn",
+      withExceptions = AssertionError.class)
+  void aRecountDoesNotWaitForARoundTripForEachId() {
+    IntStream.range(0, IDS).forEach(SchemaCache.at(address)::find);
+
+    assertThat(questions.get()).isLessThan(IDS);
+  }
+
+  /** Each event has nothing but its offset, as a schema's id. */
+  private record Junk(long baseOffset, long nextOffset, long timestampMs, int events)
+      implements EventBatch {
+
+    @Override
+    public Events open() {
+      return new Events() {
+        private long offset = baseOffset - 1;
+
+        @Override
+        public boolean next() {
+          return ++offset < nextOffset;
+        }
+
+        @Override
+        public long offset() {
+          return offset;
+        }
+
+        @Override
+        public byte[] buffer() {
+          return ByteBuffer.allocate(FRAME_BYTES).putInt(1, (int) offset).array();
+        }
+
+        @Override
+        public int valueStart() {
+          return 0;
+        }
+
+        @Override
+        public int valueLength() {
+          return FRAME_BYTES;
+        }
+
+        @Override
+        public int keyStart() {
+          return 0;
+        }
+
+        @Override
+        public int keyLength() {
+          return 0;
+        }
+      };
+    }
+  }
+}
