@@ -11,6 +11,10 @@ of `IS DISTINCT FROM` without visiting them.
 limits, and a running job keeps its shape. The printer visits that node, and an expression is refused if any other column
 that a subquery defines goes unvisited.
 
+Running the same SQL on both builds then showed two mistakes in that. Flink's cast of text to an integer drops a fraction, but
+the casts that Calcite supplies did so too, which made `'12.5' = 12` true. Only a written cast does now. And `LIKE 12` and a bad
+`ESCAPE` were refused even in a stored version, which every node must parse (`ExpressionFailureTest`).
+
 **Cost.** Such a job's answers change at the upgrade, and its older windows do not replay. Text is still cut in UTF-16 units,
 as the SQL page says, where Flink counts characters.
 

@@ -7,7 +7,8 @@ topic's name, `TABLESAMPLE` after a table function was ignored, and `SUM(a) + b 
 **Cause.** YAML folds lines and has octal numbers, and Jackson gives an alias's name as its value.
 
 **Fix.** `YamlPitfalls` refuses the three where they change the meaning: a comment on the last line, and `007`, are still
-accepted. The SQL is right or refused.
+accepted. The SQL is right or refused. The first fix of the remainder also dropped the fraction of `b / 2.0`, and now asks
+whether the quotient is an integer.
 
 A job is stored as its text, so a new refusal would have stopped every node of a job that ever had such a version, and a new
 hidden field would have made old and new nodes misread each other. `JobFileRules` ties each such change to the job's format,

@@ -12,7 +12,8 @@ with `STDDEV` of a 4 GB value, or with `CURRENT_TIMESTAMP` (`query/guarded_divis
   decimal and summed in two parts. The second counts only if the first shows that it may be needed, so small values keep
   their bounds. Refusing such fields would have refused most variances, which are right today.
 - `CURRENT_TIMESTAMP` is a name when the functions are checked. Calls are checked again once they are resolved.
-- A `SUBSTRING` of negative length failed. It is null, as in Flink.
+- A `SUBSTRING` of negative length failed. It is null, as in Flink. What may be null is a breakdown and no stratum, so that
+  holds only where the fields' limits allow such a length.
 
 A trial of the upgrade then showed that `weir verify` ended with an overflow on any sum past 2⁶³, which such squares soon
 reach. It now carries the excess (`ExactGroupTotalsTest`).
