@@ -7,6 +7,10 @@
 **Fix.** `TextBuffer` keeps at most 64 KiB, and gives a longer text an array of its own. An `Event` lets go of a text when
 the field becomes null.
 
-**Cost.** One allocation for each escaped or computed text of over 64 KiB.
+A job with three expressions over one such text still ran out of memory, since every thread made its copies at once, and kept
+some until its next event. So a process now computes the fields of one event of over 1 MiB at a time, and no decoder keeps its strings.
 
-**Test.** `JsonDecoderTest.roomForAHugeEscapedTextIsNotKept`.
+**Cost.** One allocation for each escaped or computed text of over 64 KiB. Expressions over such large events use one core. A job that
+groups by many texts computed from one huge field, or that lengthens it with `REPLACE`, can still fill a small heap.
+
+**Tests.** `JsonDecoderTest.roomForAHugeEscapedTextIsNotKept`, `LargeEventTest`.

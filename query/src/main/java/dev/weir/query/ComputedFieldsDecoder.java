@@ -21,6 +21,9 @@ import java.util.StringJoiner;
  */
 final class ComputedFieldsDecoder implements Decoder, FullEventReader {
 
+  private static final int LARGE_EVENT_BYTES = 1 << 20;
+  private static final Object LARGE_EVENTS = new Object();
+
   private final Decoder members;
   private final List<Field> fields;
   private final int first;
@@ -87,6 +90,22 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
     if (problem != null) {
       return problem;
     }
+    return length <= LARGE_EVENT_BYTES ? computeAll(into) : computeAlone(into);
+  }
+
+  /** Each expression may copy a large text several times, which all threads together cannot afford. */
+  private String computeAlone(Event into) {
+    synchronized (LARGE_EVENTS) {
+      String problem = computeAll(into);
+      for (int field = 0; field < values.length; field++) {
+        values[field] = InvalidEventMessages.clippedIfText(values[field]);
+        failures[field] = (String) InvalidEventMessages.clippedIfText(failures[field]);
+      }
+      return problem;
+    }
+  }
+
+  private String computeAll(Event into) {
     for (int field : inputs) {
       values[field] = into.isNumber(field) ? (Object) into.number(field) : into.text(field);
     }

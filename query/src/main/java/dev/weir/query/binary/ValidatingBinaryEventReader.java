@@ -43,17 +43,17 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
     if (length <= 0) {
       return "no value";
     }
-    Arrays.fill(values, null);
     String problem = records.read(buffer, start, length, values);
     for (int field = 0; problem == null && field < values.length; field++) {
       if (values[field] == null) {
         into.setNull(field);
         problem = fields.get(field).optional() ? null : missing[field];
       } else if (!set(field, values[field], into)) {
-        illegal = values[field];
+        illegal = InvalidEventMessages.clippedIfText(values[field]);
         problem = rules[field];
       }
     }
+    Arrays.fill(values, null); // Now, so that no huge text is kept until the next event.
     return problem;
   }
 

@@ -51,6 +51,11 @@ public final class InvalidEventMessages {
     return clipped(found, LONGEST_VALUE);
   }
 
+  /** As much of a value as a message would show, so that a huge text need not be kept for one. */
+  public static Object clippedIfText(Object value) {
+    return value instanceof String text ? value(text) : value;
+  }
+
   private static String clipped(String text, int most) {
     if (text.length() <= most) {
       return text;
