@@ -8,9 +8,11 @@
 the field becomes null.
 
 A job with three expressions over one such text still ran out of memory, since every thread made its copies at once, and kept
-some until its next event. So a process now computes the fields of one event of over 1 MiB at a time, and no decoder keeps its strings.
+some until its next event. So did an Avro job with no expression. A process now computes the fields of one event of over 1 MiB at a
+time, or decodes it if it is binary (`LargeEvents`), and no decoder keeps its strings.
 
-**Cost.** One allocation for each escaped or computed text of over 64 KiB. Expressions over such large events use one core. A job that
-groups by many texts computed from one huge field, or that lengthens it with `REPLACE`, can still fill a small heap.
+**Cost.** One allocation for each escaped or computed text of over 64 KiB. Such large events are then limited to one core. A job that
+groups by many texts computed from one huge field, or that lengthens it with `REPLACE`, can still fill a small heap, and so can a bill
+whose groups have names of megabytes.
 
 **Tests.** `JsonDecoderTest.roomForAHugeEscapedTextIsNotKept`, `LargeEventTest`.

@@ -8,6 +8,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.FullEventReader;
+import dev.weir.query.format.LargeEvents;
 import dev.weir.query.format.TextBuffer;
 import dev.weir.query.message.InvalidEventMessages;
 import java.util.Arrays;
@@ -20,9 +21,6 @@ import java.util.StringJoiner;
  * nothing, so a shed event never pays for an expression. One thread owns an instance.
  */
 final class ComputedFieldsDecoder implements Decoder, FullEventReader {
-
-  private static final int LARGE_EVENT_BYTES = 1 << 20;
-  private static final Object LARGE_EVENTS = new Object();
 
   private final Decoder members;
   private final List<Field> fields;
@@ -90,19 +88,18 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
     if (problem != null) {
       return problem;
     }
-    return length <= LARGE_EVENT_BYTES ? computeAll(into) : computeAlone(into);
+    return LargeEvents.isLarge(length)
+        ? LargeEvents.inTurn(() -> computeAndForget(into))
+        : computeAll(into);
   }
 
-  /** Each expression may copy a large text several times, which all threads together cannot afford. */
-  private String computeAlone(Event into) {
-    synchronized (LARGE_EVENTS) {
-      String problem = computeAll(into);
-      for (int field = 0; field < values.length; field++) {
-        values[field] = InvalidEventMessages.clippedIfText(values[field]);
-        failures[field] = (String) InvalidEventMessages.clippedIfText(failures[field]);
-      }
-      return problem;
+  private String computeAndForget(Event into) {
+    String problem = computeAll(into);
+    for (int field = 0; field < values.length; field++) {
+      values[field] = InvalidEventMessages.clippedIfText(values[field]);
+      failures[field] = (String) InvalidEventMessages.clippedIfText(failures[field]);
     }
+    return problem;
   }
 
   private String computeAll(Event into) {

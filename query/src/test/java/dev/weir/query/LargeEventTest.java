@@ -9,10 +9,13 @@ import dev.weir.core.job.Job;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every reader thread has a decoder, and each can be sent a huge event. */
 class LargeEventTest {
@@ -60,6 +63,21 @@ class LargeEventTest {
 
     assertThat(liveBytes() - before).isLessThan((long) DECODERS * LETTERS / 2);
     Reference.reachabilityFence(decoders);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-9, an expression can make a text many times its event's size",
+      withExceptions = AssertionError.class)
+  void noComputedTextIsFarLongerThanItsEvent() {
+    Job job = JobFile.parse(JOB.formatted("", "COUNT(REPLACE(url, 'x', '" + "y".repeat(64) + "'))"));
+    byte[] json = ("{\"url\":\"" + "x".repeat(LETTERS / 16) + "\"}").getBytes(UTF_8);
+    Event event = new Event(job.fields().size());
+
+    Decoders.of(job)
+        .decode(Arrays.copyOf(json, json.length + Decoder.PADDING), 0, json.length, event);
+
+    assertThat(event.textLength(1)).isLessThan(2 * LETTERS);
   }
 
   private static long liveBytes() {

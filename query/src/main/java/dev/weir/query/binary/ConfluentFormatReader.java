@@ -63,6 +63,14 @@ final class ConfluentFormatReader implements RecordReader {
     return reader.read(buffer, start + HEADER_BYTES, length - HEADER_BYTES, into);
   }
 
+  @Override
+  public void awaitSchema(byte[] buffer, int start, int length) {
+    int id = idOf(buffer, start, length);
+    if (id >= 0 && !byId.containsKey(id)) {
+      registry.find(id);
+    }
+  }
+
   private RecordReader readerOf(int id, SchemaRegistry.Registered schema) {
     if (!schema.kind().equals(kind.name())) {
       return refusing("schema " + id + " is " + schema.kind() + ", and not " + kind);

@@ -7,6 +7,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.FullEventReader;
+import dev.weir.query.format.LargeEvents;
 import dev.weir.query.json.TimestampParser;
 import dev.weir.query.message.InvalidEventMessages;
 import java.math.BigDecimal;
@@ -43,6 +44,14 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
     if (length <= 0) {
       return "no value";
     }
+    if (!LargeEvents.isLarge(length)) {
+      return read(buffer, start, length, into);
+    }
+    records.awaitSchema(buffer, start, length);
+    return LargeEvents.inTurn(() -> read(buffer, start, length, into));
+  }
+
+  private String read(byte[] buffer, int start, int length, Event into) {
     String problem = records.read(buffer, start, length, values);
     for (int field = 0; problem == null && field < values.length; field++) {
       if (values[field] == null) {
