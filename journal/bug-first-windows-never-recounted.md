@@ -18,4 +18,4 @@ could then count as invalid. Those windows stay flagged, and only `weir recount`
 `ComposerReplicaTest.aWindowThatOpenedHoursBeforeItsQueryIsRecounted`, which is expected to fail.
 
 A pane is read in one step of its thread, which on a busy job can take more than the minute of CPU after which the health check
-fails. So the read notes its progress (`StuckThreadDetectorTest.aLongStepThatNotesItsProgressCountsAsSeveral`). This was found by reading.
+fails. So the read notes its progress (`StuckThreadDetectorTest.aLongStepThatPollsOrGetsSomewhereIsNotStuck`). This was found by reading.

@@ -140,7 +140,7 @@ class ExpressionFailureTest {
           q:
             sql: SELECT %s FROM t WHERE %s GROUP BY TUMBLE(INTERVAL '1' SECOND)%s
         """
-            .formatted(measure, where, groups);
+        .formatted(measure, where, groups);
   }
 
   private static String decode(Job job) {

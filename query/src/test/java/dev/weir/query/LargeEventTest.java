@@ -7,7 +7,6 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import java.lang.management.ManagementFactory;
-import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -62,7 +61,7 @@ class LargeEventTest {
     }
 
     assertThat(liveBytes() - before).isLessThan((long) DECODERS * LETTERS / 2);
-    Reference.reachabilityFence(decoders);
+    assertThat(decoders).allMatch(decoder -> isValid || decoder.illegalValue().contains("xxx"));
   }
 
   @Test
@@ -70,7 +69,8 @@ class LargeEventTest {
       value = "Known issue: QUERY-9, an expression can make a text many times its event's size",
       withExceptions = AssertionError.class)
   void noComputedTextIsFarLongerThanItsEvent() {
-    Job job = JobFile.parse(JOB.formatted("", "COUNT(REPLACE(url, 'x', '" + "y".repeat(64) + "'))"));
+    Job job =
+        JobFile.parse(JOB.formatted("", "COUNT(REPLACE(url, 'x', '" + "y".repeat(64) + "'))"));
     byte[] json = ("{\"url\":\"" + "x".repeat(LETTERS / 16) + "\"}").getBytes(UTF_8);
     Event event = new Event(job.fields().size());
 

@@ -45,7 +45,8 @@ final class CompiledExpression implements FieldFormula {
   private static String source(
       CalciteExpressionParser translator, RexNode node, List<Field> fields) {
     RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
-    program.addProject(node.accept(new FlinkCallRewriter(translator.builder, translator.rules)), "value");
+    program.addProject(
+        node.accept(new FlinkCallRewriter(translator.builder, translator.rules)), "value");
     ParameterExpression row = Expressions.parameter(Object.class, "row");
     BlockBuilder body = new BlockBuilder();
     Expression value =

@@ -40,7 +40,9 @@ public final class TextFunctions {
   @Strict
   public static String lower(String text) {
     String withoutSigma =
-        text.length() <= PIECE || text.indexOf('Σ') < 0 ? text : FINAL_SIGMA.matcher(text).replaceAll("ς").replace('Σ', 'σ');
+        text.length() <= PIECE || text.indexOf('Σ') < 0
+            ? text
+            : FINAL_SIGMA.matcher(text).replaceAll("ς").replace('Σ', 'σ');
     return byPieces(withoutSigma, piece -> piece.toLowerCase(Locale.ROOT));
   }
 
