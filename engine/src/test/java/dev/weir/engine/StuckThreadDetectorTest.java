@@ -32,6 +32,7 @@ class StuckThreadDetectorTest {
 
   private final List<WorkerThread> workers = new ArrayList<>();
   private final Set<String> everStuck = new HashSet<>();
+  private final CompletableFuture<Void> nodeFailure = new CompletableFuture<>();
   private List<String> stuck = List.of();
   private final StuckThreadDetector detector = new StuckThreadDetector(LIMIT, now -> stuck = now);
   private volatile boolean loops = true;
@@ -87,12 +88,12 @@ class StuckThreadDetectorTest {
       value = "Known issue: QUERY-2, a node with a stuck thread keeps that thread's work",
       withExceptions = AssertionError.class)
   void aStuckThreadFailsItsNodeSoThatOthersTakeOver() {
-    CompletableFuture<Void> failure = start("holding", () -> loop(Thread::onSpinWait));
+    start("holding", () -> loop(Thread::onSpinWait));
     while (!stuck.contains("weir-holding")) {
       look();
     }
 
-    assertThat(failure).isCompletedExceptionally();
+    assertThat(nodeFailure).isCompletedExceptionally();
   }
 
   private void look() {
@@ -111,10 +112,7 @@ class StuckThreadDetectorTest {
     return ManagementFactory.getThreadMXBean().getThreadCpuTime(worker.thread().getId());
   }
 
-  /** Gives what would fail the worker's node. */
-  private CompletableFuture<Void> start(String name, Runnable step) {
-    CompletableFuture<Void> failure = new CompletableFuture<>();
-    workers.add(new WorkerThread(name, new Steps(step), failure));
-    return failure;
+  private void start(String name, Runnable step) {
+    workers.add(new WorkerThread(name, new Steps(step), nodeFailure));
   }
 }

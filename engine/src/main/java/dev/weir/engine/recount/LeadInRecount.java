@@ -70,7 +70,10 @@ public final class LeadInRecount {
             (partition, offset, why) -> lacksSchema |= why.startsWith(Decoder.NO_SCHEMA));
   }
 
-  /** Every shard's result, or nothing while the earlier versions still owe results or a missing schema may yet come. */
+  /**
+   * Every shard's result, or nothing while the earlier versions still owe results or a missing
+   * schema may yet come.
+   */
   public Optional<List<PaneResult>> run() {
     List<JobManifest> versions = history.between(fromMs, toMs);
     if (versions.stream().anyMatch(history.unfinished()::contains)) {

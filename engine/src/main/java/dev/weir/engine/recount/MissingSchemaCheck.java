@@ -89,7 +89,8 @@ public final class MissingSchemaCheck {
           .summaries(ofRecounts ? TopicNames::recounts : TopicNames::results, shard, history, plain)
           .forEach((ms, result) -> found.put(ms, new Counts(result.invalid(), result.missing())));
       reader
-          .panes(ofRecounts ? TopicNames::paneRecounts : TopicNames::panes, shard, history, composed)
+          .panes(
+              ofRecounts ? TopicNames::paneRecounts : TopicNames::panes, shard, history, composed)
           .forEach(
               (ms, pane) ->
                   found.put(ms, new Counts(pane.eventsInvalid(), pane.eventsMissing().orElse(0))));
