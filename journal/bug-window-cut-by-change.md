@@ -36,3 +36,6 @@ behaviour, for when the open window does not matter.
 - Cumulative windows were all billed by a new clock or lateness, though some had been published by the old: 5,086 for 2,850.
   That start is refused, as it was before bills could span a change.
 - Overlapping windows were billed that the query never had, since they ended after it was replaced. They are left out.
+- If any change followed soon after an event-time query was added or its `lateness` raised, gateways and `verify` took the new
+  version to owe windows from before the old one's first, which totals would count as missing for good: 13 windows for 10. A version now owes
+  none before its predecessor's first (`ComposedResultsTest.noWindowIsOwedTwiceIfTheJobChangesSoonAfterItsLatenessWasRaised`).

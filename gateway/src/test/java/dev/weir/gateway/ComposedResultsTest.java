@@ -4,6 +4,8 @@ import static dev.weir.gateway.Log.START;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.store.ShardResult;
@@ -161,6 +163,17 @@ class ComposedResultsTest {
 
     assertThat(served.get("/api/cluster", bearer(Map.of())).text())
         .contains("Results are overdue", "The next window of by_sale_time");
+  }
+
+  @Test
+  void noWindowIsOwedTwiceIfTheJobChangesSoonAfterItsLatenessWasRaised() {
+    ComposedLog own = new ComposedLog();
+    Job patient = JobFile.parse(ComposedLog.FILE.replace("lateness: 20s", "lateness: 120s"));
+    own.store.addJobVersion(2, patient, START + 170_000);
+    own.store.addJobVersion(3, patient, START + 180_000);
+    Query query = own.store.job(3).orElseThrow().query("by_sale_time");
+
+    assertThat(own.store.windowsIn(query, START, START + 300_000)).isEqualTo(10);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.weir.core.job;
 
+import java.util.function.ToLongFunction;
+
 /**
  * Which windows of a query are published, and when each is due, whether it is composed or not.
  *
@@ -54,15 +56,18 @@ public record ResultSchedule(WindowSpec windows, long latenessMs, long deadlineM
   /**
    * The end of the first window that a query owes under a version of the job that begins at a time.
    * A composed query takes over the windows that its predecessor of the same name had left open.
+   *
+   * @param earlierFirstEndsMs by name, the same for the version before, which owed no earlier ones
    */
-  public static long firstEndAfterChangeMs(Job before, Job job, Query query, long changedMs) {
-    long openMs =
-        before.queries().stream()
-            .filter(
-                earlier -> query.composition().isPresent() && earlier.name().equals(query.name()))
-            .mapToLong(earlier -> of(before, earlier).latenessMs)
-            .sum();
-    return of(job, query).windows.endAfter(changedMs - openMs);
+  public static long firstEndAfterChangeMs(
+      Job before, Job job, Query query, long changedMs, ToLongFunction<String> earlierFirstEndsMs) {
+    long handoverMs = changedMs;
+    if (query.composition().isPresent() && before.composes(query.name())) {
+      ResultSchedule earlier = of(before, before.query(query.name()));
+      long startedMs = earlierFirstEndsMs.applyAsLong(query.name()) - earlier.slideMs();
+      handoverMs = Math.max(changedMs - earlier.latenessMs, startedMs);
+    }
+    return of(job, query).windows.endAfter(handoverMs);
   }
 
   /** A result that is committed after this is late. */

@@ -80,7 +80,11 @@ final class QueryHistoryCatalog {
           number == 1
               ? ResultSchedule.of(version.job, query).firstEndMs(version.firstWindowMs)
               : ResultSchedule.firstEndAfterChangeMs(
-                  job(number - 1), version.job, query, version.firstWindowMs);
+                  job(number - 1),
+                  version.job,
+                  query,
+                  version.firstWindowMs,
+                  name -> byKey.get(key(name, number - 1)).firstEndMs());
       var history =
           new QueryResultHistory(version.job, query, shards, number, firstEndMs, shortWindows);
       String key = key(query.name(), number);

@@ -79,6 +79,13 @@ final class QueryResultHistory {
   void endAt(long timeMs, Job next) {
     long openMs = next.composes(query.name()) ? schedule.latenessMs() : 0;
     endPositionMs = schedule.windows().endAfter(timeMs - openMs) - schedule.slideMs();
+    if (query.composition().isPresent()) {
+      endPositionMs = Math.max(firstPositionMs, endPositionMs); // It may have closed no window yet.
+    }
+  }
+
+  long firstEndMs() {
+    return firstPositionMs + schedule.slideMs();
   }
 
   Job job() {

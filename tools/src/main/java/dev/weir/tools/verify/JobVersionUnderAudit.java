@@ -38,14 +38,19 @@ record JobVersionUnderAudit(JobHistory history, JobManifest manifest) {
    */
   Map<String, Long> firstEndsMs() {
     Map<String, Long> ends = new HashMap<>();
-    for (Query query : job().queries()) {
-      previous()
-          .map(history::job)
-          .map(
-              before ->
-                  ResultSchedule.firstEndAfterChangeMs(
-                      before, job(), query, manifest.firstWindowMs()))
-          .ifPresent(endMs -> ends.put(query.name(), endMs));
+    if (previous().isPresent()) {
+      JobVersionUnderAudit before = new JobVersionUnderAudit(history, previous().get());
+      Map<String, Long> earlier = before.firstEndsMs();
+      for (Query query : job().queries()) {
+        long endMs =
+            ResultSchedule.firstEndAfterChangeMs(
+                before.job(),
+                job(),
+                query,
+                manifest.firstWindowMs(),
+                name -> earlier.getOrDefault(name, 0L));
+        ends.put(query.name(), endMs);
+      }
     }
     return ends;
   }
