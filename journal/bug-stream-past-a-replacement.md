@@ -9,7 +9,8 @@ the total ends.
 
 **The stream.** After an outage, the first window of a query with a new `WHERE` was published before the last of the old one. The old
 query's stream gave all its own windows and ended with `job_changed`, which is right. The judge was wrong to ask it for the new
-query's window, and now excuses that only for a stream that was told.
+query's window, and now excuses that only for a stream that was told. Likewise, a stream that began on the new query is not asked
+for the old one's backlog.
 
 But had the connection dropped just before that last event, the client would have resumed on the new query, from a cursor that
 was already past that window. Such an id now gets 410.
