@@ -32,3 +32,8 @@ for limited tokens therefore no longer shares its sums with one for all groups. 
 **Still open (GATEWAY-20).** A composed window with more groups than fit in 64 MB adds the real amounts of those that it drops to
 `unlisted`, and to the `high` of a group that one of its slices dropped. A gateway cannot tell that part from a worst case.
 `SecurityTest.aComposedWindowDoesNotTellALimitedTokenWhatItsDroppedGroupsHad` is expected to fail.
+
+**Still open (GATEWAY-21).** Where no plain query can stand in, the two tokens still differ, and the promises check counts that against
+P49. So it is for a query in event time whose slots are not strata, since that is a breakdown too. Both bounds hold. Withholding the
+bound from every caller who filters would make them agree, but would take a right answer from those who may have it. A fix needs results
+to say which part of `unlisted` is a worst case. `SecurityTest.aCampaignsTotalOnOneDeviceIsTheSameWhoeverAsks` is expected to fail.

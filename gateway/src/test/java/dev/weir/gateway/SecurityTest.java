@@ -226,6 +226,20 @@ class SecurityTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: GATEWAY-21, a limited token's total that no plain query can bound",
+      withExceptions = AssertionError.class)
+  void aCampaignsTotalOnOneDeviceIsTheSameWhoeverAsks() throws Exception {
+    publishABreakdownThatLeavesOut(5151);
+    String path = "/api/queries/pacing_by_device/totals?campaign_id=mine&device=phone";
+    String[] everyone = bearer(new AccessRights(true, Map.of(), false, tomorrowMs));
+    String[] manager = bearer(new AccessRights(true, MINE, false, tomorrowMs));
+
+    assertThat(served.get(path, manager).json().get("rows"))
+        .isEqualTo(served.get(path, everyone).json().get("rows"));
+  }
+
+  @Test
   void norDoesAStreamWhoseQueryBecomesABreakdown() throws Exception {
     log.change(store, 1, Log::withDeviceInKey);
     served.add(log.window(1, 0).phone("mine", exact(1)).unlisted(30).commit());
