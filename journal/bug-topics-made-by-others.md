@@ -12,8 +12,11 @@ stopped jobs on hosted clusters that cap them. Weir does not add replicas itself
 stalled shards for as long as it lasted (`split_from_coordinator`). They are now placed as for any other job; a refusal
 already fell back.
 
-**Still open, with KNOWN-20.** A changed job has other transactional ids, and so other coordinators, but the same results
-topic. Ids that hash alike need a new job format, since two builds must agree on them. A rebalancer can also move a
-shard away. Results stay right, and are marked late.
+A changed job had other transactional ids, and so other coordinators, but the same results topic. From format 3 a later
+version's ids end in letters that give them the first version's hash code. Versions of format 2 keep their ids, since
+two builds must agree on them to fence each other.
 
-It costs nothing. **Tests:** `PlacementIT`, `OwnTopicsIT`, and `TopicNamesTest` for what is open.
+**Still open (KNOWN-20).** A rebalancer can move a shard away from its coordinator. The composer's id outlives every
+version, so it has not changed, and it has a coordinator of its own. Results stay right.
+
+It costs nothing. **Tests:** `PlacementIT`, `OwnTopicsIT`, `TransactionalIdTest`, and `TopicNamesTest` for the composer.

@@ -18,13 +18,13 @@ class TopicNamesTest {
     assertThat(new TopicNames("weir-v2").resemblesVersionOf()).isEmpty();
   }
 
-  /** All versions share the results topic, which is placed beside the first one's coordinator. */
+  /** Composed windows go to shard 0's results, which are placed beside its mergers' coordinator. */
   @Test
   @ExpectedToFail(
-      value = "Known issue: PUBLISH-10 and KNOWN-20, a shard can be away from its coordinator",
+      value = "Known issue: KNOWN-20, a writer can be away from its coordinator",
       withExceptions = AssertionError.class)
-  void aShardKeepsItsTransactionCoordinatorWhenTheJobChanges() {
-    assertThat(transactionLogPartition(FIRST.ofVersion(2).transactionalId(0), 50))
+  void theComposerHasTheTransactionCoordinatorOfTheShardThatItWritesTo() {
+    assertThat(transactionLogPartition(FIRST.composerTransactionalId(false), 50))
         .isEqualTo(transactionLogPartition(FIRST.transactionalId(0), 50));
   }
 }

@@ -79,7 +79,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
     decisionLookups = new DecisionLookups(context, shard);
-    id = TransactionalId.ofMergers(context.admin(), context.topics(), shard);
+    id =
+        TransactionalId.ofMergers(
+            context.admin(), context.topics(), context.manifest().format(), shard);
     changersId =
         TransactionalId.ofChangers(context.admin(), context.topics(), context.manifest().shards());
   }

@@ -49,6 +49,9 @@ public final class TransactionalId {
   /** No cluster comes back from a power cut as soon as this. */
   private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(5);
 
+  /** In an older format a changed job keeps the ids that older builds use, so as to fence them. */
+  private static final int FORMAT_WITH_ONE_COORDINATOR = 3;
+
   /** So many digits in base 31 can spell any hash code. */
   private static final int HASH_DIGITS = 7;
 
@@ -93,13 +96,21 @@ public final class TransactionalId {
   }
 
   /** The id of a shard's mergers. */
-  public static TransactionalId ofMergers(Admin admin, TopicNames topics, int shard) {
+  public static TransactionalId ofMergers(Admin admin, TopicNames topics, int format, int shard) {
     return new TransactionalId(
         admin,
-        topics.transactionalId(shard),
+        nameOfMergers(topics, format, shard),
         Stream.of(topics.ledger(), topics.decisions(), topics.results(), topics.panes())
             .map(topic -> new TopicPartition(topic, shard))
             .toList());
+  }
+
+  /** All versions share the results topic, which was placed beside the first one's coordinator. */
+  static String nameOfMergers(TopicNames topics, int format, int shard) {
+    String name = topics.transactionalId(shard);
+    return topics.jobVersion() > 1 && format >= FORMAT_WITH_ONE_COORDINATOR
+        ? withHashOf(topics.ofVersion(1).transactionalId(shard), name + ".")
+        : name;
   }
 
   /** The id of those who change a job from the given version to the next. */
@@ -125,9 +136,12 @@ public final class TransactionalId {
    * beside which the shard's topics were placed.
    */
   static String sibling(String name, String label) {
-    String stem = name + "." + label + ".";
+    return withHashOf(name, name + "." + label + ".");
+  }
+
+  private static String withHashOf(String model, String stem) {
     long rest =
-        Integer.toUnsignedLong(name.hashCode() - (stem + "A".repeat(HASH_DIGITS)).hashCode());
+        Integer.toUnsignedLong(model.hashCode() - (stem + "A".repeat(HASH_DIGITS)).hashCode());
     char[] digits = new char[HASH_DIGITS];
     for (int i = HASH_DIGITS - 1; i >= 0; i--, rest /= 31) {
       digits[i] = (char) ('A' + rest % 31);

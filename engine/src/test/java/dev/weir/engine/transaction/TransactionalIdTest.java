@@ -2,6 +2,8 @@ package dev.weir.engine.transaction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.TopicNames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -17,5 +19,18 @@ class TransactionalIdTest {
             .hasSameHashCodeAs(name);
       }
     }
+  }
+
+  @Test
+  void aShardKeepsItsTransactionCoordinatorWhenTheJobChanges() {
+    assertThat(TransactionalId.nameOfMergers(new TopicNames("weir", 7), JobManifest.FORMAT, 3))
+        .startsWith("weir.v7.merger-3")
+        .hasSameHashCodeAs("weir.merger-3");
+  }
+
+  @Test
+  void aVersionThatAnOlderBuildCanRunKeepsThatBuildsIds() {
+    assertThat(TransactionalId.nameOfMergers(new TopicNames("weir", 7), 2, 3))
+        .isEqualTo("weir.v7.merger-3");
   }
 }
