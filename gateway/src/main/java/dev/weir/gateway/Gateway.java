@@ -2,6 +2,7 @@ package dev.weir.gateway;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
@@ -64,7 +65,7 @@ public final class Gateway implements AutoCloseable {
     public static final double DEFAULT_REBUILD_CPUS = 0.1;
 
     public static long defaultHistoryBytes() {
-      return Runtime.getRuntime().maxMemory() / 4;
+      return HeapShare.GATEWAY_HISTORY.bytes();
     }
 
     /** Plain HTTP on the loopback address, without authentication. */

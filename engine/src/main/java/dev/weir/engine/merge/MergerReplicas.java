@@ -3,6 +3,7 @@ package dev.weir.engine.merge;
 import dev.weir.core.failover.MergerReplica;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.WindowRoom;
+import dev.weir.engine.HeapShare;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputLossWatcher;
@@ -42,7 +43,7 @@ public final class MergerReplicas implements AutoCloseable {
         running.remove(shard).workers().forEach(WorkerThread::stop);
       }
     }
-    long heapEach = Runtime.getRuntime().maxMemory() / 3 / Math.max(1, shards.size());
+    long heapEach = HeapShare.MERGERS.bytes() / Math.max(1, shards.size());
     int room = roomIn(heapEach / 2);
     shards.forEach(
         (shard, nodes) -> {

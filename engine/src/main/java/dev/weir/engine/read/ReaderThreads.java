@@ -7,6 +7,7 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
+import dev.weir.engine.HeapShare;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
@@ -71,7 +72,7 @@ public final class ReaderThreads implements AutoCloseable {
       BooleanSupplier publishes) {
     this.context = context;
     mostReaderThreads = readerThreadsFor(cpu.cpus());
-    long outboxBytes = Runtime.getRuntime().maxMemory() / 16 / mostReaderThreads;
+    long outboxBytes = HeapShare.READERS_OUTBOXES.bytes() / mostReaderThreads;
     int room = roomFor(context.compiled(), context.manifest().shards(), mostReaderThreads);
     shared =
         new ReaderThread.Shared(
@@ -170,7 +171,7 @@ public final class ReaderThreads implements AutoCloseable {
   private static int roomFor(CompiledJob compiled, int shards, int readerThreads) {
     long heapBytesEach = 400 + 200L * compiled.terms().size() + 60L * compiled.channels();
     long wireBytesEach = 80 + 110L * compiled.terms().size();
-    long byHeap = Runtime.getRuntime().maxMemory() / 3 / (2L * readerThreads) / heapBytesEach;
+    long byHeap = HeapShare.READERS_STRATA.bytes() / (2L * readerThreads) / heapBytesEach;
     long most = Math.min(MOST_ROOM, MOST_PARTIAL_BYTES / wireBytesEach * Math.max(1, shards / 2));
     return (int) Math.max(LEAST_ROOM, Math.min(most, byHeap));
   }

@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import dev.weir.engine.HeapShare;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -49,7 +50,7 @@ public final class LeadInRecount {
   /** For each span of offsets, every shard's partial. */
   private final List<List<Partial>> partials = new ArrayList<>();
 
-  private long bytesLeft = Runtime.getRuntime().maxMemory() / 12;
+  private long bytesLeft = HeapShare.LEAD_IN_RECOUNT.bytes() / 2;
   private boolean lacksSchema;
 
   LeadInRecount(
@@ -93,7 +94,7 @@ public final class LeadInRecount {
   }
 
   private PaneResult paneOf(int shard) {
-    int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 12);
+    int room = MergerReplicas.roomIn(HeapShare.LEAD_IN_RECOUNT.bytes() / 2);
     List<Partial> own = partials.stream().map(ofSpan -> ofSpan.get(shard)).toList();
     return PaneResult.ofRecount(
         RecountResultBuilder.result(scanning.compiled(), fromMs, shard, own, room)

@@ -17,6 +17,7 @@ import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.Partial;
+import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.MergerReplicas;
@@ -139,7 +140,7 @@ final class WindowRecountState {
         && !reader.input(compiled.job(), context.manifest()).id().equals(known.input().id())) {
       return Optional.empty();
     }
-    int room = MergerReplicas.roomIn(Runtime.getRuntime().maxMemory() / 6);
+    int room = MergerReplicas.roomIn(HeapShare.RECOUNT.bytes());
     return new RecountAssembler(compiled, windowMs, shard, room, receiver -> read(shard, receiver))
         .assemble()
         .map(recount -> records(shard, recount));

@@ -1,5 +1,7 @@
 package dev.weir.gateway.store;
 
+import dev.weir.engine.HeapShare;
+
 /**
  * The heap that adding up totals may take. It grows with the groups in a range, which anyone who
  * writes events can multiply, and with the requests that run at once. So small totals run side by
@@ -11,7 +13,7 @@ public record TotalsMemory(long mostBytes) {
   private static final long LEAST_BYTES = 16 << 20;
 
   static TotalsMemory beside(long historyBytes) {
-    long spareBytes = Runtime.getRuntime().maxMemory() / 4;
+    long spareBytes = HeapShare.GATEWAY_TOTALS.bytes();
     return new TotalsMemory(Math.max(LEAST_BYTES, Math.min(historyBytes, spareBytes)));
   }
 
