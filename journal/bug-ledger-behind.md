@@ -19,7 +19,11 @@ A composer does the same before its first write, with its own header.
 **What it costs.** A claim opens one more consumer and makes a few more requests. In eight takeovers on two shared cores
 it took 60 to 128 ms, against 32 to 65 ms before. Each result has two more headers.
 
-**What is left.** Composed windows and panes that an older build wrote have no header, and are covered by the decisions
-alone, as before.
+**A mistake in the first form.** A job with composed queries is checked against its panes, and an older build's panes do
+not say which windows they are. After an upgrade and a rollback, the check took the newer build's last header for the
+whole truth, and three windows came twice once the ledger was deleted. Now it goes on to the results unless the very last
+pane has a header.
+
+**What is left.** Composed windows that an older build wrote have no header, and are covered by the decisions alone, as before.
 
 **Tests.** `LedgerRecoveryTest`, and `OwnTopicsIT` for a merger's and a composer's ledger on a real broker.

@@ -74,7 +74,7 @@ final class LedgerRecovery {
     PublicationLedger all = known;
     OptionalLong trimmedAtMs = OptionalLong.empty();
     boolean foundAny = false;
-    for (String topic : witnesses(inDoubt)) {
+    for (String topic : witnesses()) {
       var tail =
           new PartitionTail(consumers, new TopicPartition(topic, shard), known.settledBeforeMs());
       Findings found = new Findings(known, tail, IsolationLevel.READ_UNCOMMITTED);
@@ -82,12 +82,18 @@ final class LedgerRecovery {
         found = new Findings(known, tail, IsolationLevel.READ_COMMITTED);
       }
       all = all.union(found.ledger());
+      if (topic.equals(topics.panes()) && found.lastOffset > found.lastListingOffset) {
+        continue; // An older build wrote the last panes, and only the other topics say which.
+      }
       if (found.areComplete) {
         trimmedAtMs = OptionalLong.empty();
         break;
       } else if (!foundAny && !found.windowsMs.isEmpty()) {
         foundAny = true;
         trimmedAtMs = tail.trimmedAtMs();
+      }
+      if (!inDoubt) {
+        break;
       }
     }
     if (trimmedAtMs.isPresent()) {
@@ -104,12 +110,10 @@ final class LedgerRecovery {
   }
 
   /** The topics to ask. The first is one that every commit writes to. */
-  private List<String> witnesses(boolean inDoubt) {
-    List<String> all =
-        job.composes()
+  private List<String> witnesses() {
+    return job.composes()
             ? List.of(topics.panes(), topics.results(), topics.decisions())
             : List.of(topics.results(), topics.decisions());
-    return inDoubt ? all : all.subList(0, 1);
   }
 
   private Optional<Long> windowOf(ConsumerRecord<byte[], byte[]> record) {
@@ -138,6 +142,8 @@ final class LedgerRecovery {
     private final PublicationLedger known;
     private final SortedSet<Long> windowsMs = new TreeSet<>();
     private PublicationLedger listed;
+    private long lastOffset = -1;
+    private long lastListingOffset = -1;
 
     /** Whether it got back to a commit of which it knows all that came before. */
     private boolean areComplete;
@@ -152,12 +158,14 @@ final class LedgerRecovery {
       if (JobIdHeader.isForeign(record, jobId)) {
         return false;
       }
+      lastOffset = Math.max(lastOffset, record.offset());
       Optional<PublicationLedger> inHeader =
           Optional.ofNullable(record.headers().lastHeader(HEADER))
               .map(Header::value)
               .flatMap(PublicationLedger::parse);
       if (inHeader.isPresent()) {
         listed = listed.union(inHeader.get());
+        lastListingOffset = Math.max(lastListingOffset, record.offset());
         areComplete = true;
       } else if (JobVersionHeader.of(record) == version.jobVersion()) {
         windowOf(record)

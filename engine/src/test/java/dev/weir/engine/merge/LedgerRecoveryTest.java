@@ -3,6 +3,7 @@ package dev.weir.engine.merge;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JobIdHeader;
@@ -22,6 +23,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Headers;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
@@ -34,8 +36,17 @@ class LedgerRecoveryTest {
   private static final JobManifest VERSION =
       new JobManifest(JobFile.defaultText(), FIRST_MS, 7, 1, "id");
   private static final TopicPartition RESULTS = new TopicPartition("weir.results", 0);
+  private static final TopicPartition PANES = new TopicPartition("weir.panes", 0);
+  private static final String COMPOSED_QUERY =
+      """
+        busy:
+          sql: >
+            SELECT region, COUNT(*) AS n FROM impressions
+            GROUP BY TUMBLE(INTERVAL '10' SECOND), region HAVING COUNT(*) > 0
+      """;
 
   private final List<ConsumerRecord<byte[], byte[]>> results = new ArrayList<>();
+  private final List<ConsumerRecord<byte[], byte[]>> panes = new ArrayList<>();
   private final Set<Long> aborted = new HashSet<>();
   private long logStart;
   private long lowestRead = Long.MAX_VALUE;
@@ -95,6 +106,22 @@ class LedgerRecoveryTest {
     assertThat(recover(known, false)).isEqualTo(known);
   }
 
+  @Test
+  void whatAnOlderBuildPublishedAfterARollbackIsNotHiddenByAnEarlierPanesHeader() {
+    publish(0, VERSION.id(), ledgerOf(IntStream.of(0)));
+    publishAsAnOlderBuild(1);
+    for (var result : results) {
+      panes.add(record(PANES, result.offset(), result.timestamp(), "pane", result.headers()));
+    }
+    Job composing = JobFile.parse(JobFile.defaultText() + COMPOSED_QUERY);
+    var recovery = new LedgerRecovery(Results::new, VERSION, composing, 0);
+
+    for (boolean inDoubt : List.of(true, false)) {
+      assertThat(recovery.recover(ledgerOf(IntStream.empty()), inDoubt))
+          .isEqualTo(ledgerOf(IntStream.of(0, 1)));
+    }
+  }
+
   private static PublicationLedger ledgerOf(IntStream windows) {
     List<Long> starts = windows.mapToObj(window -> FIRST_MS + window * WINDOW_MS).toList();
     return PublicationLedger.startingAt(FIRST_MS).including(0, starts, WINDOW_MS);
@@ -115,42 +142,38 @@ class LedgerRecoveryTest {
     long startMs = FIRST_MS + window * WINDOW_MS;
     long lastMs = results.isEmpty() ? 0 : results.get(results.size() - 1).timestamp();
     String json = "{\"kind\":\"window\",\"query\":\"pacing\",\"window_start\":" + startMs + "}";
-    results.add(
-        new ConsumerRecord<>(
-            RESULTS.topic(),
-            0,
-            results.size(),
-            Math.max(lastMs, startMs + WINDOW_MS + 300),
-            TimestampType.LOG_APPEND_TIME,
-            0,
-            0,
-            null,
-            json.getBytes(UTF_8),
-            new RecordHeaders(),
-            Optional.empty()));
+    long stampMs = Math.max(lastMs, startMs + WINDOW_MS + 300);
+    results.add(record(RESULTS, results.size(), stampMs, json, new RecordHeaders()));
   }
 
-  /** A cluster on which only the results topic is left. */
+  private static ConsumerRecord<byte[], byte[]> record(
+      TopicPartition in, long offset, long stampMs, String value, Headers headers) {
+    return new ConsumerRecord<>(in.topic(), 0, offset, stampMs, TimestampType.LOG_APPEND_TIME, 0, 0, null, value.getBytes(UTF_8), headers, Optional.empty());
+  }
+
+  /** A cluster on which only the results and the panes are left. */
   private final class Results extends MockConsumer<byte[], byte[]> {
     private final IsolationLevel level;
 
     Results(IsolationLevel level) {
       super("earliest");
       this.level = level;
-      updatePartitions(
-          RESULTS.topic(), List.of(new PartitionInfo(RESULTS.topic(), 0, null, null, null)));
-      updateBeginningOffsets(Map.of(RESULTS, logStart));
-      updateEndOffsets(Map.of(RESULTS, (long) results.size()));
+      for (String topic : List.of(RESULTS.topic(), PANES.topic())) {
+        updatePartitions(topic, List.of(new PartitionInfo(topic, 0, null, null, null)));
+      }
+      updateBeginningOffsets(Map.of(RESULTS, logStart, PANES, 0L));
+      updateEndOffsets(Map.of(RESULTS, (long) results.size(), PANES, (long) panes.size()));
     }
 
     @Override
     public synchronized ConsumerRecords<byte[], byte[]> poll(Duration timeout) {
-      long offset = position(RESULTS);
+      TopicPartition partition = assignment().iterator().next();
+      long offset = position(partition);
       lowestRead = Math.min(lowestRead, offset);
       if (level == IsolationLevel.READ_COMMITTED && aborted.contains(offset)) {
-        seek(RESULTS, offset + 1);
+        seek(partition, offset + 1);
       } else {
-        addRecord(results.get((int) offset));
+        addRecord((partition.equals(PANES) ? panes : results).get((int) offset));
       }
       return super.poll(timeout);
     }
