@@ -10,6 +10,8 @@
 | Found by reading | A group coordinator that demanded a longer session than the broker first asked ended the node | The node doubles its session timeout, and joins again | Its death is noticed later | `StricterCoordinatorIT` |
 
 Room could have been worked out from the job alone. That would have charged a job with one fine-grained query and ten
-coarse ones elevenfold, and flagged results that were exact before.
+coarse ones elevenfold, and flagged results that were exact before. The first form still did that to jobs of a few
+queries: with five, a window of 40,000 groups kept 31,484 rows. Rows are now charged for only where a stratum can take over
+twice the usual 3,000 bytes.
 
 The job topic, the cuts and what gateways read are not skipped: no later record can stand in for one of theirs.

@@ -17,6 +17,9 @@ public final class WindowRoom {
   /** The heap for one unit: a stratum's sums, a row or two, their JSON, and its plan. */
   public static final int BYTES_PER_UNIT = 3000;
 
+  /** The heap has slack for a stratum of this size, so its job need not lose rows to a charge. */
+  private static final int MOST_BYTES_UNCHARGED = 2 * BYTES_PER_UNIT;
+
   private static final int STRATUM_BYTES = 400;
   private static final int TERM_BYTES = 130;
   private static final int ROW_BYTES = 450;
@@ -30,7 +33,7 @@ public final class WindowRoom {
   private final int[] rowBytes;
   private final double unitsPerBreakdownRow;
 
-  /** By query. Empty if no stratum of this job can take more than a unit. */
+  /** By query. Empty if the rows of this job are not charged for. */
   private final List<Set<GroupKey>> groups = new ArrayList<>();
 
   private long usedBytes;
@@ -52,7 +55,7 @@ public final class WindowRoom {
         widestDivision = Math.max(widestDivision, bytesByDivision[division]);
       }
     }
-    while (mostBytes > BYTES_PER_UNIT && groups.size() < rowBytes.length) {
+    while (mostBytes > MOST_BYTES_UNCHARGED && groups.size() < rowBytes.length) {
       groups.add(new HashSet<>());
     }
     // Only half is charged, since the rows of several strata most often become one of the result.

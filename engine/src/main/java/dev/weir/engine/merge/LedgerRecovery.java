@@ -112,8 +112,8 @@ final class LedgerRecovery {
   /** The topics to ask. The first is one that every commit writes to. */
   private List<String> witnesses() {
     return job.composes()
-            ? List.of(topics.panes(), topics.results(), topics.decisions())
-            : List.of(topics.results(), topics.decisions());
+        ? List.of(topics.panes(), topics.results(), topics.decisions())
+        : List.of(topics.results(), topics.decisions());
   }
 
   private Optional<Long> windowOf(ConsumerRecord<byte[], byte[]> record) {

@@ -1,6 +1,5 @@
 package dev.weir.engine.recount;
 
-import dev.weir.engine.HeapShare;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -16,6 +15,7 @@ import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
+import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;

@@ -52,6 +52,13 @@ class LargeResultsTest {
   }
 
   @Test
+  void aJobWithAFewQueriesHasAllTheRoomOfAJobWithOne() {
+    Result result = merger(3, "name", 2000, 1400).draft(WINDOW_MS).result();
+
+    assertThat(result.answers()).allMatch(answer -> answer.rows().size() == 1400);
+  }
+
+  @Test
   void aLargeResultThatCannotBeWrittenIsHalvedFromItsSecondFailureOnButNotToNothing() {
     Merger merger = merger(1, "name", 100_000, 24_000);
 

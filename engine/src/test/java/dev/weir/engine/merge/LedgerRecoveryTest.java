@@ -148,7 +148,18 @@ class LedgerRecoveryTest {
 
   private static ConsumerRecord<byte[], byte[]> record(
       TopicPartition in, long offset, long stampMs, String value, Headers headers) {
-    return new ConsumerRecord<>(in.topic(), 0, offset, stampMs, TimestampType.LOG_APPEND_TIME, 0, 0, null, value.getBytes(UTF_8), headers, Optional.empty());
+    return new ConsumerRecord<>(
+        in.topic(),
+        0,
+        offset,
+        stampMs,
+        TimestampType.LOG_APPEND_TIME,
+        0,
+        0,
+        null,
+        value.getBytes(UTF_8),
+        headers,
+        Optional.empty());
   }
 
   /** A cluster on which only the results and the panes are left. */
