@@ -28,6 +28,7 @@ import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One partition is fetched a batch at a time, read and merged, while its log changes. */
 class InputFeedTest {
@@ -62,6 +63,21 @@ class InputFeedTest {
     assertThat(used(1).isLost()).isTrue();
     assertThat(used(2).isLost()).isTrue();
     assertThat(missing(3)).hasValue(0);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-11, an end that was heard of is forgotten with its reader",
+      withExceptions = AssertionError.class)
+  void aTailThatAnEarlierReaderHeardOfIsKnownToBeLost() {
+    hearOfFiftyOffsets();
+    batches.subList(3, 5).clear();
+    elect(30);
+    append(2, 2, 2, 3, 4);
+    startReaderAt(0);
+    run(50);
+
+    assertThat(used(1).isLost()).isTrue();
   }
 
   @Test
