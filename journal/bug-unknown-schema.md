@@ -12,7 +12,8 @@ and by its own results.
 - A reader leaves a batch unread at its first id that has been unknown for less than 30 s. After a wait that found no schema,
   none waits for a second.
 - A recount or a bill that meets an unknown id within 30 s of the window's end reads the window again after that.
-  So does the recount of a pane from before a query began.
+  So does the recount of a pane from before a query began, which otherwise gave an exact 100 for a truth of 1000. That was seen
+  on real processes, with and without the fix, and has no test.
 - A bill refuses a window with more such events than its result or recount had invalid or unread (`MissingSchemaCheck`).
   For a job of composed queries alone it goes by the panes. Without that, one junk record refused such a job's bill.
 - A schema whose reference is not found counts as unknown, and is asked for again.
