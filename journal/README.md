@@ -109,6 +109,81 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Names that a newcomer can guess](names.md)
 - [Three hand-written parsers against their libraries](hand-written.md)
 
+## Bugs
+
+Each entry says how a bug showed, its cause, its fix, what that cost, and its test. [The check of promises](promises-check.md) is repeated after them.
+
+- [By arrival, absent offsets passed for markers (INPUT-5, KNOWN-6, INPUT-6)](bug-absent-offsets.md)
+- [Another job's partials](bug-another-jobs-partials.md)
+- [A token for one campaign read what the others spent (GATEWAY-6, KNOWN-3)](bug-audit-leak.md)
+- [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
+- [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
+- [Tests that could fail, or pass, by chance (KNOWN-11)](bug-chance-failures.md)
+- [One broker's clock was ahead for a moment](bug-clock-ahead.md)
+- [Campaign ids with one hash code stopped all results (PACING-1)](bug-colliding-names.md)
+- [Cursors passed over transactions that were still open (GATEWAY-7, GATEWAY-11, KNOWN-12, AUDIT-12, AUDIT-13)](bug-commit-order.md)
+- [A commit that Kafka's client sends again](bug-commit-sent-again.md)
+- [A composed window could be taken for a plain one of the version before](bug-composed-window-taken-for-plain.md)
+- [The composer waited for ever for an old version's panes (COMPOSE-2)](bug-composer-waits-for-old-panes.md)
+- [Two composers fenced each other for ever (COMPOSE-3)](bug-composers-fence-each-other.md)
+- [Producers' timestamps placed cuts too early](bug-cut-before-what-was-read.md)
+- [One invalid event could hold a reader for good](bug-dead-letter-wait.md)
+- [A gateway beside a deposed leader served an old window as the latest (AUDIT-5)](bug-deposed-leader.md)
+- [A start far in the past stopped results, or ran out of memory (INPUT-7)](bug-early-start.md)
+- [An empty breakdown over skipped ranges had no flag (COMPOSE-16, KNOWN-25)](bug-empty-breakdown-unflagged.md)
+- [An empty search by time was taken for an empty log](bug-empty-search.md)
+- [One request for the end of time exhausted a gateway's heap (GATEWAY-19)](bug-end-of-time.md)
+- [Large escaped texts filled the heap (QUERY-9)](bug-escaped-text-memory.md)
+- [`--exact` gave windows up](bug-exact-gives-up.md)
+- [A quiet partition whose events had expired made windows unbillable](bug-expired-idle-partition.md)
+- [A producer lost its first batch to a new topic (KNOWN-1)](bug-first-batch.md)
+- [The first windows of a new or changed query were never recounted (COMPOSE-6, COMPOSE-8, AUDIT-9, KNOWN-16)](bug-first-windows-never-recounted.md)
+- [Functions that differed from Flink's (QUERY-7, QUERY-8)](bug-flink-functions.md)
+- [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
+- [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](bug-gateway-heap.md)
+- [What had no row was not allowed for (QUERY-3, COMPOSE-10)](bug-groups-without-a-row.md)
+- [A reader thread without partitions stopped its node's recounts (PACING-2)](bug-idle-thread-stops-recounts.md)
+- [The job file was misread without a word (QUERY-11, KNOWN-23)](bug-job-file-misread.md)
+- [Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)](bug-job-outgrows-heap.md)
+- [The dashboard showed an exact 0 for a 64-bit id (GATEWAY-12)](bug-large-group-id.md)
+- [A window that took events by two latenesses (KNOWN-18)](bug-lateness-shortened.md)
+- [A ledger that is lost, or behind](bug-ledger-behind.md)
+- [A breakdown's total was exact and a third too low (GATEWAY-2)](bug-nameless-parts.md)
+- [A nested member placed a sampled event (QUERY-5)](bug-nested-time.md)
+- [With the documented ACLs, a new broker opened every bound (OPERATIONS-2)](bug-new-broker-under-acls.md)
+- [Keys that contradict their values, or are padded](bug-odd-keys.md)
+- [The bot spent its budget again, or overspent (GATEWAY-5, GATEWAY-16)](bug-pace-after-change.md)
+- [After a power cut, the remains of a window were exact and billed (AUDIT-2)](bug-power-cut-input.md)
+- [After a power cut, a shard never published again (AUDIT-1, KNOWN-15)](bug-power-cut-transactions.md)
+- [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
+- [An open window took on a confidence that its bounds did not have (COMPOSE-17)](bug-raised-confidence.md)
+- [The PostgreSQL recipe lacked a column](bug-recipe-column.md)
+- [One batch stopped every node (INPUT-1, PACING-5)](bug-record-length.md)
+- [One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)](bug-recount-too-large.md)
+- [Recounts and bills that never came (KNOWN-27)](bug-recounts-that-never-come.md)
+- [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
+- [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](bug-replaced-query.md)
+- [Replay held every decision](bug-replay-memory.md)
+- [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
+- [Ways in which a shard stopped for good](bug-shard-stalls.md)
+- [Two forms of a total never said that they were stale (GATEWAY-17)](bug-silent-staleness.md)
+- [A false offset moved the end of a window that was skipped (INPUT-5)](bug-skipped-end.md)
+- [Bounds over skipped ranges missed too often (BOUNDS-1 and 6 to 9, KNOWN-9, KNOWN-22)](bug-skipped-range-coverage.md)
+- [A slow fetch was repeated for ever (INPUT-8), and slow links stop results (AUDIT-10, KNOWN-19)](bug-slow-fetch.md)
+- [A URL hung a reader (QUERY-2, KNOWN-2)](bug-slow-patterns.md)
+- [Very small nodes left input unread where they should have skipped (AUDIT-11)](bug-small-nodes-never-skipped.md)
+- [One stale job file undid a change (COMPOSE-11)](bug-stale-file-wins.md)
+- [By arrival, a large abort at a missed boundary stopped the job (INPUT-3)](bug-stalled-cuts.md)
+- [Events stamped inside a final window](bug-stragglers.md)
+- [A stream and a total beside a change of the job (P44, P47)](bug-stream-past-a-replacement.md)
+- [A sum stopped at 2⁶³ units (PUBLISH-1)](bug-sum-stops-at-largest-long.md)
+- [Own topics that were made or placed badly](bug-topics-made-by-others.md)
+- ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](bug-unknown-schema.md)
+- [Bounds over unread input missed too often (BOUNDS-2 to 5, KNOWN-8)](bug-unread-input-worst-case.md)
+- [Accepted SQL made valid events invalid (QUERY-4)](bug-valid-events-invalid.md)
+- [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](bug-window-cut-by-change.md)
+- [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
+
 ## Superseded
 
 These describe designs that are gone. They are kept for their measurements.
