@@ -15,8 +15,8 @@ so in this run the power cuts lost no input and no transactions. They were run a
 
 | Promise | Scenario | What was seen | Cause | State |
 |---|---|---|---|---|
-| P2 | `deposed` | As a split healed, a gateway twice gave a window 24 s old as `latest` | It paired the end that the deposed leader had given with the followers' word for the new leader | [Fixed](bug-deposed-leader.md) in `657bd634` |
-| P49 | `burst-small` | One campaign's total of a sampled breakdown had `high: null` for its own token, and a bound for a token for all | The [fix of a leak](bug-audit-leak.md) withholds `unlisted` from limited tokens. Both answers were true | Fixed in `657bd634` where a plain query has the same events; see `lost-ledger` below |
+| P2 | `deposed` | As a split healed, a gateway twice gave a window 24 s old as `latest` | It paired the end that the deposed leader had given with the followers' word for the new leader | [Fixed](bug-deposed-leader.md) in `657bd634`, where the scenario broke nothing |
+| P49 | `burst-small` | One campaign's total of a sampled breakdown had `high: null` for its own token, and a bound for a token for all | The [fix of a leak](bug-audit-leak.md) withholds `unlisted` from limited tokens. Both answers were true | Fixed in `657bd634` where a plain query has the same events, and the scenario then broke nothing. See `lost-ledger` below |
 | P9, P10, P21, P45 | `broker-clocks` | One exact result had 14,767 of 18,252 events, and so did totals until the next result, 6 s later | A broker's clock stepped back into a final window | [No design can remove it](bug-stragglers.md). The recount and the last totals were exact |
 | P18 | `commit`, `split` | Four shards' results were committed 1.6 to 2.1 s after the deadline, unmarked | The mark is fixed before the commit is asked for | Open |
 | P20 | `commit` | Two results that nobody could see until 1.3 s after the deadline were served as on time | The marker is stamped before it is replicated | Open |
@@ -29,7 +29,8 @@ The gateway took that window's length from the newest version of the job, where 
 
 **The judge of P44** told queries apart by name alone. When a query is replaced during an outage, the backlog publishes the
 old one's windows and the new one's in any order. The stream had every window of its own query and then `job_changed`, as promised.
-It is now excused the later windows if it was told so. That change was read by someone else, who found it as strict.
+It is now excused the later windows if it was told so, and the earlier ones if it began on the new query. Someone who did not write those changes
+read them. With them, the records of `change` and `power-change` break nothing, and `check selftest` still catches all 40 doctored records.
 
 **Not judged.** `burst` broke nothing, but does not count: it must show a window with under half of its events decoded, and the
 nodes decoded 73% or more. P30, P34, P36, P37, P53, P54 and P57 have no judge. Timed promises are passed over while a run's
@@ -46,13 +47,16 @@ which gives brokers the settings that they had at `b3d01f95`. Their steps and th
 | `power-commits` | `f881921f` | 84,897 | 2 | 17 | None |
 | `power-change`: power is cut just after a change of job | `f881921f` | 128,264 | 2 | 58 | P44, by the judge's error |
 | `lost-ledger`: ledgers are deleted in an outage and in its backlog | `f881921f` | 794,782 | 6 | 64 | P49 |
-| `hostile`: forged batches, events of 14 MB, colliding names | `657bd634` | 187,313 | 7 | 50 | None |
+| `hostile`: forged batches, events of 14 MB, colliding names | `657bd634` | 185,885 | 7 | 48 | None |
 
 - **P3.** Kafka lost 17,974 events that it had acknowledged and not flushed. Their windows were flagged, and the bills were refused.
 - **P39.** Five windows that lost nothing were given up as `input_lost`: three empty ones inside the outages, and the two in which input resumed,
   with 9,329 and 43 events. [Nothing in the log shows where a loss ends](bug-power-cut-input.md).
-- **P44** is the mirror image of the error above. A stream that was opened on the new query is said to owe the old query's backlog.
-- **P49** has the cause above, in an event-time query over missing input, for which no plain query stands in.
+- **P44** is the mirror image of the error above. A stream that was opened on the new query was said to owe the old query's backlog.
+- **P49** has the cause above, in an event-time query over missing input, for which no plain query stands in. It is open, as GATEWAY-21.
 
 The first run of `hostile` was stopped and not judged. By a mistake in the scenario, the events of 14 MB went on through its calm ending,
-at about 50 a second. The outage in `lost-ledger` is 40 s, so it does not reach the ten minutes beyond which owed windows used to be dropped.
+at about 50 a second. Its second form held at `b3d01f95` too, and so proved little: a false length does harm only if another record follows.
+The batch now has two records, and ends a node of `b3d01f95` at once. Its 4,096 colliding names are too few to stop that build.
+
+`power-change` and `lost-ledger` were not run at `b3d01f95`. The outage in `lost-ledger` is 40 s, so it does not reach the ten minutes beyond which owed windows used to be dropped.

@@ -5,8 +5,8 @@ import struct
 
 from .machines import now
 
-# One record with no key or value, whose length says a million bytes. A broker does not check that in a compressed batch.
-FALSE_RECORD = bytes([0x80, 0x89, 0x7A, 0, 0, 0, 1, 1, 0])
+# Two records with no key or value. The first one's length says a million bytes, which a broker does not check if they are compressed.
+RECORDS = bytes([0x80, 0x89, 0x7A, 0, 0, 0, 1, 1, 0]) + bytes([12, 0, 0, 2, 1, 1, 0])
 GZIP = 1
 
 
@@ -21,7 +21,7 @@ def crc32c(data):
 
 def send_false_length(leader, topic, partition):
     """Gives the batch's offset and stamp, or None if it was refused. It speaks version 7 of Produce, with acks=all."""
-    checked = struct.pack('>hiqqqhii', GZIP, 0, now(), now(), -1, -1, -1, 1) + gzip.compress(FALSE_RECORD)
+    checked = struct.pack('>hiqqqhii', GZIP, 1, now(), now(), -1, -1, -1, 2) + gzip.compress(RECORDS)
     batch = struct.pack('>qiibI', 0, 9 + len(checked), -1, 2, crc32c(checked)) + checked
     request = (struct.pack('>hhih', 0, 7, 1, -1) + struct.pack('>hhiih', -1, -1, 20_000, 1, len(topic)) + topic.encode()
                + struct.pack('>iii', 1, partition, len(batch)) + batch)
