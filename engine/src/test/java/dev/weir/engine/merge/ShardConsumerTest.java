@@ -24,6 +24,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardConsumerTest {
 
@@ -117,6 +118,21 @@ class ShardConsumerTest {
     assertThat(partialOffsets).containsExactly(1L);
     assertThat(log.lastLedger()).isEmpty();
     assertThat(log.ledgerIsInDoubt()).isTrue();
+  }
+
+  /** No older build can run a job of this format, so such a partial is always another job's. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: PUBLISH-3, an older build's partials are believed",
+      withExceptions = AssertionError.class)
+  void aPartialThatNamesNoJobIsPassedOverInAJobOfTheNewestFormat() {
+    log.followPartials(0);
+    consumers
+        .get("any:9092")
+        .addRecord(new ConsumerRecord<>(TOPICS.partials(), 0, 0, null, new byte[1]));
+    log.poll(0, new Ear());
+
+    assertThat(partialOffsets).isEmpty();
   }
 
   private void hearFrom(String jobId, String topic, long offset, byte[] key, byte[] value) {
