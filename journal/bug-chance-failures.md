@@ -9,6 +9,7 @@ One failure refuses a whole change, so a test must fail only for a reason.
 | `GettingStartedIT` would fail across midnight, or if a window was late at one instant | It asks for `today`, and for `"stale":false` once | It does not begin in the last four minutes of a day, and waits for the total to be fresh |
 | `SecurityTest` made three requests within a token's 3 to 4 s | Two of them did not need that token | Only the stream has it |
 | Fourteen waits gave up after 10 s | That is Awaitility's default | They wait as long as the others, for the same conditions |
+| `PowerCutIT` failed once, as a bill could not read the decisions, and its next test then met a loss that no node had closed | Most likely the node was killed inside a transaction, which the cut left open. The bill rightly printed nothing, but for another reason than the test asks for | It waits for that transaction to end before the cut, and the next test first starts a node. The assertions are unchanged |
 | Two forks could be given one port | `FreePorts` let a port go seconds before its process bound it | It also locks a byte of a shared file, until it exits. `FreePortsTest` |
 | `ApiTest.requestsAndAnswersAreBounded` once got no answer on a busy machine | After refusing a body that had not come yet, the gateway closed the connection without saying so, and the client used it again | The 413 has `Connection: close`. `ApiTest.theRefusalOfABodyThatHasNotComeSaysThatTheConnectionEnds` |
 | A hang never ended | Nothing had a time limit | A test is interrupted after 15 minutes, and a fork has a limit too |

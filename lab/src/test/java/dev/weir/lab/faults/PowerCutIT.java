@@ -163,6 +163,9 @@ class PowerCutIT {
     power.writeBack();
     long windowMs = sendAndAwaitItsEnd();
     node.kill();
+    // A transaction that the cut left open would stop the bill before it looks at the input.
+    var decisions = new TopicPartition(TOPICS.decisions(), 0);
+    await().atMost(PATIENCE).until(() -> !hasOpenTransaction(decisions));
     power.cut(0);
 
     assertThatThrownBy(() -> bill(windowMs)).isInstanceOf(TimeRangeRecount.Refusal.class);
@@ -190,6 +193,7 @@ class PowerCutIT {
       value = "Known issue: AUDIT-2, input that is lost before any node has seen it",
       withExceptions = AssertionError.class)
   void aBillIsRefusedIfItsInputCameAndWentWhileNoNodeRan() {
+    awaitANodeThatPublishes(); // An earlier test's loss has no end until a node has seen it.
     node.kill();
     Wait.untilTime(windowOf(System.currentTimeMillis()) + WINDOW_MS); // Clear of any other loss.
     power.writeBack();
