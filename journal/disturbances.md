@@ -69,4 +69,4 @@ were on time with no missing input, and no rung's median bound was wider than th
 
 Both runs still failed the profile. The top rung was 1.96 and 1.90 of exact's need, short of 2. And
 with spread keys, when seven readers were restarted together beforehand, at least one had no
-partitions of its own 90 s later. The cause is not known.
+partitions of its own 90 s later. The likely cause was [found later](bug-untested-fixes.md).

@@ -11,7 +11,7 @@ node, so the test that expected that now expects the wait (`LateKafkaIT`). Other
 A node can now start while the cluster is half up, which showed two more faults on reading. A new job
 would have replicated its topics over only the brokers that were live; it now takes the input's
 replication if that is higher. And a node that could not ask for the session timeout kept the slow,
-stock one for life; it now waits for the answer. Neither has a test.
+stock one for life; it now waits for the answer. `HalfStartedClusterTest` shows both.
 
 The backlog also [gives way to a live window](takeover.md#a-backlogs-transactions).
 

@@ -70,7 +70,7 @@ one out. With nothing stolen, the final engine had 32 of 32, on another seed.
 - A seat would not publish at the cutoff in its first 10 s, so two faults 10 s apart could make a
   window late. That grace is for a cluster that is starting, and now runs from the node's start.
 - An incomplete result whose writing took over 1.5 s was aborted, in case the rest was on its way.
-  If writing always took that long it was never published. Now it is aborted once. No test covers it.
+  If writing always took that long it was never published. Now it is aborted once. `MergerReplicaTest` shows that.
 - A new job owed a late result for every window between the launch and the moment when it could run,
   which took 9 s in a trial and had no limit while it waited for its input. It now skips those that are
   empty. One that holds events is still owed, and is late if it ends while the node is starting.

@@ -83,6 +83,7 @@ public final class GroupMembership implements WorkerThread.Task {
   private final MergerReplicas replicas;
   private final Supplier<LatestSamplePlans> plans;
   private final JitWarmUp warmUp;
+  private final ColdJoin coldJoin;
   private final Map<Integer, OffsetAndMetadata> uncommitted = new HashMap<>();
 
   /** The partitions that it must hand over, and until when it waits for each of the others. */
@@ -100,7 +101,6 @@ public final class GroupMembership implements WorkerThread.Task {
   private long releaseAtMs = Long.MAX_VALUE;
   private long handedOverMs;
   private boolean committing;
-  private boolean joinedCold;
   private final AtomicLong assignments = new AtomicLong();
 
   // Used only while this node is the group's leader.
@@ -121,6 +121,7 @@ public final class GroupMembership implements WorkerThread.Task {
     this.replicas = replicas;
     this.plans = plans;
     this.warmUp = warmUp;
+    coldJoin = new ColdJoin(warmUp::isWarm);
     balancer = new RebalancePlanner(context.manifest().shards());
     statuses = new NodeStatusFollower(context);
     sessionTimeoutMs = offer.sessionTimeoutMs();
@@ -161,14 +162,13 @@ public final class GroupMembership implements WorkerThread.Task {
   }
 
   WorkPlacement.Member self() {
-    joinedCold = !warmUp.isWarm();
     return new WorkPlacement.Member(
         context.node(),
         offer.cpus(),
         share.speed(),
         offer.reads(),
         offer.merges(),
-        joinedCold,
+        coldJoin.join(),
         generation,
         share.partitions(),
         List.copyOf(share.seats().keySet()));
@@ -354,12 +354,8 @@ public final class GroupMembership implements WorkerThread.Task {
     return offsets;
   }
 
-  /**
-   * Asks until it has joined as a warm node, since Kafka's client forgets a request that is made
-   * while a rebalance is under way.
-   */
   private void askForWorkOnceWarm() {
-    if (joinedCold && warmUp.isWarm() && share.partitions().isEmpty()) {
+    if (coldJoin.needsRebalance(share)) {
       consumer.enforceRebalance("this node is now warm");
     }
   }

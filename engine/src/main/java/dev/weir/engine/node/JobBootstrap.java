@@ -162,9 +162,13 @@ final class JobBootstrap {
 
   /** The quickest failure detection that the brokers allow. */
   int sessionTimeoutMs() {
+    return sessionTimeoutMs(
+        retrier, () -> config(ConfigResource.Type.BROKER, awaitBrokers().get(0).toString()));
+  }
+
+  static int sessionTimeoutMs(StartupRetrier retrier, Supplier<Config> ofABroker) {
     try {
-      Config config =
-          persist(() -> config(ConfigResource.Type.BROKER, awaitBrokers().get(0).toString()));
+      Config config = retrier.waitFor(THE_TOPICS, ofABroker);
       int least = Integer.parseInt(config.get("group.min.session.timeout.ms").value());
       return Math.max(SESSION_TIMEOUT_MS, least);
     } catch (KafkaException refused) {

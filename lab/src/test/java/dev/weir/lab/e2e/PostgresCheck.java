@@ -108,8 +108,10 @@ class PostgresCheck {
       database.sql(
           """
           INSERT INTO pacing_rows
-            (id, shards, window_start, shard, source, kind, campaign_id, spend, spend_low, spend_high)
-          SELECT gen_random_uuid(), 2, w * 1000, s, source, kind, c, e * 1e6, l * 1e6, h * 1e6 FROM (VALUES
+            (id, shards, window_start, window_end, shard, source, kind, campaign_id,
+             spend, spend_low, spend_high)
+          SELECT gen_random_uuid(), 2, w * 1000, (w + 1) * 1000, s, source, kind, c,
+                 e * 1e6, l * 1e6, h * 1e6 FROM (VALUES
             (1, 0, 'result', 'row', 'a', 10, 9, 12), (1, 0, 'result', 'window', NULL, NULL, 0, 1),
             (1, 1, 'result', 'row', 'a', 20, 18, 23), (1, 1, 'result', 'window', NULL, NULL, 0, 2),
             (1, 1, 'result', 'row', 'b', 99, 99, 99), (1, 1, 'recount', 'row', 'a', 21, 21, 21),

@@ -3,6 +3,7 @@ package dev.weir.tools.verify;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.gateway.http.TotalsOfAllGroups;
 import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.GroupFilter;
@@ -91,21 +92,28 @@ public final class InProcessGatewayTotals {
   private TotalsSource source(ResultStore store) {
     return (query, span) -> {
       var pieces = store.totals().span(query, span.fromMs(), span.toMs());
-      return by ->
-          served(query, pieces.running(GroupFilter.ALL, by.stream().mapToInt(i -> i).toArray()));
+      var api = new TotalsOfAllGroups(store, job, query, span.fromMs(), span.toMs());
+      return by -> {
+        int[] positions = by.stream().mapToInt(i -> i).toArray();
+        TotalsAccumulator running = pieces.running(GroupFilter.ALL, positions);
+        // A breakdown's totals draw on another query's rows too.
+        return served(
+            query,
+            job.isBreakdown(query) ? api.by(positions) : running.totals(),
+            running.withoutRows(new GroupKeyValues()));
+      };
     };
   }
 
-  private TotalsSource.Served served(Query query, TotalsAccumulator running) {
+  private TotalsSource.Served served(Query query, List<GroupTotal> totals, GroupTotal withoutRows) {
     List<Measure> measures = new TotalsRules(job, query).measures();
     Map<List<String>, Map<String, PublishedBound>> listed = new HashMap<>();
-    for (GroupTotal total : running.totals()) {
+    for (GroupTotal total : totals) {
       GroupKeyValues key = total.group();
       listed.put(
           IntStream.range(0, key.size()).mapToObj(key::value).toList(), bounds(total, measures));
     }
-    return new TotalsSource.Served(
-        listed, bounds(running.withoutRows(new GroupKeyValues()), measures));
+    return new TotalsSource.Served(listed, bounds(withoutRows, measures));
   }
 
   private static Map<String, PublishedBound> bounds(GroupTotal total, List<Measure> measures) {

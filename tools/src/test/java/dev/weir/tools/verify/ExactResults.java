@@ -9,7 +9,7 @@ import dev.weir.tools.verify.truth.WindowTruth;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The results that a perfect engine would publish for a job's first query, for tests to spoil. */
+/** The results that a perfect engine would publish for one query, for tests to spoil. */
 public final class ExactResults {
 
   private final Job job;
@@ -17,8 +17,12 @@ public final class ExactResults {
   private final int shards;
 
   public ExactResults(Job job, int shards) {
+    this(job, job.queries().get(0), shards);
+  }
+
+  public ExactResults(Job job, Query query, int shards) {
     this.job = job;
-    this.query = job.queries().get(0);
+    this.query = query;
     this.shards = shards;
   }
 

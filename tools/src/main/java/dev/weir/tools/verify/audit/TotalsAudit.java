@@ -57,9 +57,6 @@ final class TotalsAudit {
       if (schedule.overlaps() || query.isSelective()) {
         continue; // It has no totals.
       }
-      if (job.isBreakdown(query) && query.composition().isEmpty()) {
-        continue; // Its totals draw on another query's rows too.
-      }
       WindowRange whole = wholeWindows(query, schedule, span);
       for (int length : LENGTHS) {
         long stepMs = length * schedule.slideMs();
