@@ -1,6 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.HeapBudget;
 import dev.weir.gateway.Gateway;
 import dev.weir.gateway.http.HttpListener;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -9,6 +10,7 @@ import java.nio.file.Path;
 import java.util.Currency;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -56,7 +58,8 @@ public final class HttpOptions {
   @Option(
       names = "--history-mb",
       paramLabel = "N",
-      description = "The heap that the gateway's results may take. Default: a quarter of it.")
+      description =
+          "The heap that the gateway's results may take. Default: 256, with the default heap.")
   private Integer historyMb;
 
   @Option(
@@ -77,16 +80,20 @@ public final class HttpOptions {
       description = "Show fields named *_micros as millionths of this currency, such as USD.")
   private Currency currency;
 
+  OptionalLong historyBytes() {
+    return historyMb == null ? OptionalLong.empty() : OptionalLong.of((long) historyMb << 20);
+  }
+
   /** Opens the ports. */
-  public Gateway listen(PrometheusMeterRegistry meters) {
-    Gateway gateway = Gateway.start(options(), meters);
+  public Gateway listen(PrometheusMeterRegistry meters, HeapBudget heap) {
+    Gateway gateway = Gateway.start(options(heap), meters);
     if (monitoringPort != null) {
       gateway.openMonitoringPort(monitoringHost, monitoringPort);
     }
     return gateway;
   }
 
-  private Gateway.Options options() {
+  private Gateway.Options options(HeapBudget heap) {
     require(
         monitoringPort == null || (monitoringPort > 0 && monitoringPort <= 65_535),
         "Make --monitoring-port 1 to 65535.");
@@ -103,7 +110,7 @@ public final class HttpOptions {
         auth.tokens(),
         Optional.ofNullable(demoControl),
         Optional.ofNullable(currency),
-        historyMb == null ? Gateway.Options.defaultHistoryBytes() : (long) historyMb << 20,
+        heap.gatewayHistoryBytes(),
         rebuildCpus);
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.HeapBudget;
 import dev.weir.engine.StuckThreadDetector;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.node.Node;
@@ -83,6 +84,12 @@ final class RunCommand implements Callable<Integer> {
       throw new SetupException("Make --cpus more than 0.");
     }
     KafkaSettings settings = kafka.settings();
+    HeapBudget heap =
+        HeapBudget.of(
+            roles.contains(Node.Role.READER),
+            roles.contains(Node.Role.MERGER),
+            roles.contains(Node.Role.GATEWAY),
+            http.historyBytes());
     Node.Options options =
         new Node.Options(
             settings,
@@ -92,10 +99,11 @@ final class RunCommand implements Callable<Integer> {
             EnumSet.copyOf(roles),
             cpus,
             exact,
+            heap,
             startMs(),
             Objects.requireNonNullElseGet(seed, () -> new SecureRandom().nextLong() >>> 11));
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    try (Gateway gateway = listen(meters);
+    try (Gateway gateway = listen(meters, heap);
         Node node = Node.start(options, meters, gateway::markWaiting)) {
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
       System.setErr(new WarningTeeStream(System.err, node::note));
@@ -119,8 +127,8 @@ final class RunCommand implements Callable<Integer> {
    * A thread of the engine that dies ends the process. Any other fails the health check, as does
    * one that is stuck.
    */
-  private Gateway listen(PrometheusMeterRegistry meters) {
-    Gateway gateway = http.listen(meters);
+  private Gateway listen(PrometheusMeterRegistry meters, HeapBudget heap) {
+    Gateway gateway = http.listen(meters, heap);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
     var detector = new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, gateway::markStuck);
     new WorkerThread("stuck-threads", detector, new CompletableFuture<>());

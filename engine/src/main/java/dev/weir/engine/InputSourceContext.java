@@ -20,10 +20,7 @@ public record InputSourceContext(
     double heapShareForCuts,
     CompletableFuture<Void> failure) {
 
-  /** A node needs its heap for much else. */
-  public static final double NODES_SHARE = 0.05;
-
-  /** A bill needs little else, and must reach back over a day. */
+  /** A bill needs its heap for little else, and must reach back over a day. */
   public static final double BILLS_SHARE = 0.35;
 
   /** The job's first version, which fixed how its input is divided into windows. */

@@ -26,6 +26,7 @@ public record NodeContext(
     JobManifest manifest,
     JobHistoryFollower history,
     boolean exact,
+    HeapBudget heap,
     KafkaSettings kafka,
     TopicNames topics,
     Admin admin,
@@ -46,6 +47,7 @@ public record NodeContext(
         manifest,
         history,
         exact,
+        heap,
         kafka,
         topics,
         admin,
@@ -68,6 +70,7 @@ public record NodeContext(
         version,
         history,
         exact,
+        heap,
         kafka,
         topics.ofVersion(version.jobVersion()),
         admin,
@@ -90,6 +93,11 @@ public record NodeContext(
   /** Whether a record in one of this version's topics is from a node of another job. */
   public boolean isForeign(ConsumerRecord<byte[], byte[]> record) {
     return JobIdHeader.isForeign(record, manifest.id());
+  }
+
+  /** What a use may take of the heap, beside all that the job's latest version needs. */
+  public long heapFor(HeapShare share) {
+    return heap.bytes(share, history.get().outline(history.get().latest()));
   }
 
   /** Where the next version begins, as far as this node has heard. */

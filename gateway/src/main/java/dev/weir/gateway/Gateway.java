@@ -64,10 +64,6 @@ public final class Gateway implements AutoCloseable {
 
     public static final double DEFAULT_REBUILD_CPUS = 0.1;
 
-    public static long defaultHistoryBytes() {
-      return HeapShare.GATEWAY_HISTORY.bytes();
-    }
-
     /** Plain HTTP on the loopback address, without authentication. */
     public static Options local(int port) {
       return new Options(
@@ -77,7 +73,7 @@ public final class Gateway implements AutoCloseable {
           Optional.empty(),
           Optional.empty(),
           Optional.empty(),
-          defaultHistoryBytes(),
+          HeapShare.GATEWAY_HISTORY.of(Runtime.getRuntime().maxMemory()),
           DEFAULT_REBUILD_CPUS);
     }
   }

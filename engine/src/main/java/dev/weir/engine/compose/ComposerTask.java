@@ -1,10 +1,10 @@
 package dev.weir.engine.compose;
 
 import dev.weir.core.compose.ComposedWindow;
-import dev.weir.core.compose.Composer;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerReplica;
 import dev.weir.core.job.Job;
+import dev.weir.engine.HeapBudget;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.recount.RecountThreads;
@@ -23,11 +23,6 @@ import org.slf4j.LoggerFactory;
 final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer {
 
   private static final Logger LOG = LoggerFactory.getLogger(ComposerTask.class);
-
-  private static final long BUFFER_BYTES = 32 << 20;
-
-  /** The most heap that a composer and its buffers take. */
-  static final long PEAK_BYTES = Composer.PEAK_BYTES + BUFFER_BYTES;
 
   private static final long IDLE_MS = 100;
   private static final long REST_AFTER_FAILURE_MS = 20;
@@ -103,7 +98,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
             new CompiledJobVersions(context.history()),
             topics.shards(),
             topics.ofRecounts(),
-            BUFFER_BYTES);
+            HeapBudget.COMPOSERS_BUFFER_BYTES);
     log = new KafkaComposerLog(context, topics, recounting);
     replica = new ComposerReplica(setup, log, this);
   }

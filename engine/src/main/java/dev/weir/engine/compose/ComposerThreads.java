@@ -2,6 +2,7 @@ package dev.weir.engine.compose;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.HeapBudget;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
@@ -90,14 +91,14 @@ public final class ComposerThreads implements AutoCloseable {
     if (job.composes() && heapBytes < neededBytes) {
       throw new SetupException(
           ("A merger of a job with composed windows needs a heap of at least %d MiB, and %s"
-                  + " has %d MiB. Give it a larger one, such as WEIR_JAVA_OPTS=-Xmx1g.")
+                  + " has %d MiB. Give it a larger one, such as WEIR_JAVA_OPTS=-Xmx2560m.")
               .formatted(neededBytes >> 20, node, heapBytes >> 20));
     }
   }
 
   /** A fifth of the heap is left for the rest of the node. */
   private static long neededBytes(boolean recounts) {
-    return (recounts ? 2 : 1) * ComposerTask.PEAK_BYTES * 5 / 4;
+    return HeapBudget.composersBytes(recounts) * 5 / 4;
   }
 
   @Override

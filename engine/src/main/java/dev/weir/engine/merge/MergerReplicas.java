@@ -43,7 +43,7 @@ public final class MergerReplicas implements AutoCloseable {
         running.remove(shard).workers().forEach(WorkerThread::stop);
       }
     }
-    long heapEach = HeapShare.MERGERS.bytes() / Math.max(1, shards.size());
+    long heapEach = context.heapFor(HeapShare.MERGERS) / Math.max(1, shards.size());
     int room = roomIn(heapEach / 2);
     shards.forEach(
         (shard, nodes) -> {

@@ -2,6 +2,7 @@ package dev.weir.engine.node;
 
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
+import dev.weir.engine.HeapBudget;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;
@@ -64,6 +65,7 @@ public final class Node implements AutoCloseable {
       Set<Role> roles,
       double cpus,
       boolean exact,
+      HeapBudget heap,
       OptionalLong startMs,
       long seed) {}
 
@@ -152,9 +154,9 @@ public final class Node implements AutoCloseable {
     Job job = history.get().job(latest);
     InputSettingsWatcher input = new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
     closers.push(new WorkerThread("input", input, failure)::abandon);
+    double cutsShare = (double) options.heap().cutsBytes() / options.heap().heapBytes();
     var setup =
-        new InputSourceContext(
-            kafka, history, clock, input, options.name(), InputSourceContext.NODES_SHARE, failure);
+        new InputSourceContext(kafka, history, clock, input, options.name(), cutsShare, failure);
     InputSource source =
         retrier.waitFor("Kafka to serve the input", () -> InputSourceFactory.open(setup));
     closers.push(source::close);
@@ -164,6 +166,7 @@ public final class Node implements AutoCloseable {
         latest,
         history,
         options.exact(),
+        options.heap(),
         kafka,
         new TopicNames(job.namespace(), latest.jobVersion()),
         admin,

@@ -72,8 +72,8 @@ public final class ReaderThreads implements AutoCloseable {
       BooleanSupplier publishes) {
     this.context = context;
     mostReaderThreads = readerThreadsFor(cpu.cpus());
-    long outboxBytes = HeapShare.READERS_OUTBOXES.bytes() / mostReaderThreads;
-    int room = roomFor(context.compiled(), context.manifest().shards(), mostReaderThreads);
+    long outboxBytes = context.heapFor(HeapShare.READERS_OUTBOXES) / mostReaderThreads;
+    int room = roomFor(context, mostReaderThreads);
     shared =
         new ReaderThread.Shared(
             cpu, () -> readerThreadsInUse, plans, publishes, room, this::reached, outboxBytes);
@@ -164,14 +164,13 @@ public final class ReaderThreads implements AutoCloseable {
     }
   }
 
-  /**
-   * A reader thread has two tables of strata at most closes, and all of them get a third of the
-   * heap.
-   */
-  private static int roomFor(CompiledJob compiled, int shards, int readerThreads) {
+  /** A reader thread has two tables of strata at most closes. */
+  private static int roomFor(NodeContext context, int readerThreads) {
+    CompiledJob compiled = context.compiled();
+    int shards = context.manifest().shards();
     long heapBytesEach = 400 + 200L * compiled.terms().size() + 60L * compiled.channels();
     long wireBytesEach = 80 + 110L * compiled.terms().size();
-    long byHeap = HeapShare.READERS_STRATA.bytes() / (2L * readerThreads) / heapBytesEach;
+    long byHeap = context.heapFor(HeapShare.READERS_STRATA) / (2L * readerThreads) / heapBytesEach;
     long most = Math.min(MOST_ROOM, MOST_PARTIAL_BYTES / wireBytesEach * Math.max(1, shards / 2));
     return (int) Math.max(LEAST_ROOM, Math.min(most, byHeap));
   }

@@ -50,7 +50,7 @@ public final class LeadInRecount {
   /** For each span of offsets, every shard's partial. */
   private final List<List<Partial>> partials = new ArrayList<>();
 
-  private long bytesLeft = HeapShare.LEAD_IN_RECOUNT.bytes() / 2;
+  private long bytesLeft;
   private boolean lacksSchema;
 
   LeadInRecount(
@@ -59,6 +59,7 @@ public final class LeadInRecount {
     this.throttle = throttle;
     this.query = job.query(query);
     history = context.history().get();
+    bytesLeft = context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2;
     fromMs = paneMs;
     toMs = paneMs + job.windowLengthMs();
     CompiledJob compiled = RecountResultBuilder.compiled(job, job.queries());
@@ -94,7 +95,7 @@ public final class LeadInRecount {
   }
 
   private PaneResult paneOf(int shard) {
-    int room = MergerReplicas.roomIn(HeapShare.LEAD_IN_RECOUNT.bytes() / 2);
+    int room = MergerReplicas.roomIn(context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2);
     List<Partial> own = partials.stream().map(ofSpan -> ofSpan.get(shard)).toList();
     return PaneResult.ofRecount(
         RecountResultBuilder.result(scanning.compiled(), fromMs, shard, own, room)

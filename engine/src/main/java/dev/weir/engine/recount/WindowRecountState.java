@@ -140,7 +140,7 @@ final class WindowRecountState {
         && !reader.input(compiled.job(), context.manifest()).id().equals(known.input().id())) {
       return Optional.empty();
     }
-    int room = MergerReplicas.roomIn(HeapShare.RECOUNT.bytes());
+    int room = MergerReplicas.roomIn(context.heapFor(HeapShare.RECOUNT));
     return new RecountAssembler(compiled, windowMs, shard, room, receiver -> read(shard, receiver))
         .assemble()
         .map(recount -> records(shard, recount));

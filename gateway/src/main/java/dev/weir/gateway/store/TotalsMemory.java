@@ -13,7 +13,7 @@ public record TotalsMemory(long mostBytes) {
   private static final long LEAST_BYTES = 16 << 20;
 
   static TotalsMemory beside(long historyBytes) {
-    long spareBytes = HeapShare.GATEWAY_TOTALS.bytes();
+    long spareBytes = HeapShare.GATEWAY_TOTALS.of(Runtime.getRuntime().maxMemory());
     return new TotalsMemory(Math.max(LEAST_BYTES, Math.min(historyBytes, spareBytes)));
   }
 

@@ -3,6 +3,7 @@ package dev.weir.lab.alternatives.merger;
 import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
+import dev.weir.engine.HeapBudget;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.node.Node;
 import dev.weir.kafka.KafkaSettings;
@@ -100,9 +101,10 @@ public final class StreamsMergerCommand implements Callable<Integer> {
   /** A node with no role makes the topics and agrees the manifest. */
   private static JobManifest found(KafkaSettings kafka, String jobText, String name) {
     long seed = new SecureRandom().nextLong() >>> 11;
+    HeapBudget heap = HeapBudget.of(false, false, false, OptionalLong.empty());
     var options =
         new Node.Options(
-            kafka, jobText, false, name, Set.of(), 1, false, OptionalLong.empty(), seed);
+            kafka, jobText, false, name, Set.of(), 1, false, heap, OptionalLong.empty(), seed);
     try (Node node = Node.start(options, new SimpleMeterRegistry(), excuse -> {})) {
       return node.manifest();
     }

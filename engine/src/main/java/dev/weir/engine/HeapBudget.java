@@ -1,0 +1,127 @@
+package dev.weir.engine;
+
+import dev.weir.core.compose.Composer;
+import dev.weir.core.job.Job;
+import java.util.EnumSet;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/**
+ * Divides a node's heap so that all its tables can be full at once.
+ *
+ * <p>Composers come first, since their limits must be the same on every node. The other uses that
+ * the node's roles and the job have are cut in proportion until they fit. The gateway and the cuts
+ * outlive any change of the job, so their shares follow the roles alone.
+ *
+ * @param historyBytes what the operator has given the gateway's results, if anything
+ */
+public record HeapBudget(
+    long heapBytes, boolean reads, boolean merges, boolean serves, OptionalLong historyBytes) {
+
+  /** The most heap that a composer's waiting panes take. */
+  public static final long COMPOSERS_BUFFER_BYTES = 32 << 20;
+
+  private static final long SHARED_FIRST_BYTES = 1L << 30;
+
+  /** With so much more, all that is asked of the first gibibyte fits beside two composers. */
+  private static final long UNSHARED_BYTES = 3L << 29;
+
+  /**
+   * Composers leave the other uses this much, even if they then could not be full themselves. With
+   * less, ordinary windows would be flagged to keep room that only a flood of groups takes.
+   */
+  private static final long LEAST_BESIDE_COMPOSERS_BYTES = 512 << 20;
+
+  private static final Set<HeapShare> OF_GATEWAY =
+      EnumSet.of(HeapShare.GATEWAY_HISTORY, HeapShare.GATEWAY_TOTALS);
+
+  /** For this process. */
+  public static HeapBudget of(
+      boolean reads, boolean merges, boolean serves, OptionalLong historyBytes) {
+    return new HeapBudget(Runtime.getRuntime().maxMemory(), reads, merges, serves, historyBytes);
+  }
+
+  private static long composersBytes(Job job) {
+    return job.composes() ? composersBytes(job.recounts() != Job.Recounts.OFF) : 0;
+  }
+
+  /** The most heap for a composer of results, and perhaps one of recounts. */
+  public static long composersBytes(boolean recounts) {
+    return (recounts ? 2 : 1) * (Composer.PEAK_BYTES + COMPOSERS_BUFFER_BYTES);
+  }
+
+  /** What the gateway's results may take. Its totals take no more than that. */
+  public long gatewayHistoryBytes() {
+    return historyBytes.orElse(lasting(HeapShare.GATEWAY_HISTORY));
+  }
+
+  public long cutsBytes() {
+    return reads || merges ? lasting(HeapShare.CUTS) : 0;
+  }
+
+  /** What one of the readers' or mergers' uses may take. */
+  public long bytes(HeapShare share, Job job) {
+    Set<HeapShare> uses = uses(job.recounts() != Job.Recounts.OFF, job.composes());
+    long leftBytes = usableBytes() - gatewayBytes() - cutsBytes();
+    long besideComposersBytes = leftBytes - (merges ? composersBytes(job) : 0);
+    long leastBytes = Math.max(heapBytes / 8, Math.min(leftBytes, LEAST_BESIDE_COMPOSERS_BYTES));
+    uses.add(share); // Such as a recount that an earlier version of the job still needs.
+    return cutToFit(share, uses, Math.max(leastBytes, besideComposersBytes));
+  }
+
+  /** The most that all of the node's tables take at once. */
+  public long totalBytes(Job job) {
+    return gatewayBytes()
+        + cutsBytes()
+        + (merges ? composersBytes(job) : 0)
+        + uses(job.recounts() != Job.Recounts.OFF, job.composes()).stream()
+            .mapToLong(share -> bytes(share, job))
+            .sum();
+  }
+
+  /** The rest is for code, the job's files, events in hand and the collector. */
+  public long usableBytes() {
+    return heapBytes - heapBytes / 8;
+  }
+
+  private long gatewayBytes() {
+    long history = serves ? gatewayHistoryBytes() : 0;
+    return history + Math.min(history, HeapShare.GATEWAY_TOTALS.of(heapBytes));
+  }
+
+  private long lasting(HeapShare share) {
+    Set<HeapShare> uses = uses(true, false);
+    uses.add(HeapShare.CUTS);
+    uses.addAll(serves ? OF_GATEWAY : Set.of());
+    return cutToFit(share, uses, usableBytes());
+  }
+
+  private Set<HeapShare> uses(boolean recounts, boolean composes) {
+    Set<HeapShare> uses = EnumSet.noneOf(HeapShare.class);
+    if (reads) {
+      uses.addAll(Set.of(HeapShare.READERS_STRATA, HeapShare.READERS_OUTBOXES));
+    }
+    if (merges) {
+      uses.add(HeapShare.MERGERS);
+    }
+    if (merges && recounts) {
+      uses.add(HeapShare.RECOUNT);
+    }
+    if (merges && recounts && composes) {
+      uses.add(HeapShare.LEAD_IN_RECOUNT);
+    }
+    return uses;
+  }
+
+  private long cutToFit(HeapShare share, Set<HeapShare> uses, long roomBytes) {
+    long askedBytes = uses.stream().mapToLong(use -> use.of(sharedBytes())).sum();
+    return (long) (Math.min(1, (double) roomBytes / askedBytes) * share.of(sharedBytes()));
+  }
+
+  /** The part of the heap of which the uses ask their shares. */
+  private long sharedBytes() {
+    return reads || merges
+        ? Math.max(Math.min(heapBytes, SHARED_FIRST_BYTES), heapBytes - UNSHARED_BYTES)
+        : heapBytes;
+  }
+}

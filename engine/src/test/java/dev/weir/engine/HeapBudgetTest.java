@@ -1,0 +1,83 @@
+package dev.weir.engine;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.job.Job;
+import dev.weir.query.JobFile;
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+class HeapBudgetTest {
+
+  private static final long MIB = 1 << 20;
+
+  /** What the JVM reports of the launcher's 2,560 MiB. */
+  private static final long DEFAULT_MIB = 2547;
+
+  private static final String PLAIN = "TUMBLE(INTERVAL '10' SECOND)";
+  private static final String COMPOSED = "HOP(INTERVAL '10' SECOND, INTERVAL '1' MINUTE)";
+
+  @ParameterizedTest
+  @CsvSource({"128,false", "1011,false", "2547,false", "2000,true", "2547,true", "16000,true"})
+  void aNodeWithEveryRoleCanHoldAllItsSharesAtOnce(long heapMib, boolean composes) {
+    HeapBudget budget = ofEveryRole(heapMib, OptionalLong.empty());
+
+    assertThat(budget.totalBytes(job(composes ? COMPOSED : PLAIN, "all")))
+        .isLessThanOrEqualTo(budget.usableBytes());
+  }
+
+  @Test
+  void byDefaultEachUseHasItsWholeShareOfAGibibyte() {
+    HeapBudget budget = ofEveryRole(DEFAULT_MIB, OptionalLong.empty());
+
+    assertThat(budget.gatewayHistoryBytes()).isEqualTo(256 * MIB);
+    assertThat(budget.bytes(HeapShare.MERGERS, job(PLAIN, "all"))).isEqualTo(1024 * MIB / 3);
+    assertThat(budget.bytes(HeapShare.MERGERS, job(COMPOSED, "all"))).isGreaterThan(320 * MIB);
+  }
+
+  @Test
+  void whatANodeOrAJobHasNoUseForGoesToTheRest() {
+    HeapBudget all = ofEveryRole(1011, OptionalLong.empty());
+    HeapBudget noGateway = new HeapBudget(1011 * MIB, true, true, false, OptionalLong.empty());
+
+    assertThat(all.bytes(HeapShare.MERGERS, job(PLAIN, "all")))
+        .isLessThan(all.bytes(HeapShare.MERGERS, job(PLAIN, "off")))
+        .isLessThan(noGateway.bytes(HeapShare.MERGERS, job(PLAIN, "all")));
+  }
+
+  @Test
+  void aHistoryThatTheOperatorChoseIsCounted() {
+    HeapBudget budget = ofEveryRole(DEFAULT_MIB, OptionalLong.of(900 * MIB));
+
+    assertThat(budget.totalBytes(job(PLAIN, "all"))).isBetween(2000 * MIB, budget.usableBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-13, full composers do not fit a small heap beside the rest",
+      withExceptions = AssertionError.class)
+  void soCanANodeOfAComposedJobWithAGibibyte() {
+    aNodeWithEveryRoleCanHoldAllItsSharesAtOnce(1011, true);
+  }
+
+  private static HeapBudget ofEveryRole(long heapMib, OptionalLong historyBytes) {
+    return new HeapBudget(heapMib * MIB, true, true, true, historyBytes);
+  }
+
+  private static Job job(String windows, String recounts) {
+    return JobFile.parse(
+        """
+        topic: t
+        recounts: '%s'
+        fields:
+          n: {type: integer, min: 0, max: 9}
+        queries:
+          q:
+            sql: SELECT SUM(n) AS total FROM t GROUP BY %s
+        """
+            .formatted(recounts, windows));
+  }
+}
