@@ -128,6 +128,11 @@ class Pacer:
             self.doubt = recounted, gap, end
         return not totals["open_windows"] and end - self.doubt[2] >= self.options.patience
 
+    def in_the_dark(self, low, where):
+        budget = self.options.budget
+        verdict = "STOP" if low >= CLOSE_ENOUGH * budget else "HOLD"
+        return 0, f"{verdict} {low:.0f} of {budget:.0f} spent, and an unknown amount {where}"
+
     def decide(self, totals):
         """Returns the share, and the line that announces it."""
         options, budget, row = self.options, self.options.budget, totals["rows"][0]
@@ -138,11 +143,12 @@ class Pacer:
         bound = row["measures"][options.measure]
         low, estimate = bound["low"] or 0, bound["estimate"] or 0
         # The estimate is too low half of the time. "pace" is the upper bound or, while missing input
-        # makes that useless, assumes that an open window was no busier than today's busiest.
+        # makes that useless, assumes that the group had no more in an open window than in its busiest.
         most = row["pace"][options.measure]
         if most is None or totals.get("clipped_by_change"):
-            verdict = "STOP" if low >= CLOSE_ENOUGH * budget else "HOLD"
-            return 0, f"{verdict} {low:.0f} of {budget:.0f} spent, and an unknown amount before the job changed today"
+            return self.in_the_dark(low, "before the job changed today")
+        if totals.get("uncounted_windows"):
+            return self.in_the_dark(low, f"in {totals['uncounted_windows']} window(s) whose events are not counted")
         state = f"{low:.0f} of {budget:.0f} spent" if low == most else f"{low:.0f} to {most:.0f} of {budget:.0f} spent"
         if totals["open_windows"]:
             state += f", assuming that {totals['open_windows']} open window(s) were no busier than the busiest"
@@ -150,8 +156,10 @@ class Pacer:
             state += f": {options.field} {options.group} has nothing today, so check its spelling"
         if low >= CLOSE_ENOUGH * budget:
             return 0, f"STOP {state}"
-        reserve = (1 - options.risk) * (most - estimate)
-        if self.has_waited_enough(totals, most - estimate) and reserve > MARGIN * budget:
+        # With no upper bound the estimate may lack whole windows, and then it is not worth any risk.
+        bounded = bound["high"] is not None
+        reserve = (1 - options.risk * bounded) * (most - estimate)
+        if self.has_waited_enough(totals, most - estimate) and bounded and reserve > MARGIN * budget:
             reserve = MARGIN * budget
             state += f", going by the estimate of {estimate:.0f} since no recount has come"
         left = budget - estimate - reserve

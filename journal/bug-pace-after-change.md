@@ -9,7 +9,7 @@ The bot ignored `clipped`, which could not tell a new job from a new query. And 
 **Fix.**
 
 - Across a higher confidence, earlier windows keep their estimates, and their old upper bounds count in `pace`.
-- A measure that some window of the range did not have gets `pace: null`.
+- A measure that some window of the range did not have got `pace: null`, at first.
 - A total says `clipped_by_change`. Its `pace` stays finite, since it is right for the range that is stated.
 - The bot holds on either, and if its measure is gone. It waits for recounts for ever unless given `--patience`.
   It now prints its last `STOP` on standard output, where the bidder reads.
@@ -18,11 +18,25 @@ The bot ignored `clipped`, which could not tell a new job from a new query. And 
 leaves the width of the upper bound unspent. `pace` may now be null, which generated clients must allow.
 
 **Tests.** `ChangedJobTest.aHigherConfidenceKeepsTheEstimatesAndThePaceOfEarlierWindows` and
-`aMeasureThatWasChangedHasNoPaceOverTheTimeBeforeIt`; `PacingBotTest.itHoldsIfAChangeOfTheJobHidesWhatWasSpentToday`,
+`everyTotalHasAFinitePace`; `PacingBotTest.itHoldsIfAChangeOfTheJobHidesWhatWasSpentToday`,
 `byDefaultItWaitsForARecountHoweverLongThatTakes` and `itTellsItsBidderBeforeItGivesUp`. The cases are
 `gateway/pace-forgets-after-change`, `pace-forgets-after-higher-confidence`, `bot-respends-after-new-where` and
 `bot-overspends-on-estimate`.
 
-**Still open.** P46 promises a finite `pace`, and over a changed measure there is none. Any figure would be a guess at what the old
-windows held of a measure that they never had, and a guess that is too low is this bug. `ChangedJobTest.everyTotalHasAFinitePace` is
-expected to fail.
+**Then: a finite pace again.** That null broke P46, and stopped bots after harmless edits. A guess would bring the bug back, but a limit
+does not. `SlotSource` now picks what the old version's rows say about each sum, by its terms and not by its name:
+
+| The old version had | The total |
+|---|---|
+| The same sum under any name or multiple, with its field optional or not | Runs on, exact |
+| The same sum under a wider filter | `high: null`, and that sum in `pace` |
+| A count under a wider filter | `high: null`, and that count times the field's `max` in `pace` |
+| Neither | `high: null`, and every event of the windows at `max` in `pace`, with each window's count rounded up to a power of ten, since it is for operators |
+
+The last two usually exceed any budget, so the bot holds, as it should. It takes no `--risk` or `--patience` while `high` is null, since
+the estimate lacks the morning. The tests are `PaceTest.aNewMeasureHasTheMostThatTheOldOnesLeavePossible` and
+`ChangedJobTest.aSumWhoseFieldBecomesOptionalIsStillExact`.
+
+**Still open.** In event time a window's `events` are those that arrived during it, and its own may have arrived in windows that are not yet
+published. So in the table's last row nothing that a gateway holds limits the sum, and `pace` is null. So it is over sums that an older
+build saved, which have no counts. `PaceTest.aNewMeasureInEventTimeHasAFinitePace` is expected to fail.

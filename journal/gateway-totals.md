@@ -91,7 +91,7 @@ One open window used to stop the example bot until midnight. Recounts close it i
 must act meanwhile, and no useful bound exists: the worst case of a million missing events is a million
 dollars. `low` would let it overspend, and the estimate leaves out what is missing. So `pace` assumes
 that an open window hides as much as each group's busiest window had, and is named and documented as an
-assumption. It is too low if the first seconds of the day's first burst are the ones lost. That rule
+assumption. It is not made for [a window that is busier than all others](bug-pace-in-a-lost-burst.md). That rule
 was chosen by argument, and has not been measured against others.
 
 ## Past 2^53

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ApiTest {
 
@@ -264,21 +263,6 @@ class ApiTest {
         .contains("weir_audit_alarm{basis=\"exact\",query=\"pacing\",range=\"1h\"} 1.0")
         .contains(
             "weir_audit_measure_alarm{measure=\"spend\",query=\"pacing\",range=\"recent\",slice=\"amount\"} 0.0");
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-24, pace is too low if the day's first burst is lost",
-      withExceptions = AssertionError.class)
-  void paceAllowsForALostWindowThatHadFarMoreEventsThanAnyBefore() throws Exception {
-    served.add(
-        log.window(0, 0).with("events", 1000).row("c1", "east", 100).commit(),
-        log.window(0, 1).commit(),
-        log.window(1, 0).missingInput().with("events", 5000).with("events_missing", 5000).commit(),
-        log.window(1, 1).missingInput().with("events_missing", 5000).commit());
-
-    assertThat(ask("totals?last=today").at("/rows/0/pace/spend").asInt())
-        .isGreaterThanOrEqualTo(600);
   }
 
   @Test

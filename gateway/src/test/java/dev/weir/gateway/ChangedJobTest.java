@@ -18,7 +18,6 @@ import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class ChangedJobTest {
@@ -105,17 +104,14 @@ class ChangedJobTest {
   }
 
   @Test
-  void aMeasureThatWasChangedHasNoPaceOverTheTimeBeforeIt() throws Exception {
+  void aSumWhoseFieldBecomesOptionalIsStillExact() throws Exception {
     changeTheMeasureAfterOneWindow();
 
-    assertThat(served.get(TOTALS).json().at("/rows/0/pace/spend").isNull()).isTrue();
+    assertThat(total(TOTALS, "spend")).isEqualTo(json(exact(12)));
     assertThat(served.get(PACING + "totals").json().at("/rows/0/pace/spend").asInt()).isEqualTo(7);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: GATEWAY-5, no pace over the time before a measure was changed",
-      withExceptions = AssertionError.class)
   void everyTotalHasAFinitePace() throws Exception {
     changeTheMeasureAfterOneWindow();
 

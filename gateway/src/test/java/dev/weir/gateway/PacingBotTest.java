@@ -66,9 +66,8 @@ class PacingBotTest {
 
     served.add(log.window(2, 0).row("c1", "east", 100).commit());
     assertThat(says.readLine())
-        .as("with window 1 missing, and taken to be as busy as window 0")
-        .startsWith("BID")
-        .contains("500 to 900 of 1000 spent, assuming that 1 open window");
+        .as("with window 1 missing")
+        .startsWith("HOLD 500 of 1000 spent, and an unknown amount in 1 window");
 
     served.add(log.window(1, 0).row("c1", "west", bound(300, 50, 550), 1, 0, "accuracy").commit());
     assertThat(says.readLine())
@@ -78,6 +77,25 @@ class PacingBotTest {
     served.recount(log.window(1, 0).row("c1", "west", 500).recount());
     served.add(log.window(3, 0).commit());
     assertThat(says.readLine()).isEqualTo("STOP 1000 of 1000 spent");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "5000,  2000, 'BID .* 400 to 800 of 1000 spent, assuming that 1 open window.*'",
+    "50000, 2000, HOLD until a recount.*",
+    "5000,      , HOLD .* not counted"
+  })
+  void itBidsOverAnOpenWindowOnlyIfThatHadNoMoreEventsThanOthers(
+      int events, Integer missing, String line) throws Exception {
+    served.add(
+        log.window(1, 0)
+            .missingInput()
+            .with("events", events)
+            .with("events_missing", missing)
+            .commit());
+    start(served.gateway.url(), "c1", "1000");
+
+    assertThat(says.readLine()).matches(line);
   }
 
   @Test
@@ -112,12 +130,12 @@ class PacingBotTest {
       textBlock =
           """
           FROM impressions | FROM impressions WHERE cost_micros >= 0
-          max: 1000000     | max: 1000000, optional: true
+          SUM(cost_micros) | SUM(cost_micros + 1)
           AS spend         | AS cost
           """)
   void itHoldsIfAChangeOfTheJobHidesWhatWasSpentToday(String before, String after)
       throws Exception {
-    start(served.gateway.url(), "c1", "400");
+    start(served.gateway.url(), "c1", "400", "--risk", "1", "--patience", "0");
     assertThat(says.readLine()).isEqualTo("STOP 400 of 400 spent");
 
     log.change(store, 1, file -> file.replace(before, after));

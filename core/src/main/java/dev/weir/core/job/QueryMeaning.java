@@ -4,8 +4,10 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What a query asks of the events, with fields called by name and not by their place in a job.
@@ -72,6 +74,32 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
             ? "*"
             : describe(job, field) + (job.fields().get(field).optional() ? " or null" : "");
     return aggregate.kind() + "(" + of + ") where " + describe(job, aggregate.filter());
+  }
+
+  /**
+   * What a sum or a count adds up. Whether its field is optional is no part of that, since an event
+   * without a value adds nothing either way.
+   *
+   * @param field empty for a count
+   * @param conditions all that an event must pass
+   */
+  public record Terms(Optional<String> field, Set<String> conditions) {
+
+    public static Terms of(Job job, Aggregate sum) {
+      return new Terms(
+          Optional.of(sum.field()).filter(i -> i != Aggregate.COUNT).map(i -> describe(job, i)),
+          conjuncts(sum.filter()).map(part -> describe(job, part)).collect(Collectors.toSet()));
+    }
+
+    private static Stream<Condition> conjuncts(Condition condition) {
+      return condition instanceof Condition.All all
+          ? all.parts().stream().flatMap(Terms::conjuncts)
+          : Stream.of(condition);
+    }
+
+    public boolean takesEveryEventOf(Terms other) {
+      return other.conditions.containsAll(conditions);
+    }
   }
 
   private static String describe(Job job, Condition condition) {

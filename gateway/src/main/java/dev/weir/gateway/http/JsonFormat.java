@@ -229,6 +229,7 @@ final class JsonFormat {
     out.writeNumberField("estimated_windows", counts.estimated());
     out.writeNumberField("open_windows", counts.open());
     out.writeNumberField("missing_windows", counts.missing());
+    out.writeNumberField("uncounted_windows", counts.uncounted());
     out.writeNumberField("late_windows", counts.late());
   }
 

@@ -209,6 +209,7 @@ final class DaySums {
         }
       }
       span.count(QuarterHourSums.counts(edge, shards));
+      span.count(RangeEvents.of(edge));
       List<List<WindowIndexEntry>> lacking = shortIn(fromMs, toMs);
       if (!lacking.isEmpty()) {
         span.add(List.of(new UnboundedContribution(rules)));

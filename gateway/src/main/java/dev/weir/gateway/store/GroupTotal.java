@@ -8,8 +8,8 @@ import java.util.Map;
  * The totals of one group, with a bound for each of {@link TotalsRules#measures}.
  *
  * @param basis the weakest of its windows', unless every bound is exact
- * @param pace for each sum and count, a figure to pace on: see {@link TotalsRules#withPace}. A
- *     {@link BreakdownTotals} has none.
+ * @param pace for each sum and count, a figure to pace on: see {@link TotalsAccumulator}. A {@link
+ *     BreakdownTotals} has none.
  */
 public record GroupTotal(
     GroupKeyValues group,

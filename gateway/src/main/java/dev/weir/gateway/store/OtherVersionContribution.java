@@ -2,31 +2,31 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * A part of a total that was published under another version of the job, put in the slots of the
- * version that was asked about. Nothing is known of a measure that the other version did not have,
- * so its total gets no upper bound and no pace. A bound at a lower confidence says nothing at a
- * higher one unless it is exact, so of that only the estimate and the pace are kept.
+ * version that was asked about. A measure that the other version did not have gets no upper bound,
+ * and its pace takes the most that the other measures leave possible. A bound at a lower confidence
+ * says nothing at a higher one unless it is exact, so of that only the estimate and the pace are
+ * kept.
  */
 final class OtherVersionContribution implements ShardContribution {
-
-  private static final int UNKNOWN = -1;
 
   private final ShardContribution piece;
   private final TotalsRules own;
 
-  /** For each slot of the version that was asked about, the matching slot of the other version. */
-  private final int[] sources;
+  /** One for each slot of the version that was asked about. */
+  private final List<SlotSource> sources;
 
   private final boolean isSureEnough;
 
   private OtherVersionContribution(
-      ShardContribution piece, TotalsRules own, int[] sources, boolean isSureEnough) {
+      ShardContribution piece, TotalsRules own, List<SlotSource> sources, boolean isSureEnough) {
     this.piece = piece;
     this.own = own;
     this.sources = sources;
@@ -36,20 +36,20 @@ final class OtherVersionContribution implements ShardContribution {
   /** Turns the pieces of one version into those of another. */
   static UnaryOperator<ShardContribution> converter(
       QueryResultHistory from, QueryResultHistory to) {
-    Set<String> shared = new HashSet<>(to.meaning().measuresSharedWith(from.meaning()));
-    shared.removeIf(name -> from.rules().isSigned(name) != to.rules().isSigned(name));
-    List<String> names = from.rules().slotNames();
+    List<SlotSource> sources =
+        IntStream.range(0, to.rules().slots()).mapToObj(s -> SlotSource.best(from, to, s)).toList();
+    int[] same = sameSlots(sources);
     boolean isSureEnough = from.isAsSureAs(to);
-    if (isSureEnough && names.equals(to.rules().slotNames()) && shared.containsAll(names)) {
+    if (isSureEnough && Arrays.equals(same, IntStream.range(0, from.rules().slots()).toArray())) {
       return UnaryOperator.identity();
     }
-    int[] sources =
-        to.rules().slotNames().stream()
-            .mapToInt(name -> shared.contains(name) ? names.indexOf(name) : UNKNOWN)
-            .toArray();
     return piece ->
         new OtherVersionContribution(
             piece, from.rules(), sources, isSureEnough || piece.certainty() == Certainty.EXACT);
+  }
+
+  private static int[] sameSlots(List<SlotSource> sources) {
+    return sources.stream().mapToInt(source -> source.isSame() ? source.slot() : -1).toArray();
   }
 
   @Override
@@ -57,19 +57,27 @@ final class OtherVersionContribution implements ShardContribution {
     double[] ownSums = own.zero();
     double[] ownPeaks = own.noCeilings();
     piece.addRow(ownSums, ownPeaks, row);
-    for (int slot = 0; slot < sources.length; slot++) {
-      if (sources[slot] != UNKNOWN) {
+    for (int slot = 0; slot < sources.size(); slot++) {
+      SlotSource source = sources.get(slot);
+      if (source.isSame()) {
         addMeasure(sums, slot, ownSums);
-        peaks[slot] = Math.max(peaks[slot], ownPeaks[sources[slot]]);
+        peaks[slot] = Math.max(peaks[slot], ownPeaks[source.slot()]);
+      } else if (source.exists()) {
+        double most = own.sum(ownSums, source.slot()).orZero().high();
+        BoundAccumulator.addCeiling(sums, slot, source.multiple() * most);
+        // A pace leaves out the ceilings of open windows, so their peaks hold what was seen too.
+        int times = certainty() == Certainty.OPEN ? 2 : 1;
+        peaks[slot] = Math.max(peaks[slot], times * source.multiple() * ownPeaks[source.slot()]);
       }
     }
   }
 
   private void addMeasure(double[] sums, int slot, double[] ownSums) {
-    if (isSureEnough || own.isSigned(sources[slot])) {
-      BoundAccumulator.addMeasure(sums, slot, ownSums, sources[slot]);
+    int source = sources.get(slot).slot();
+    if (isSureEnough || own.isSigned(source)) {
+      BoundAccumulator.addMeasure(sums, slot, ownSums, source);
     } else {
-      ServedBound stated = own.sum(ownSums, sources[slot]);
+      ServedBound stated = own.sum(ownSums, source);
       Bound term =
           stated.isNull() ? Bound.UNDEFINED : new Bound(stated.estimate(), 0, stated.high());
       BoundAccumulator.add(sums, slot, term, BoundAccumulator.Kind.WORST_CASE, Double.NaN);
@@ -77,12 +85,12 @@ final class OtherVersionContribution implements ShardContribution {
   }
 
   @Override
-  public boolean measures(int slot) {
-    return sources[slot] != UNKNOWN;
+  public boolean bounds(int slot) {
+    return sources.get(slot).exists();
   }
 
   private UnlistedAllowance converted(UnlistedAllowance unlisted) {
-    return (isSureEnough ? unlisted : unlisted.withoutCeilings()).inSlots(sources);
+    return (isSureEnough ? unlisted : unlisted.withoutCeilings()).inSlots(sameSlots(sources));
   }
 
   @Override

@@ -97,6 +97,7 @@ final class QuarterHourSums {
                 .toList());
       }
       whole.count(counts(byWindow().values(), shards.size()));
+      whole.count(RangeEvents.of(byWindow().values()));
     }
     return whole;
   }
@@ -115,6 +116,7 @@ final class QuarterHourSums {
                         .max(Comparator.naturalOrder())
                         .get(),
                     window.stream().anyMatch(WindowIndexEntry::isRecounted),
+                    window.stream().anyMatch(WindowIndexEntry::isUncounted),
                     window.stream().anyMatch(WindowIndexEntry::late)));
       }
     }

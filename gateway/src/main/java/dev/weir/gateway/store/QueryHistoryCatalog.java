@@ -86,7 +86,8 @@ final class QueryHistoryCatalog {
                   version.firstWindowMs,
                   name -> byKey.get(key(name, number - 1)).firstEndMs());
       var history =
-          new QueryResultHistory(version.job, query, shards, number, firstEndMs, shortWindows);
+          new QueryResultHistory(
+              version.job, query, shards, number, version.firstWindowMs, firstEndMs, shortWindows);
       String key = key(query.name(), number);
       int before = lastVersionWith(query.name(), number - 1);
       QueryAcrossVersions earlier = before == 0 ? null : lineages.get(key(query.name(), before));

@@ -52,11 +52,12 @@ final class QueryResultHistory {
       Query query,
       int jobShards,
       int jobVersion,
+      long firstWindowMs,
       long firstEndMs,
       ShortWindows shortWindows) {
     this.job = job;
     this.jobVersion = jobVersion;
-    this.rules = new TotalsRules(job, query, jobVersion);
+    this.rules = new TotalsRules(job, query, jobVersion, firstWindowMs);
     this.query = query;
     this.shards = query.resultShards(jobShards);
     this.periods = new DaySums(job, rules, shards, shortWindows);

@@ -18,6 +18,7 @@ public final class RangeContributions {
   private final List<List<ShardContribution>> stretches = new ArrayList<>();
 
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
+  private RangeEvents events = RangeEvents.NONE;
 
   private long edition;
   private boolean hasBreakdown;
@@ -37,6 +38,7 @@ public final class RangeContributions {
   void addAll(RangeContributions other) {
     stretches.addAll(other.stretches);
     count(other.counts);
+    count(other.events);
     hasBreakdown |= other.hasBreakdown;
   }
 
@@ -44,6 +46,7 @@ public final class RangeContributions {
   void addAll(RangeContributions other, UnaryOperator<ShardContribution> convert) {
     other.stretches.forEach(shards -> stretches.add(shards.stream().map(convert).toList()));
     count(other.counts);
+    count(other.events);
     hasBreakdown |= other.hasBreakdown;
     edition = Math.max(edition, other.edition);
   }
@@ -66,6 +69,14 @@ public final class RangeContributions {
 
   void count(WindowCountsByCertainty more) {
     counts = counts.plus(more);
+  }
+
+  void count(RangeEvents more) {
+    events = events.plus(more);
+  }
+
+  RangeEvents events() {
+    return events;
   }
 
   void countRestAsMissing(int windows) {

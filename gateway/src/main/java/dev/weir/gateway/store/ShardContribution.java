@@ -15,8 +15,8 @@ interface ShardContribution {
    */
   void addRow(double[] sums, double[] peaks, int row);
 
-  /** Whether its windows had the measure of a slot. */
-  default boolean measures(int slot) {
+  /** Whether its rows give the measure of a slot, or at least a limit to it. */
+  default boolean bounds(int slot) {
     return true;
   }
 

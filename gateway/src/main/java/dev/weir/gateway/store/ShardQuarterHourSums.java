@@ -110,11 +110,12 @@ public final class ShardQuarterHourSums {
     more.add(
         -1 - indexOf(result.positionMs()),
         new WindowIndexEntry(
-            result.positionMs(),
-            late,
-            result.location(),
-            certainty,
-            result.summary().stragglers()));
+                result.positionMs(),
+                late,
+                result.location(),
+                certainty,
+                result.summary().stragglers())
+            .with(totalling.eventsOf(result.summary())));
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
     sums.computeIfPresent(certainty, (same, rollup) -> rollup.plus(List.of(result)));
     return new ShardQuarterHourSums(totalling, key, more, sums);
@@ -166,7 +167,8 @@ public final class ShardQuarterHourSums {
             certainty,
             recount.location(),
             checks,
-            old.stragglers().max(recount.summary().stragglers())));
+            old.stragglers().max(recount.summary().stragglers()),
+            WindowEvents.of(recount.summary())));
     return new ShardQuarterHourSums(totalling, key, changed, sums);
   }
 
@@ -187,6 +189,8 @@ public final class ShardQuarterHourSums {
     entries.forEach(entry -> entry.write(out));
     out.flag(hasSums());
     rollups.values().forEach(rollup -> rollup.write(out));
+    // These come last, where older gateways do not look.
+    entries.forEach(entry -> entry.events().write(out));
     return out.seal();
   }
 
@@ -222,6 +226,9 @@ public final class ShardQuarterHourSums {
     Map<Certainty, Rollup> sums = new EnumMap<>(Certainty.class);
     if (in.flag()) {
       empty.rollups.forEach((certainty, like) -> sums.put(certainty, like.read(in, sharing)));
+    }
+    if (in.remaining() > Integer.BYTES) {
+      entries.replaceAll(entry -> entry.with(WindowEvents.read(in)));
     }
     return new ShardQuarterHourSums(empty.totalling, empty.key, entries, sums);
   }

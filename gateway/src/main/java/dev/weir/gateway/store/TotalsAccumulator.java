@@ -36,10 +36,11 @@ public final class TotalsAccumulator {
   private UnlistedAllowance unlisted;
 
   private final Set<String> reasons = new HashSet<>();
-  private final BitSet unmeasuredSlots = new BitSet();
+  private final BitSet unboundedSlots = new BitSet();
   private boolean hasUnseen;
   private boolean hasBreakdown;
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
+  private RangeEvents events = RangeEvents.NONE;
 
   /** The sums of a group or a total, with those of open windows kept apart for pacing. */
   private final class Parts {
@@ -76,10 +77,11 @@ public final class TotalsAccumulator {
         });
     copy.unlisted = unlisted;
     copy.reasons.addAll(reasons);
-    copy.unmeasuredSlots.or(unmeasuredSlots);
+    copy.unboundedSlots.or(unboundedSlots);
     copy.hasUnseen = hasUnseen;
     copy.hasBreakdown = hasBreakdown;
     copy.counts = counts;
+    copy.events = events;
     return copy;
   }
 
@@ -96,6 +98,7 @@ public final class TotalsAccumulator {
   /** Adds a span of the same query that shares no window with those so far. */
   public void add(RangeContributions span) {
     counts = counts.plus(span.counts());
+    events = events.plus(span.events());
     hasBreakdown |= span.hasBreakdown();
     span.stretches().forEach(pieces -> pieces.forEach(this::addRows));
     span.stretches().forEach(this::addUnlisted);
@@ -105,8 +108,8 @@ public final class TotalsAccumulator {
     reasons.addAll(piece.reasons());
     hasUnseen |= piece.hasUnseen();
     for (int slot = 0; slot < rules.slots(); slot++) {
-      if (!piece.measures(slot)) {
-        unmeasuredSlots.set(slot);
+      if (!piece.bounds(slot)) {
+        unboundedSlots.set(slot);
       }
     }
     boolean open = piece.certainty() == Certainty.OPEN;
@@ -193,9 +196,34 @@ public final class TotalsAccumulator {
     UnlistedAllowance owed = hasBreakdown ? parts.owed.disclosedTo(filter) : parts.owed;
     owed.addTo(sums);
     GroupTotal total = rules.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
+    return rules.withPace(total, toPaceOn(parts, owed));
+  }
+
+  /**
+   * What a bot can pace on while a worst case makes the upper bound useless. It is the upper bound
+   * of the rows of the other windows, plus what was seen in the open ones, plus for each open one
+   * as much again as each group had in its busiest window. That is an assumption and not a promise.
+   */
+  private double[] toPaceOn(Parts parts, UnlistedAllowance owed) {
     double[] bounded = parts.bounded.clone();
     owed.addAllowancesTo(bounded);
-    GroupTotal paced = rules.withPace(total, bounded, parts.open, parts.peaks, counts.open());
-    return unmeasuredSlots.isEmpty() ? paced : rules.withNoPaceIn(unmeasuredSlots, paced);
+    for (int slot = 0; slot < rules.slots(); slot++) {
+      double assumed =
+          BoundAccumulator.estimate(parts.open, slot) + counts.open() * parts.peaks[slot];
+      BoundAccumulator.addCeiling(bounded, slot, assumed + eventsAtWorst(slot) * rules.cap(slot));
+    }
+    return bounded;
+  }
+
+  /** The events of which nothing can be assumed, so that a pace takes each at its most. */
+  private double eventsAtWorst(int slot) {
+    return unboundedSlots.get(slot) ? mostEvents() : events.missingWithoutPrecedent();
+  }
+
+  /** In event time a window's count is of those that came during it, and not of its own. */
+  private double mostEvents() {
+    return rules.query().isInEventTime()
+        ? Double.POSITIVE_INFINITY
+        : counts.all() * events.mostInAWindow();
   }
 }

@@ -12,7 +12,6 @@ import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -38,6 +37,8 @@ public final class TotalsRules {
   private static final double NO_LIMIT = Double.POSITIVE_INFINITY;
 
   private final String key;
+  private final Job job;
+  private final long jobStartMs;
   private final Query query;
   private final ResultSchedule schedule;
   private final List<ResultColumn> columns;
@@ -51,10 +52,12 @@ public final class TotalsRules {
   private final List<Measure> totalled;
 
   public TotalsRules(Job job, Query query) {
-    this(job, query, 1);
+    this(job, query, 1, 0);
   }
 
-  TotalsRules(Job job, Query query, int jobVersion) {
+  TotalsRules(Job job, Query query, int jobVersion, long firstWindowMs) {
+    this.job = job;
+    jobStartMs = jobVersion == 1 ? firstWindowMs : 0;
     key = QueryHistoryCatalog.key(query.name(), jobVersion);
     this.query = query;
     schedule = ResultSchedule.of(job, query);
@@ -107,10 +110,22 @@ public final class TotalsRules {
     return IntStream.range(0, slots()).mapToObj(slot -> measure(slot).name()).toList();
   }
 
-  /** Whether a slot of this name holds a sum that may be negative. */
-  boolean isSigned(String name) {
-    int slot = slotNames().indexOf(name);
-    return slot >= 0 && signed[slot];
+  /** The most that one event can add to a slot or take from it, and at least one unit. */
+  double cap(int slot) {
+    int field = measure(slot).numerator().field();
+    return field == Aggregate.COUNT
+        ? 1
+        : Math.max(
+            1,
+            Math.max(
+                (double) job.fields().get(field).max(), -(double) job.fields().get(field).min()));
+  }
+
+  /** A job's first composed windows lack what came before it, as a range that is clipped does. */
+  WindowEvents eventsOf(ShardWindowRecord window) {
+    return query.composition().filter(its -> its.openMs(window.endMs()) < jobStartMs).isPresent()
+        ? new WindowEvents(window.events(), 0)
+        : WindowEvents.of(window);
   }
 
   boolean isSigned(int slot) {
@@ -292,32 +307,17 @@ public final class TotalsRules {
     return new GroupTotal(key, bounds, basis, List.copyOf(reasons), pace);
   }
 
-  /**
-   * Adds what a bot can pace on while a worst case makes the upper bound useless. It is the upper
-   * bound of the rows of the other windows, plus what was seen in the open ones, plus for each open
-   * one as much again as each group had in its busiest window. That is an assumption and not a
-   * promise. It is never more than the upper bound, and equal to it where that has no worst case.
-   */
-  GroupTotal withPace(
-      GroupTotal total, double[] bounded, double[] open, double[] peaks, int openWindows) {
+  /** Adds the upper ends of some sums as the pace, which is never more than the upper bound. */
+  GroupTotal withPace(GroupTotal total, double[] assumed) {
     Map<String, Double> pace = new LinkedHashMap<>();
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
       if (signed[slot]) {
         continue; // Nobody paces on a sum that can fall.
       }
-      double known = sum(bounded, slot).orZero().high() + BoundAccumulator.estimate(open, slot);
-      double assumed =
-          measure(slot).factor().apply(BoundAccumulator.tidy(known + openWindows * peaks[slot]), 1);
+      double most = measure(slot).factor().apply(sum(assumed, slot).orZero().high(), 1);
       double high = total.bounds().get(totalled.indexOf(measure(slot))).orZero().high();
-      pace.put(measure(slot).name(), Math.min(high, assumed));
+      pace.put(measure(slot).name(), Math.min(high, most));
     }
-    return new GroupTotal(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
-  }
-
-  /** Nothing can be assumed of a time in which some slots were not measured at all. */
-  GroupTotal withNoPaceIn(BitSet slots, GroupTotal total) {
-    Map<String, Double> pace = new LinkedHashMap<>(total.pace());
-    slots.stream().forEach(slot -> pace.replace(measure(slot).name(), NO_LIMIT));
     return new GroupTotal(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
   }
 
@@ -394,7 +394,7 @@ public final class TotalsRules {
     return values;
   }
 
-  private Measure measure(int slot) {
+  Measure measure(int slot) {
     return columns.get(measureOfSlot[slot]).measure().orElseThrow();
   }
 

@@ -7,15 +7,17 @@ package dev.weir.gateway.store;
  * @param recounted those that are exact because a recount has replaced the result
  * @param open those with missing input and no recount yet, {@code missing} included
  * @param missing those that some shard has not published
+ * @param uncounted the open ones that lack an unknown number of events, {@code missing} included
  * @param late those whose results were late, even if they have been recounted since
  */
 public record WindowCountsByCertainty(
-    int exact, int recounted, int estimated, int open, int missing, int late) {
+    int exact, int recounted, int estimated, int open, int missing, int uncounted, int late) {
 
-  static final WindowCountsByCertainty NONE = new WindowCountsByCertainty(0, 0, 0, 0, 0, 0);
+  static final WindowCountsByCertainty NONE = new WindowCountsByCertainty(0, 0, 0, 0, 0, 0, 0);
 
   /** One window that every shard has published. */
-  static WindowCountsByCertainty of(Certainty worst, boolean recounted, boolean late) {
+  static WindowCountsByCertainty of(
+      Certainty worst, boolean recounted, boolean uncounted, boolean late) {
     boolean exact = worst == Certainty.EXACT;
     return new WindowCountsByCertainty(
         exact && !recounted ? 1 : 0,
@@ -23,6 +25,7 @@ public record WindowCountsByCertainty(
         worst == Certainty.ESTIMATED ? 1 : 0,
         worst == Certainty.OPEN ? 1 : 0,
         0,
+        uncounted ? 1 : 0,
         late ? 1 : 0);
   }
 
@@ -37,16 +40,19 @@ public record WindowCountsByCertainty(
         estimated + more.estimated,
         open + more.open,
         missing + more.missing,
+        uncounted + more.uncounted,
         late + more.late);
   }
 
   /** What to add to counts that include these windows, so that they all count as open. */
   WindowCountsByCertainty toReopen() {
-    return new WindowCountsByCertainty(-exact, -recounted, -estimated, all() - open, 0, 0);
+    return new WindowCountsByCertainty(
+        -exact, -recounted, -estimated, all() - open, 0, all() - uncounted, 0);
   }
 
   /** Counts the rest of a range of so many windows as missing. */
   WindowCountsByCertainty outOf(int windows) {
-    return plus(new WindowCountsByCertainty(0, 0, 0, windows - all(), windows - all(), 0));
+    int rest = windows - all();
+    return plus(new WindowCountsByCertainty(0, 0, 0, rest, rest, rest, 0));
   }
 }

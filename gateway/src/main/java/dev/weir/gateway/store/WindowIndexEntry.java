@@ -19,9 +19,10 @@ record WindowIndexEntry(
     Certainty certainty,
     ResultLocation best,
     BoundMissCounts checks,
-    Stragglers stragglers) {
+    Stragglers stragglers,
+    WindowEvents events) {
 
-  static final int BYTES = 96;
+  static final int BYTES = 128;
 
   private static final List<Certainty> CERTAINTIES = List.of(Certainty.values());
 
@@ -34,7 +35,25 @@ record WindowIndexEntry(
       ResultLocation result,
       Certainty certainty,
       Stragglers stragglers) {
-    this(positionMs, late, result, certainty, result, BoundMissCounts.NONE, stragglers);
+    this(
+        positionMs,
+        late,
+        result,
+        certainty,
+        result,
+        BoundMissCounts.NONE,
+        stragglers,
+        WindowEvents.UNKNOWN);
+  }
+
+  WindowIndexEntry with(WindowEvents counted) {
+    return new WindowIndexEntry(
+        positionMs, late, result, certainty, best, checks, stragglers, counted);
+  }
+
+  /** Whether it lacks input, and not even the number of those events is known. */
+  boolean isUncounted() {
+    return certainty == Certainty.OPEN && !events.countsMissing();
   }
 
   boolean isRecounted() {
@@ -76,7 +95,8 @@ record WindowIndexEntry(
             certainty,
             read(in, true, shard, positionMs),
             BoundMissCounts.read(in),
-            stragglers)
+            stragglers,
+            WindowEvents.UNKNOWN)
         : new WindowIndexEntry(positionMs, late, result, certainty, stragglers);
   }
 

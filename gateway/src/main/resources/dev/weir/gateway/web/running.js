@@ -71,11 +71,19 @@ export class RunningTotal {
     this.#fetchCurve(summary);
   }
 
+  /** None while it is a guess or a worst case, since nobody could plan on that. */
+  #pace() {
+    const total = this.#summary?.total;
+    const pace = total?.pace?.[this.measure.name];
+    if (!pace || this.#summary.uncounted_windows) return undefined;
+    return words.dwarfs({ ...total.measures[this.measure.name], high: pace }) ? undefined : pace;
+  }
+
   #rangeInWords(bound, { total, confidence, open_windows: open }) {
     const { full } = this.unit;
     if (bound.low === bound.high) return 'Every event was counted.';
     const proviso = total.basis === 'extrapolated' ? ', if the events that were skipped were like the rest' : '';
-    const pace = total.pace?.[this.measure.name];
+    const pace = this.#pace();
     const advice = pace && this.unit.money ? ` Plan on ${full(pace)}.` : '';
     if (bound.high !== null && !(open && words.dwarfs(bound))) return `Between ${full(bound.low)} and ${full(bound.high)} with ${words.percent(confidence)} confidence${proviso}.${advice}`;
     return `At least ${full(bound.low ?? 0)}. Some input is unread, so there is no ${bound.high === null ? '' : 'useful '}upper limit until it is recounted.`
@@ -107,7 +115,7 @@ export class RunningTotal {
   #draw() {
     const budget = this.#budget();
     const least = this.#summary?.total.measures[this.measure.name].low ?? 0;
-    const spent = this.#summary?.total.pace?.[this.measure.name] ?? least;
+    const spent = this.#pace() ?? least;
     const shares = new Set([least, spent].map(amount => words.percent(amount / budget)));
     fill(this.#budgetShare, budget > 0 && `${[...shares].join(' to ')} spent`).classList.toggle('alarm', spent > budget);
     if (!this.#points.length) return;

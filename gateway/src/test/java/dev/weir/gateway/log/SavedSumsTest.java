@@ -57,7 +57,10 @@ class SavedSumsTest {
 
   @Test
   void storedExamplesAreStillRead() throws IOException {
-    assertThat(parse(stored("sums-v3.bin")).orElseThrow().toBytes()).isEqualTo(sums.toBytes());
+    byte[] old = stored("sums-v3.bin");
+    byte[] beforeTheCountsOfEvents = Arrays.copyOf(old, old.length - Integer.BYTES);
+    assertThat(parse(old).orElseThrow().toBytes()).startsWith(beforeTheCountsOfEvents);
+    assertThat(sums.toBytes()).startsWith(beforeTheCountsOfEvents);
     assertThat(SnapshotIndex.parse(stored("snapshot-v1.bin"), "here", 1)).contains(snapshotIndex);
   }
 

@@ -155,7 +155,7 @@ class RecountTest {
       assertThat(total.reasons()).isEmpty();
     }
     assertThat(span(store, 0, 3 * HOUR).counts())
-        .isEqualTo(new WindowCountsByCertainty(HOUR, 2 * HOUR, 0, 0, 0, 0));
+        .isEqualTo(new WindowCountsByCertainty(HOUR, 2 * HOUR, 0, 0, 0, 0, 0));
   }
 
   @Test

@@ -1,0 +1,63 @@
+package dev.weir.gateway.store;
+
+import java.util.Collection;
+import java.util.List;
+
+/**
+ * What the numbers of events in a range's windows say about amounts that no row shows.
+ *
+ * @param mostInClosed the events of the busiest window that is not open
+ * @param mostInOpen the same of those that are open
+ * @param missing the counted events that open windows lack
+ * @param isKnown whether every window's events were kept
+ */
+record RangeEvents(long mostInClosed, long mostInOpen, double missing, boolean isKnown) {
+
+  static final RangeEvents NONE = new RangeEvents(0, 0, 0, true);
+
+  /** Traffic that is merely rising sets a new record in every window. */
+  private static final double ORDINARY_GROWTH = 1.1;
+
+  /** Each window is the entries of the shards that have published it. */
+  static RangeEvents of(Collection<List<WindowIndexEntry>> windows) {
+    return windows.stream().map(RangeEvents::ofWindow).reduce(NONE, RangeEvents::plus);
+  }
+
+  private static RangeEvents ofWindow(List<WindowIndexEntry> shards) {
+    long all = 0;
+    long missing = 0;
+    boolean isOpen = false;
+    boolean isKnown = true;
+    for (WindowIndexEntry shard : shards) {
+      all = Math.max(all, shard.events().all());
+      missing = Math.max(missing, shard.events().missing());
+      isOpen |= shard.certainty() == Certainty.OPEN;
+      isKnown &= shard.events().isKnown();
+    }
+    return new RangeEvents(isOpen ? 0 : all, isOpen ? all : 0, (double) missing, isKnown);
+  }
+
+  RangeEvents plus(RangeEvents other) {
+    return new RangeEvents(
+        Math.max(mostInClosed, other.mostInClosed),
+        Math.max(mostInOpen, other.mostInOpen),
+        missing + other.missing,
+        isKnown && other.isKnown);
+  }
+
+  /**
+   * The missing events that other windows say nothing about. Once an open window is busier than all
+   * the rest, those cannot show whose its events were.
+   */
+  double missingWithoutPrecedent() {
+    return mostInOpen > ORDINARY_GROWTH * mostInClosed ? missing : 0;
+  }
+
+  /** No fewer than any one window had. It is a power of ten, since the count is for operators. */
+  double mostInAWindow() {
+    if (!isKnown) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return Math.pow(10, Long.toString(Math.max(mostInClosed, mostInOpen)).length());
+  }
+}

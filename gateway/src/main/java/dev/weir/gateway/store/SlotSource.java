@@ -1,0 +1,53 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.QueryMeaning.Terms;
+import java.util.Comparator;
+import java.util.stream.IntStream;
+
+/**
+ * What the rows of another version of a query say about one of this version's sums or counts.
+ *
+ * @param slot the other version's slot, or negative if none says anything
+ * @param isSame whether that slot is the sum itself, whatever its name
+ * @param multiple the sum is at most so many times that slot
+ */
+record SlotSource(int slot, boolean isSame, double multiple) {
+
+  private static final SlotSource NONE = new SlotSource(-1, false, Double.POSITIVE_INFINITY);
+
+  /** The source that says the most about a slot of the version that was asked about. */
+  static SlotSource best(QueryResultHistory from, QueryResultHistory to, int slot) {
+    return IntStream.range(0, from.rules().slots())
+        .mapToObj(source -> of(from, source, to, slot))
+        .min(
+            Comparator.comparing((SlotSource each) -> !each.isSame)
+                .thenComparing(SlotSource::multiple))
+        .orElse(NONE);
+  }
+
+  private static SlotSource of(
+      QueryResultHistory from, int source, QueryResultHistory to, int slot) {
+    Measure theirs = from.rules().measure(source);
+    Measure ours = to.rules().measure(slot);
+    Terms known = Terms.of(from.job(), theirs.numerator());
+    Terms wanted = Terms.of(to.job(), ours.numerator());
+    boolean isSigned = from.rules().isSigned(source);
+    // Undoing a scale can round a sum, which only a total with a scale allows for.
+    boolean isAsPrecise = theirs.scale() == 1 || ours.scale() != 1;
+    if (known.equals(wanted) && isSigned == to.rules().isSigned(slot) && isAsPrecise) {
+      return new SlotSource(source, true, 1);
+    }
+    if (isSigned || to.rules().isSigned(slot) || !known.takesEveryEventOf(wanted)) {
+      return NONE;
+    }
+    if (known.field().equals(wanted.field())) {
+      return new SlotSource(source, false, 1);
+    }
+    return known.field().isEmpty() ? new SlotSource(source, false, to.rules().cap(slot)) : NONE;
+  }
+
+  boolean exists() {
+    return slot >= 0;
+  }
+}
