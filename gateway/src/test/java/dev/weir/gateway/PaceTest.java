@@ -114,8 +114,9 @@ class PaceTest {
     store.clear();
     store.restore(new DaySumsSnapshot(saved.results(), saved.recounts(), read));
     store.loaded(saved.results(), 0);
+    publish(2, 1000, 0);
 
-    assertThat(pace(2)).isEqualTo(100 + 100 + 5000 * CAP);
+    assertThat(pace(3)).isEqualTo(100 + 100 + 5000 * CAP);
   }
 
   @Test
