@@ -1,4 +1,4 @@
-# A token for one campaign read what the others spent (GATEWAY-6, KNOWN-3)
+# A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)
 
 **How it showed.** With two campaigns, the audit of one window gave a limited token the other's spend to the
 unit. A breakdown's `unlisted` gave most of it.
@@ -29,11 +29,21 @@ being one, while its history and streams run on, and the amounts showed again. I
 for limited tokens therefore no longer shares its sums with one for all groups. The tests are
 `SecurityTest.norDoesItOnceItsFieldHasJoinedTheKey` and `norDoesAStreamWhoseQueryBecomesABreakdown`.
 
-**Still open (GATEWAY-20).** A composed window with more groups than fit in 64 MB adds the real amounts of those that it drops to
-`unlisted`, and to the `high` of a group that one of its slices dropped. A gateway cannot tell that part from a worst case.
-`SecurityTest.aComposedWindowDoesNotTellALimitedTokenWhatItsDroppedGroupsHad` is expected to fail.
+**Dropped groups (GATEWAY-20).** A composed window that had no room for some groups added their real amounts to `unlisted`, and to the `high`
+of any group that one of its slices lacked. From there they reached ratios, the `low` of signed sums, and totals, so a gateway could not have
+hidden them. The composer now uses their number of events, rounded up to a power of ten, at the field's `max`. A ranking of all groups, which no
+limited token may read, keeps the real amounts. The cost is wider bounds and more `uncertain` rows in such windows, and method 18. Windows that an
+older build composed still have the amounts. The test is `GroupsWithoutARowTest.noBoundTellsWhatTheDroppedGroupsOfAWindowHad`.
 
-**Still open (GATEWAY-21).** Where no plain query can stand in, the two tokens still differ, and the promises check counts that against
-P49. So it is for a query in event time whose slots are not strata, since that is a breakdown too. Both bounds hold. Withholding the
-bound from every caller who filters would make them agree, but would take a right answer from those who may have it. A fix needs results
-to say which part of `unlisted` is a worst case. `SecurityTest.aCampaignsTotalOnOneDeviceIsTheSameWhoeverAsks` is expected to fail.
+**One total, whoever asks (GATEWAY-21).** Where no plain query could stand in, a limited token still got `high: null` and a token for all groups a bound,
+against P49. The two can agree without a leak only if neither rests on what other groups had. So that now goes by the request: a total that filters by a
+stratum field takes, for what is unlisted, the least of these that applies.
+
+- Nothing, for a single group in event time in a window where it has a row, since that row has all of its parts.
+- What a plain query leaves of its whole groups, now also for a single total that picks among their parts.
+- Every event of its inexact windows at `max`, rounded as above. That is finite and says only the order of magnitude of the traffic.
+
+The cost falls on tokens for all groups, whose filtered totals are wider in the last case. What they lose was the sum of every group's shed events,
+which swamps any one group of many; `by` without the filter still gives it. Narrow bounds for all would need results to bound each stratum's unlisted
+parts, which is a record for every stratum and was not tried. A token that is limited by a field outside the strata still gets a wider bound than one for
+all groups. The tests are `SecurityTest.anyOtherTotalOfACampaignIsBoundedAndTheSameWhoeverAsks` and `soIsOneInEventTime`.

@@ -75,6 +75,12 @@ public final class Log {
         .replace("device: {type: text, optional: true}", "device: {type: text}");
   }
 
+  /** A job file whose first query goes by a time in the events. */
+  public static String inEventTime(String file) {
+    return file.replace("fields:", "lateness: 10s\nfields:\n  made: {type: timestamp}")
+        .replaceFirst("TUMBLE\\(", "TUMBLE(made, ");
+  }
+
   /** Begins a result for the job's nth window. */
   public Draft window(int nth, int shard) {
     return new Draft(firstMs + nth * WINDOW, shard);

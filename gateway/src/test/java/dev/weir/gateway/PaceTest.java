@@ -10,7 +10,6 @@ import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardQuarterHourSums;
 import java.time.Duration;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -125,16 +124,10 @@ class PaceTest {
           "Known issue: GATEWAY-5, no pace for a new measure in event time that no old one limits",
       withExceptions = AssertionError.class)
   void aNewMeasureInEventTimeHasAFinitePace() throws Exception {
-    UnaryOperator<String> inEventTime =
-        file ->
-            file.replace("fields:", "lateness: 10s\nfields:\n  made: {type: timestamp}")
-                .replaceFirst("TUMBLE\\(", "TUMBLE(made, ");
-    log.change(store, 1, inEventTime);
+    log.change(store, 1, Log::inEventTime);
     served.add(log.window(1, 0).row("c1", "east", 5).commit());
     log.change(
-        store,
-        3,
-        file -> inEventTime.apply(file).replaceFirst("SUM\\(", "COUNT(*) AS fresh, SUM("));
+        store, 3, file -> Log.inEventTime(file).replaceFirst("SUM\\(", "COUNT(*) AS fresh, SUM("));
     store.advanceTo(START + 3 * WINDOW);
 
     assertThat(totals(2).at("/rows/0/pace/fresh").asText()).isNotEqualTo("null");

@@ -77,6 +77,18 @@ final class PaneColumns {
     return compiled.valuesIn(query.measures().get(measure).numerator()).isPresent();
   }
 
+  double cap(int measure) {
+    return job.mostPerEvent(query.measures().get(measure).numerator());
+  }
+
+  /**
+   * Whether a token for some groups may read it, so that no row may tell of another's amounts. A
+   * ranking of all groups is closed to such tokens.
+   */
+  boolean isReadByGroup() {
+    return query.ranking().filter(top -> top.partitionBy().isEmpty()).isEmpty();
+  }
+
   String nameOf(int measure) {
     return query.measures().get(measure).name();
   }

@@ -1,6 +1,7 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireReader;
@@ -117,7 +118,7 @@ final class SliceTotals {
 
   private GroupTotalOverPanes withDropped(GroupTotalOverPanes total) {
     if (hasDropped()) {
-      total.allowFor(new AbsentGroupAllowance(columns, measure -> dropped[measure], false));
+      total.allowFor(new AbsentGroupAllowance(columns, this::dropped, false));
     }
     return total;
   }
@@ -260,8 +261,11 @@ final class SliceTotals {
     return dropped[0] > 0;
   }
 
+  /** A limit on what the dropped groups add up to, which may go into the bounds of other groups. */
   double dropped(int measure) {
-    return dropped[measure];
+    return hasDropped() && columns.isReadByGroup()
+        ? PowerOfTen.above(dropped[0]) * columns.cap(measure)
+        : dropped[measure];
   }
 
   void write(WireWriter out) {

@@ -161,6 +161,15 @@ public record Job(
     return !strata.containsAll(query.groupBy());
   }
 
+  /** The most that one event can add to a sum or take from it, and at least one unit. */
+  public double mostPerEvent(Aggregate sum) {
+    if (sum.field() == Aggregate.COUNT) {
+      return 1;
+    }
+    Field field = fields.get(sum.field());
+    return Math.max(1, Math.max((double) field.max(), -(double) field.min()));
+  }
+
   /** Whether a measure sums a field that may be negative. A denominator never does. */
   public boolean isSigned(Measure measure) {
     int field = measure.numerator().field();

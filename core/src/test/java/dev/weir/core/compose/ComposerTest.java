@@ -124,7 +124,8 @@ class ComposerTest {
 
     Result.Answer answer = after.close(changedMs + 1000, Composer.Demand.ALL).get(0).answer();
     assertThat(answer.rows()).hasSizeBetween(10, 50);
-    assertThat(answer.unlisted().get("n").together()).isEqualTo(100.0 - answer.rows().size());
+    assertThat(answer.unlisted().get("n").together())
+        .isBetween(100.0 - answer.rows().size(), 100.0);
     assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
   }
 

@@ -90,6 +90,36 @@ class GroupsWithoutARowTest {
     assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
   }
 
+  @Test
+  void noBoundTellsWhatTheDroppedGroupsOfAWindowHad() {
+    Result.Answer answer = afterDroppingGroups(3, "");
+    Result.Answer other = afterDroppingGroups(7, "");
+
+    assertThat(answer.unlisted()).isEqualTo(other.unlisted());
+    assertThat(answer.rows().get(0)).isEqualTo(other.rows().get(0));
+    assertThat(answer.rows().get(0).measures().get(0).high()).isGreaterThan(9 * 100 * 50 + 100 * 3);
+  }
+
+  @Test
+  void aRankingOfAllGroupsStillGoesByWhatTheDroppedOnesHad() {
+    Result.Answer answer = afterDroppingGroups(3, " ORDER BY gain DESC LIMIT 1");
+
+    assertThat(answer.rows().get(0).measures().get(0).high()).isLessThan(9 * 100 * 50 + 100 * 3);
+  }
+
+  /** One shop has all the orders, but for a pane in which there are too many others. */
+  private static Result.Answer afterDroppingGroups(int theirProfit, String selection) {
+    String sql = "SELECT shop, SUM(profit) AS gain FROM orders GROUP BY shop, " + HOP + selection;
+    OrderStream stream = new OrderStream(sql, true, 1, 100, 1);
+    stream.composerBytes = 30_000;
+    stream.rewrite =
+        any ->
+            stream.panes.size() != 5
+                ? order("mine", "i", 50)
+                : order("s" + stream.orders.size(), "i", theirProfit);
+    return stream.run(10, pane -> Reading.EXACT).get(0).answer();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {30, 0, -30})
   void aSumWhoseOnlyValueWasDroppedIsNotExactlyNull(int profit) {

@@ -9,6 +9,7 @@ import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupKeyValues;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -90,6 +91,21 @@ record AuthorizedGroupFilter(
 
   static List<String> names(Job job, Query query) {
     return fields(job, query).stream().map(Field::name).toList();
+  }
+
+  /**
+   * The same groups, to be added up. What a breakdown left out of all strata says little about a
+   * few that are picked, so nobody gets it there, and such a total is the same whoever asks.
+   */
+  AuthorizedGroupFilter forTotals(Job job) {
+    List<Integer> groupBy = query.stated().groupBy();
+    boolean picksStrata =
+        IntStream.range(0, groupBy.size())
+            .anyMatch(
+                at -> job.strata().contains(groupBy.get(at)) && filter.allowedAt(at).isPresent());
+    return picksStrata
+        ? new AuthorizedGroupFilter(query, fields, filter.hidingUnlisted(), access)
+        : this;
   }
 
   /** Roughly the memory of its values and its token's, each with its entry in a set. */

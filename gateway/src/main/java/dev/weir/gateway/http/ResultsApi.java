@@ -144,7 +144,8 @@ final class ResultsApi {
     int top = params.count("top", MOST_TOTALS);
     Optional<String> sort = params.one("sort");
     String search = params.one("search").orElse("").toLowerCase(Locale.ROOT);
-    AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
+    AuthorizedGroupFilter selection =
+        AuthorizedGroupFilter.take(job, query, params, access).forTotals(job);
     List<String> names = AuthorizedGroupFilter.names(job, query);
     if (!names.containsAll(by)) {
       throw ApiError.badRequest("Choose 'by' from: " + String.join(", ", names) + ".");
@@ -194,7 +195,8 @@ final class ResultsApi {
     RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
     Optional<Long> step =
         params.one("step").map(text -> RequestedWindowRange.durationMs("step", text));
-    AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
+    AuthorizedGroupFilter selection =
+        AuthorizedGroupFilter.take(job, query, params, access).forTotals(job);
     List<Measure> measures = totalled(query);
     RequestedWindowRange range = resolve(asked, query);
     long lengthMs = range.toMs() - range.fromMs();

@@ -38,6 +38,7 @@ record TotalsAdder(
         .flatMap(whole -> withinWholes(whole, by).stream())
         .findFirst()
         .or(() -> wholes.stream().flatMap(whole -> ofWholes(whole, by).stream()).findFirst())
+        .or(() -> wholes.stream().flatMap(whole -> limitedBy(whole, by).stream()).findFirst())
         .orElseGet(() -> sum(selection.query(), selection.filter(), by));
   }
 
@@ -71,20 +72,37 @@ record TotalsAdder(
   }
 
   private Optional<Sum> ofWholes(Query whole, int[] by) {
+    return standIn(whole, selection.filter(), by).map(wholes -> restated(whole, wholes));
+  }
+
+  /** A single total that picks among the parts of some whole groups is no more than those. */
+  private Optional<Sum> limitedBy(Query whole, int[] by) {
     Query query = selection.query();
-    Optional<TotalsOfWholes> wholes = TotalsOfWholes.of(job, whole, query, selection.filter(), by);
-    if (wholes.isEmpty()
-        || windowsOf(whole) != windowsOf(query)
-        || !store.isUniform(whole, range.fromMs(), range.toMs())) {
-      return Optional.empty();
-    }
-    WindowCountsByCertainty own = countsOf(query);
-    if (own.estimated() + own.open() == 0) {
-      return Optional.empty();
-    }
-    requireMemory(whole, wholes.get().filter(), wholes.get().by());
-    Sum sum = sum(whole, wholes.get().filter(), wholes.get().by());
-    return Optional.of(new Sum(wholes.get().restate(sum.totals), sum.counts));
+    GroupFilter ofWholes =
+        selection.filter().onlyAt(at -> whole.groupBy().contains(query.groupBy().get(at)));
+    return standIn(whole, ofWholes, by)
+        .filter(any -> by.length == 0)
+        .map(
+            wholes -> {
+              Sum own = sum(query, selection.filter(), by);
+              GroupTotal most = restated(whole, wholes).totals.get(0);
+              return new Sum(List.of(wholes.limit(own.totals.get(0), most)), own.counts);
+            });
+  }
+
+  /** Empty too if the breakdown is exact by itself. */
+  private Optional<TotalsOfWholes> standIn(Query whole, GroupFilter filter, int[] by) {
+    Query query = selection.query();
+    return TotalsOfWholes.of(job, whole, query, filter, by)
+        .filter(any -> windowsOf(whole) == windowsOf(query))
+        .filter(any -> store.isUniform(whole, range.fromMs(), range.toMs()))
+        .filter(any -> !countsOf(query).areAllExact());
+  }
+
+  private Sum restated(Query whole, TotalsOfWholes wholes) {
+    requireMemory(whole, wholes.filter(), wholes.by());
+    Sum sum = sum(whole, wholes.filter(), wholes.by());
+    return new Sum(wholes.restate(sum.totals), sum.counts);
   }
 
   private Sum sum(Query query, GroupFilter filter, int[] by) {

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.estimate.PowerOfTen;
 import java.util.Collection;
 import java.util.List;
 
@@ -58,6 +59,6 @@ record RangeEvents(long mostInClosed, long mostInOpen, double missing, boolean i
     if (!isKnown) {
       return Double.POSITIVE_INFINITY;
     }
-    return Math.pow(10, Long.toString(Math.max(mostInClosed, mostInOpen)).length());
+    return PowerOfTen.above((double) Math.max(mostInClosed, mostInOpen));
   }
 }

@@ -63,7 +63,7 @@ interface ShardContribution {
     @Override
     public UnlistedAllowance unlistedBeside(int row) {
       // A breakdown's row allows for what its own group's sample missed, but not for other groups'.
-      return totalling.isBreakdown() ? unlisted() : totalling.noneUnlisted();
+      return totalling.rowsAreParts() ? unlisted() : totalling.noneUnlisted();
     }
 
     @Override

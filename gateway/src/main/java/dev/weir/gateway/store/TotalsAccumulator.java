@@ -193,10 +193,18 @@ public final class TotalsAccumulator {
   private GroupTotal finish(Parts parts) {
     double[] sums = parts.bounded.clone();
     BoundAccumulator.addAll(sums, parts.open);
-    UnlistedAllowance owed = hasBreakdown ? parts.owed.disclosedTo(filter) : parts.owed;
+    UnlistedAllowance owed = disclosed(parts.owed);
     owed.addTo(sums);
     GroupTotal total = rules.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
     return rules.withPace(total, toPaceOn(parts, owed));
+  }
+
+  /** In place of the real amounts that a breakdown left out, every event of its inexact windows. */
+  private UnlistedAllowance disclosed(UnlistedAllowance owed) {
+    double mostEvents = Math.max(1, counts.estimated() + counts.open()) * events.mostInAWindow();
+    return hasBreakdown && filter.hidesUnlisted()
+        ? owed.withCeilingsRaisedTo(slot -> mostEvents * rules.cap(slot))
+        : owed;
   }
 
   /**

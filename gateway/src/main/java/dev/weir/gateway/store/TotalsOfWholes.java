@@ -62,6 +62,11 @@ public final class TotalsOfWholes {
     return by.clone();
   }
 
+  /** Narrows the total of some parts by that of their whole groups, once {@link #restate}d. */
+  public GroupTotal limit(GroupTotal parts, GroupTotal wholes) {
+    return ofParts.within(parts, wholes);
+  }
+
   /** The plain query's totals, with the breakdown's measures and judged by its target. */
   public List<GroupTotal> restate(List<GroupTotal> totals) {
     return totals.stream().map(total -> ofParts.restate(total, ofWholes)).toList();

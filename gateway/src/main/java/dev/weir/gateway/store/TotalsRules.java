@@ -11,6 +11,7 @@ import dev.weir.core.job.RationalFactor;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
@@ -110,15 +111,8 @@ public final class TotalsRules {
     return IntStream.range(0, slots()).mapToObj(slot -> measure(slot).name()).toList();
   }
 
-  /** The most that one event can add to a slot or take from it, and at least one unit. */
   double cap(int slot) {
-    int field = measure(slot).numerator().field();
-    return field == Aggregate.COUNT
-        ? 1
-        : Math.max(
-            1,
-            Math.max(
-                (double) job.fields().get(field).max(), -(double) job.fields().get(field).min()));
+    return job.mostPerEvent(measure(slot).numerator());
   }
 
   /** A job's first composed windows lack what came before it, as a range that is clipped does. */
@@ -199,6 +193,13 @@ public final class TotalsRules {
 
   boolean isBreakdown() {
     return breakdown;
+  }
+
+  /**
+   * In event time panes are divided by time, but a window's row puts those parts together again.
+   */
+  boolean rowsAreParts() {
+    return job.isBreakdown(query.stated());
   }
 
   // Ceilings are upper limits on something unseen, one for each slot.
@@ -290,6 +291,23 @@ public final class TotalsRules {
     Map<String, Double> pace = new LinkedHashMap<>(total.pace());
     pace.keySet().retainAll(slotNames());
     return judged(total.group(), bounds, total.basis(), total.reasons(), pace);
+  }
+
+  /** A total whose sums and counts are no more than those of a total that has all of its events. */
+  GroupTotal within(GroupTotal part, GroupTotal whole) {
+    List<ServedBound> bounds = new ArrayList<>(part.bounds());
+    Map<String, Double> pace = new LinkedHashMap<>(part.pace());
+    for (int slot = 0; slot < slots(); slot++) {
+      int index = totalled.indexOf(measure(slot));
+      ServedBound own = bounds.get(index);
+      double most = whole.bounds().get(index).high();
+      // A limit that the part's own figures contradict is the one that missed.
+      if (!signed[slot] && own.estimate() < most && most < own.high()) {
+        bounds.set(index, new ServedBound(own.estimate(), own.low(), most));
+        pace.merge(measure(slot).name(), most, Math::min);
+      }
+    }
+    return judged(part.group(), bounds, part.basis(), part.reasons(), pace);
   }
 
   private GroupTotal judged(

@@ -1,6 +1,7 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.BoundAccumulator;
+import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
@@ -64,6 +65,22 @@ final class UnlistedAllowance {
     return filter.hidesUnlisted()
         ? of(Arrays.stream(amounts()).map(filter::disclose).toArray(), new double[slots()])
         : this;
+  }
+
+  /**
+   * With each ceiling that is not 0 raised to a figure, or to ten times that as often as it takes.
+   */
+  UnlistedAllowance withCeilingsRaisedTo(IntToDoubleFunction least) {
+    return ofCells(
+        slots(),
+        cell ->
+            cell < slots() && cells[cell] > 0
+                ? raised(cells[cell], least.applyAsDouble(cell))
+                : cells[cell]);
+  }
+
+  private static double raised(double ceiling, double least) {
+    return ceiling <= least ? least : least * PowerOfTen.above(ceiling / least);
   }
 
   private int slots() {

@@ -33,6 +33,10 @@ public record WindowCountsByCertainty(
     return exact + recounted + estimated + open;
   }
 
+  public boolean areAllExact() {
+    return estimated + open == 0;
+  }
+
   WindowCountsByCertainty plus(WindowCountsByCertainty more) {
     return new WindowCountsByCertainty(
         exact + more.exact,
