@@ -37,6 +37,10 @@ The last two usually exceed any budget, so the bot holds, as it should. It takes
 the estimate lacks the morning. The tests are `PaceTest.aNewMeasureHasTheMostThatTheOldOnesLeavePossible` and
 `ChangedJobTest.aSumWhoseFieldBecomesOptionalIsStillExact`.
 
+**Random changes.** `RandomChangesTotalsTest` gives a gateway the results and recounts of `RandomChangesTest`'s sequences, and after each
+asks for the day's total. Its windows must follow on from each other, its bounds must hold the log's sum, and `pace` must not be below that
+unless it says `uncounted_windows`. The suite runs 40 sequences, and `-Dweir.sequences=600` passed. Panes are exact, with one shard and one group.
+
 **Still open.** In event time a window's `events` are those that arrived during it, and its own may have arrived in windows that are not yet
 published. So in the table's last row nothing that a gateway holds limits the sum, and `pace` is null. So it is over sums that an older
 build saved, which have no counts. `PaceTest.aNewMeasureInEventTimeHasAFinitePace` is expected to fail.

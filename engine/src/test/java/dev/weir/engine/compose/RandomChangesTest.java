@@ -150,7 +150,7 @@ class RandomChangesTest {
         // It has a window that a change cut short, so it is held to all the events of its time.
         assertThat(job.queries.values())
             .as(label(period.fromMs(), period.toMs()))
-            .map(query -> new Published(query, period.fromMs(), period.toMs(), Optional.empty()))
+            .map(query -> new Published(0, query, period.fromMs(), period.toMs(), Optional.empty()))
             .map(whole -> spend(job, whole::takes))
             .contains(billed);
       }

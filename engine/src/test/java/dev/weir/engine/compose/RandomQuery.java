@@ -13,7 +13,7 @@ import java.util.SplittableRandom;
  * @param windows a window function, with a place for its time; empty if there is no such query
  * @param leastCost the query takes only the events that cost as much
  */
-record RandomQuery(
+public record RandomQuery(
     String windows,
     String time,
     String columns,
@@ -38,7 +38,9 @@ record RandomQuery(
       List.of(
           "COUNT(*) AS n, SUM(cost) AS spend",
           "SUM(cost) AS spend, COUNT(*) AS n",
-          "MAX(cost) AS most, SUM(cost) AS spend");
+          "MAX(cost) AS most, SUM(cost) AS spend",
+          "SUM(cost) AS spend, SUM(cost) FILTER (WHERE cost >= 300) AS dear",
+          "SUM(cost) FILTER (WHERE cost >= 700) AS dear, SUM(cost) AS spend, COUNT(*) AS n");
 
   private static final int PARTS = 7;
   private static final Map<String, Job> PARSED = new HashMap<>();
@@ -80,11 +82,20 @@ record RandomQuery(
     return windows.isEmpty();
   }
 
-  boolean isInEventTime() {
+  public boolean isInEventTime() {
     return !isAbsent() && time.equals("made");
   }
 
-  Job job() {
+  /** What an event that it takes adds to one of its sums and counts. */
+  public int term(String measure, int cost) {
+    return switch (measure) {
+      case "n" -> 1;
+      case "dear" -> cost >= (columns.contains("700") ? 700 : 300) ? cost : 0;
+      default -> cost;
+    };
+  }
+
+  public Job job() {
     String sql =
         "SELECT g, %s FROM TABLE(%s) %s GROUP BY window_start, window_end, g"
             .formatted(

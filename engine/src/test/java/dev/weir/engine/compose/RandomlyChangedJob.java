@@ -13,11 +13,13 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.core.merge.Result;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
+import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TextBatch;
 import dev.weir.query.Decoders;
 import java.util.ArrayList;
@@ -30,13 +32,13 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /** A seeded log of one event a second, and a job that is edited at random while it is written. */
-final class RandomlyChangedJob {
+public final class RandomlyChangedJob {
 
   private static final int CHANGES = 4;
   private static final int ROOM = 1000;
 
   /** An event, with the time at which it arrived and its own. */
-  record Event(long arrivedMs, long madeMs, int cost) {
+  public record Event(long arrivedMs, long madeMs, int cost) {
 
     String text() {
       return "a {\"g\":\"a\",\"cost\":%d,\"made\":%d}".formatted(cost, madeMs);
@@ -44,9 +46,10 @@ final class RandomlyChangedJob {
   }
 
   /** A window that was published, and the version of the query under which it was. */
-  record Published(RandomQuery query, long startMs, long endMs, Optional<ComposedWindow> composed) {
+  public record Published(
+      int version, RandomQuery query, long startMs, long endMs, Optional<ComposedWindow> composed) {
 
-    boolean takes(Event event) {
+    public boolean takes(Event event) {
       long timeMs = query.isInEventTime() ? event.madeMs : event.arrivedMs;
       return startMs <= timeMs
           && timeMs < endMs
@@ -55,8 +58,8 @@ final class RandomlyChangedJob {
     }
   }
 
-  final NavigableMap<Long, RandomQuery> queries = new TreeMap<>();
-  final List<Event> log = new ArrayList<>();
+  public final NavigableMap<Long, RandomQuery> queries = new TreeMap<>();
+  public final List<Event> log = new ArrayList<>();
   final ChangedJob versions;
   final long endMs;
   final boolean hasLateEvents;
@@ -64,7 +67,7 @@ final class RandomlyChangedJob {
   private final IdentityHashMap<Job, Map<Long, List<PaneResult>>> panes = new IdentityHashMap<>();
 
   /** With {@code cutsWindows}, each change is made as an older build would have made it. */
-  RandomlyChangedJob(SplittableRandom random, boolean cutsWindows) {
+  public RandomlyChangedJob(SplittableRandom random, boolean cutsWindows) {
     queries.put(START_MS, RandomQuery.any(random));
     versions = new ChangedJob(queries.get(START_MS).job());
     for (int change = 0; change < CHANGES; change++) {
@@ -85,26 +88,40 @@ final class RandomlyChangedJob {
   }
 
   /** The results, or else the recounts, in the order of their publication. */
-  List<Published> publish(boolean recounts) {
+  public List<Published> publish(boolean recounts) {
     Composer composer = new Composer(versions, 1);
     List<Published> all = new ArrayList<>();
     for (long paneMs = START_MS; paneMs < endMs; ) {
       Job job = versions.at(paneMs).compiled().job();
       RandomQuery query = queries.floorEntry(paneMs).getValue();
+      int version = queries.headMap(paneMs, true).size();
       if (job.composes()) {
         while (recounts && composer.neededLeadIn().isPresent()) {
           composer.adopt(finish(composer.neededLeadIn().get(), job));
         }
         for (ComposedWindow window : composer.add(pane(job, paneMs))) {
           long startMs = window.result().windowMs();
-          all.add(new Published(query, startMs, window.endMs(), Optional.of(window)));
+          all.add(new Published(version, query, startMs, window.endMs(), Optional.of(window)));
         }
       } else if (!query.isAbsent()) {
-        all.add(new Published(query, paneMs, paneMs + job.windowLengthMs(), Optional.empty()));
+        all.add(
+            new Published(version, query, paneMs, paneMs + job.windowLengthMs(), Optional.empty()));
       }
       paneMs += job.windowLengthMs();
     }
     return all;
+  }
+
+  /** What the results topic has for a window, or the recounts topic if it was recounted. */
+  public List<byte[]> records(Published window, boolean isRecount) {
+    Job job = window.query.job();
+    if (window.composed.isPresent()) {
+      return isRecount
+          ? ResultJson.composedRecount(job, window.composed.get())
+          : ResultJson.composed(job, window.composed.get(), false);
+    }
+    Result result = result(job, window.startMs);
+    return ResultJson.recount(job, 1, result, result.answers().get(1));
   }
 
   private LeadIn finish(LeadIn leadIn, Job job) {
@@ -121,10 +138,10 @@ final class RandomlyChangedJob {
   private List<PaneResult> pane(Job job, long paneMs) {
     return panes
         .computeIfAbsent(job, any -> new TreeMap<>())
-        .computeIfAbsent(paneMs, ms -> read(job, ms));
+        .computeIfAbsent(paneMs, ms -> List.of(PaneResult.of(result(job, ms))));
   }
 
-  private List<PaneResult> read(Job job, long paneMs) {
+  private Result result(Job job, long paneMs) {
     CompiledJob compiled = RecountResultBuilder.compiled(job, job.queries());
     var setup = new BatchScanner.Setup(compiled, Decoders.of(job), 1, 1, (p, o, why) -> {});
     BatchScanner scanner = new BatchScanner(setup);
@@ -135,7 +152,7 @@ final class RandomlyChangedJob {
     scanner.endBlock();
     var span = new OffsetSpan(0, 0, lines.size(), true, true, false);
     var partials = scanner.finish(new Partial.Header(paneMs, 0, paneMs, List.of(span))).partials();
-    return List.of(PaneResult.of(RecountResultBuilder.result(compiled, paneMs, 0, partials, ROOM)));
+    return RecountResultBuilder.result(compiled, paneMs, 0, partials, ROOM);
   }
 
   /** Whether a window would still have taken events when its query ceased to be composed. */
