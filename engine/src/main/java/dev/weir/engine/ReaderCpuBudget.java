@@ -37,11 +37,11 @@ public final class ReaderCpuBudget {
   private final DoubleSupplier grant;
   private final AtomicLong readerThreadCpuNs = new AtomicLong();
   private final AtomicLong backgroundCpuNs = new AtomicLong();
+  private final AtomicLong yieldingCpuNs = new AtomicLong();
   private volatile double granted;
   private volatile double overhead;
   private volatile double used;
   private volatile double usedInForeground;
-  private long measuredBackgroundNs;
   private long measuredNs = System.nanoTime();
   private long processCpuNs = system.getProcessCpuTime();
 
@@ -66,11 +66,13 @@ public final class ReaderCpuBudget {
   }
 
   /**
-   * Notes CPU time used by background work, which yields to everything else and so is not counted
-   * as overhead.
+   * Notes CPU time used by background work.
+   *
+   * @param yields whether it gives way to reading. If not it is overhead, which readers plan for.
    */
-  public void spentInBackground(long cpuNs) {
+  public void spentInBackground(long cpuNs, boolean yields) {
     backgroundCpuNs.addAndGet(cpuNs);
+    yieldingCpuNs.addAndGet(yields ? cpuNs : 0);
   }
 
   public double backgroundSeconds() {
@@ -88,9 +90,7 @@ public final class ReaderCpuBudget {
     long totalNs = system.getProcessCpuTime();
     double elapsedNs = (double) (nowNs - measuredNs);
     used = (totalNs - processCpuNs) / elapsedNs;
-    long backgroundNs = backgroundCpuNs.get();
-    usedInForeground = used - (double) (backgroundNs - measuredBackgroundNs) / elapsedNs;
-    measuredBackgroundNs = backgroundNs;
+    usedInForeground = used - (double) yieldingCpuNs.getAndSet(0) / elapsedNs;
     double others = Math.min(cpus(), usedInForeground - readerThreadCpuNs.getAndSet(0) / elapsedNs);
     double kept = ExponentialDecay.kept(elapsedNs / 1e9, OVERHEAD_HALF_LIFE_S);
     overhead = Math.max(0, Math.min(others + (overhead - others) * kept, MOST_OVERHEAD * cpus()));

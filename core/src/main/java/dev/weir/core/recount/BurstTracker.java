@@ -9,7 +9,10 @@ public final class BurstTracker {
   /** A burst that has lasted this long may never end, so recounts stop waiting for it to. */
   private static final long LONGEST_BURST_MS = 180_000;
 
-  /** What such a node still spends on a window without a useful upper bound. */
+  /** A window that has a useful upper bound can wait longer for the burst to end. */
+  private static final long LONGEST_BURST_FOR_SAMPLED_MS = 300_000;
+
+  /** What such a node still spends on recounts. */
   private static final double RESERVED_SHARE = 0.05;
 
   private long shedMs = Long.MIN_VALUE / 2;
@@ -31,6 +34,7 @@ public final class BurstTracker {
 
   /** The share of its CPU that a node in a burst gives to a window's recount. */
   public double reservedShare(boolean isOpenWindow, long nowMs) {
-    return isOpenWindow && isLasting(nowMs) ? RESERVED_SHARE : 0;
+    boolean isDue = isOpenWindow || nowMs - beganMs >= LONGEST_BURST_FOR_SAMPLED_MS;
+    return isDue && isLasting(nowMs) ? RESERVED_SHARE : 0;
   }
 }

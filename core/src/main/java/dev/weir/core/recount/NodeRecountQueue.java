@@ -87,6 +87,12 @@ public final class NodeRecountQueue {
     return requests.stream().anyMatch(each -> each.id() == task.requestId && each.isOpen());
   }
 
+  /** Whether a task is of a window that is not open, while an open one is wanted. */
+  public boolean isOutranked(Task task) {
+    return !isOfOpenWindow(task)
+        && requests.stream().anyMatch(each -> each.isOpen() && !each.wanted().isEmpty());
+  }
+
   /** Notes that a task has ended, whether it was reported or abandoned. */
   public void ended(Task task, long nowMs) {
     notBeforeMs.put(task, nowMs + REDO_AFTER_MS);

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BurstTrackerTest {
 
@@ -22,9 +21,6 @@ class BurstTrackerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-27, nodes that always sample never recount a sampled window",
-      withExceptions = AssertionError.class)
   void aNodeThatAlwaysSamplesRecountsSampledWindowsInTheEnd() {
     shed(0, 86_400_000);
 

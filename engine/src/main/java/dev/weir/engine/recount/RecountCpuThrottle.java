@@ -79,8 +79,7 @@ final class RecountCpuThrottle {
   /** How long a thread must wait before it asks again, or 0 if it may take a step now. */
   synchronized long waitMs(boolean isOpenWindow) {
     long nowNs = System.nanoTime();
-    double cores =
-        Math.max(spareCores(), cpu.cpus() * burst.reservedShare(isOpenWindow, clock.nowMs()));
+    double cores = Math.max(spareCores(), reservedCores(isOpenWindow));
     creditNs = Math.min(creditNs + cores * (double) (nowNs - filledNs), cores * BUCKET_MS * 1e6);
     filledNs = nowNs;
     if (cores == 0) {
@@ -89,10 +88,19 @@ final class RecountCpuThrottle {
     return creditNs > 0 ? closingMs() : (long) Math.min(RECHECK_MS, 1 - creditNs / cores / 1e6);
   }
 
+  /** Narrowing one window's bounds is not worth leaving another's input unread. */
+  private double reservedCores(boolean isOpenWindow) {
+    return isOpenWindow || !isBehind()
+        ? cpu.cpus() * burst.reservedShare(isOpenWindow, clock.nowMs())
+        : 0;
+  }
+
+  private boolean isBehind() {
+    return live.get().readerThreads().stats().stream().anyMatch(Reader.Stats::hasLateWindows);
+  }
+
   private double spareCores() {
-    if (isInBurst()
-        || live.get().readerThreads().stats().stream().anyMatch(Reader.Stats::hasLateWindows)
-        || !live.get().isAvailable()) {
+    if (isInBurst() || isBehind() || !live.get().isAvailable()) {
       return 0;
     }
     // The CPU measurement is a second old, whereas the arrival rate shows a rise within a tenth of
@@ -112,8 +120,8 @@ final class RecountCpuThrottle {
       step.run();
     } finally {
       long spentNs = THREADS.getCurrentThreadCpuTime() - beforeNs;
-      cpu.spentInBackground(spentNs);
       synchronized (this) {
+        cpu.spentInBackground(spentNs, !burst.isLasting(clock.nowMs()));
         creditNs = Math.max(creditNs - (double) spentNs, -cpu.cpus() * MOST_DEBT_MS * 1e6);
       }
     }

@@ -101,6 +101,10 @@ final class RecountRequestFollower implements WorkerThread.Task {
     return work.isOfOpenWindow(task);
   }
 
+  synchronized boolean isOutranked(NodeRecountQueue.Task task) {
+    return work.isOutranked(task);
+  }
+
   synchronized void ended(NodeRecountQueue.Task task) {
     work.ended(task, clock.nowMs());
   }

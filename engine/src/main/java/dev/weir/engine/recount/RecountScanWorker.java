@@ -82,8 +82,8 @@ final class RecountScanWorker implements WorkerThread.Task {
       task = requests.take(live.get().readerThreads().partitions()).orElse(null);
     } else if (!requests.isWanted(task)) {
       endTask();
-    } else if (throttle.isInLastingBurst() && !requests.isOfOpenWindow(task)) {
-      endTask(); // It would get no CPU, and would keep this thread from a task that does.
+    } else if (throttle.isInLastingBurst() && requests.isOutranked(task)) {
+      endTask(); // What little CPU there is goes to the open window first.
     } else {
       long waitMs = throttle.waitMs(requests.isOfOpenWindow(task));
       if (waitMs > 0) {
