@@ -12,6 +12,14 @@ public interface InputConnection extends AutoCloseable {
   /** What can be asked. Handlers are called from {@link #exchange}. */
   InputLog log();
 
+  /**
+   * Gets ready to read a partition between two past boundaries, a little with each call. It says
+   * whether it is ready.
+   */
+  default boolean reachBack(int partition, long fromMs, long toMs) {
+    return true;
+  }
+
   /** Sends, waits, receives and calls handlers. Responses stay good until {@link #recycle}. */
   void exchange(long timeoutMs);
 

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
  * What it takes to open an {@link InputSource}.
  *
  * @param node a name for the process, which its cuts carry
- * @param heapShareForCuts which limits how far back windows by arrival can be read
+ * @param bytesForCuts the heap for the latest cuts, and for older ones that are read again
  * @param failure is completed, exceptionally, if cutting cannot go on
  */
 public record InputSourceContext(
@@ -17,11 +17,8 @@ public record InputSourceContext(
     LogClock clock,
     InputSettingsWatcher settings,
     String node,
-    double heapShareForCuts,
+    long bytesForCuts,
     CompletableFuture<Void> failure) {
-
-  /** A bill needs its heap for little else, and must reach back over a day. */
-  public static final double BILLS_SHARE = 0.35;
 
   /** The job's first version, which fixed how its input is divided into windows. */
   public JobManifest first() {

@@ -31,4 +31,9 @@ public record WindowBoundaryCut(
    * @param truncated whether the log has lost records that lay before its last cut
    */
   public record End(int partition, long offset, int leaderEpoch, boolean truncated) {}
+
+  public WindowBoundaryCut withEnds(List<End> others) {
+    return new WindowBoundaryCut(
+        afterMs, boundaryMs, takenAtMs, byTimestamps, node, topicId, partitionCount, others);
+  }
 }

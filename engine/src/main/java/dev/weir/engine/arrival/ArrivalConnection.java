@@ -15,6 +15,7 @@ import dev.weir.kafka.log.Fetcher;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
@@ -35,6 +36,9 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
   /** Answers that no fetch brings. There is at most one for each open request. */
   private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
 
+  /** Present while it reads a time that is too old for the latest cuts. */
+  private Optional<AcceptedCuts> pastCuts = Optional.empty();
+
   ArrivalConnection(InputSourceContext setup, InputOffsetLookups offsets, CutsTopic cuts) {
     super(new BrokerClient(setup.kafka(), offsets.topic()));
     this.setup = setup;
@@ -47,6 +51,16 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
   @Override
   public InputLog log() {
     return log;
+  }
+
+  @Override
+  public boolean reachBack(int partition, long fromMs, long toMs) {
+    pastCuts = Optional.empty();
+    if (!cuts.past().isForgotten(partition, fromMs)) {
+      return true;
+    }
+    pastCuts = cuts.past().between(partition, fromMs, toMs);
+    return pastCuts.isPresent();
   }
 
   @Override
@@ -67,7 +81,7 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
 
   @Override
   public AcceptedCuts cuts() {
-    return cuts.accepted();
+    return pastCuts.orElseGet(cuts::accepted);
   }
 
   @Override

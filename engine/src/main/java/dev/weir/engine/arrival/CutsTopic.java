@@ -8,12 +8,10 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -26,36 +24,28 @@ import org.apache.kafka.common.errors.InterruptException;
  */
 final class CutsTopic implements WorkerThread.Task {
   private static final long ENTRY_BYTES = 50;
-  private static final long MOST_HEAP_COUNTED = 8L << 30;
-  private static final Duration POLL = Duration.ofMillis(500);
+  private static final long MOST_BYTES = 400 << 20;
+
+  /** So many are parsed between two looks at the CPU that recounts may use. */
+  private static final int PAST_CUTS_AT_A_TIME = 50;
 
   private final TopicPartition partition;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final CutsTopicReader reader;
+  private final PastCuts past;
   private final Producer<byte[], byte[]> producer;
   private final CutSchedule schedule;
   private volatile AcceptedCuts accepted;
 
-  /**
-   * Whether it began part of the way into the topic and is still at its first boundary, whose
-   * winning cut it may therefore have missed.
-   */
-  private boolean mayHaveMissedWinner;
-
-  private long firstBoundaryMs = Long.MAX_VALUE;
-
   CutsTopic(InputSourceContext setup) {
     KafkaSettings kafka = setup.kafka();
-    accepted =
-        AcceptedCuts.empty(mostEntries(Runtime.getRuntime().maxMemory(), setup.heapShareForCuts()));
+    accepted = AcceptedCuts.empty((int) (Math.min(MOST_BYTES, setup.bytesForCuts()) / ENTRY_BYTES));
     schedule =
         new CutSchedule(
             setup.first().firstWindowMs(),
             timeMs -> setup.history().get().jobAt(timeMs).windowLengthMs());
     partition = new TopicPartition(new TopicNames(setup.job().namespace()).cuts(), 0);
-    consumer =
-        kafka.consumer(
-            Map.of("fetch.min.bytes", 1, "fetch.max.wait.ms", 500, "max.poll.records", 5000));
-    consumer.assign(List.of(partition));
+    reader = reader(kafka, 5000);
+    past = new PastCuts(() -> reader(kafka, PAST_CUTS_AT_A_TIME), this::accepted, schedule);
     // Cuts must stay in order and may be repeated, so it retries for ever, one request at a time.
     producer =
         kafka.producer(
@@ -78,8 +68,10 @@ final class CutsTopic implements WorkerThread.Task {
                 0));
   }
 
-  static int mostEntries(long heapBytes, double share) {
-    return (int) (share * (double) Math.min(MOST_HEAP_COUNTED, heapBytes) / ENTRY_BYTES);
+  private CutsTopicReader reader(KafkaSettings kafka, int cutsAtATime) {
+    Map<String, Object> settings =
+        Map.of("fetch.min.bytes", 1, "fetch.max.wait.ms", 500, "max.poll.records", cutsAtATime);
+    return new CutsTopicReader(kafka.consumer(settings), partition);
   }
 
   /**
@@ -87,12 +79,8 @@ final class CutsTopic implements WorkerThread.Task {
    * step.
    */
   void catchUp(int inputPartitions) {
-    long start = consumer.beginningOffsets(List.of(partition)).get(partition);
-    long end = consumer.endOffsets(List.of(partition)).get(partition);
-    long from = Math.max(start, end - accepted.entriesEach(inputPartitions));
-    mayHaveMissedWinner = from > 0;
-    consumer.seek(partition, from);
-    while (consumer.position(partition) < end) {
+    reader.start(accepted.entriesEach(inputPartitions));
+    while (!reader.hasCaughtUp()) {
       step();
     }
     producer.partitionsFor(partition.topic());
@@ -101,13 +89,8 @@ final class CutsTopic implements WorkerThread.Task {
   @Override
   public void step() {
     AcceptedCuts next = accepted;
-    for (var record : consumer.poll(POLL)) {
-      WindowBoundaryCut cut = CutJson.parse(record.value()).orElse(null);
-      if (cut != null) {
-        firstBoundaryMs = Math.min(firstBoundaryMs, cut.boundaryMs());
-        mayHaveMissedWinner &= cut.boundaryMs() == firstBoundaryMs;
-        next = mayHaveMissedWinner ? next : next.plus(cut);
-      }
+    for (WindowBoundaryCut cut : reader.poll()) {
+      next = next.plus(cut);
     }
     publish(next);
   }
@@ -120,6 +103,11 @@ final class CutsTopic implements WorkerThread.Task {
   /** For any thread. */
   CutSchedule schedule() {
     return schedule;
+  }
+
+  /** For any thread. */
+  PastCuts past() {
+    return past;
   }
 
   /** The cuts that have won so far. For any thread. */
@@ -149,6 +137,7 @@ final class CutsTopic implements WorkerThread.Task {
   public void finish() {
     Thread.interrupted(); // Or the clients would refuse to close.
     producer.close(Duration.ZERO);
-    KafkaSettings.closeNow(consumer);
+    reader.close();
+    past.close();
   }
 }

@@ -154,9 +154,9 @@ public final class Node implements AutoCloseable {
     Job job = history.get().job(latest);
     InputSettingsWatcher input = new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
     closers.push(new WorkerThread("input", input, failure)::abandon);
-    double cutsShare = (double) options.heap().cutsBytes() / options.heap().heapBytes();
     var setup =
-        new InputSourceContext(kafka, history, clock, input, options.name(), cutsShare, failure);
+        new InputSourceContext(
+            kafka, history, clock, input, options.name(), options.heap().cutsBytes(), failure);
     InputSource source =
         retrier.waitFor("Kafka to serve the input", () -> InputSourceFactory.open(setup));
     closers.push(source::close);

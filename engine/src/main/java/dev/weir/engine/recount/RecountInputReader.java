@@ -41,6 +41,7 @@ final class RecountInputReader implements AutoCloseable {
 
   private CompletenessCheckedRead read;
   private Optional<SearchedStart> uncheckedStart = Optional.empty();
+  private boolean hasReachedBack;
   private String topicId;
   private int lastEpoch;
   private long stuckNs;
@@ -55,6 +56,7 @@ final class RecountInputReader implements AutoCloseable {
 
   void begin(CompletenessCheckedRead next) {
     read = next;
+    hasReachedBack = false;
     uncheckedStart = Optional.empty();
     topicId = null;
     lastEpoch = EventBatch.UNKNOWN_EPOCH;
@@ -68,6 +70,11 @@ final class RecountInputReader implements AutoCloseable {
    * @throws TimeoutException if this attempt has failed, though another may not
    */
   void step() {
+    if (!hasReachedBack) {
+      CompletenessCheckedRead.Range range = read.range();
+      hasReachedBack = input.reachBack(range.partition(), range.fromMs(), range.toMs());
+      return;
+    }
     if (!fetched.isEmpty()) {
       deliver();
       return;

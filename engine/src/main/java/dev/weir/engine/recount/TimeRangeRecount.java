@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import dev.weir.engine.HeapShare;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -35,6 +36,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 
@@ -64,6 +66,8 @@ public final class TimeRangeRecount {
     }
   }
 
+  private record Run(long fromMs, long toMs) {}
+
   private static final long PATIENCE_MS = 60_000;
 
   /** It waits for a window that is open now, but not for the future. */
@@ -74,6 +78,14 @@ public final class TimeRangeRecount {
 
   /** Each has a connection and a few buffers of some megabytes. */
   private static final int MOST_THREADS = 16;
+
+  /**
+   * A long range is read in runs of windows, so that what is known of their offsets, from decisions
+   * and from cuts, takes about a quarter of the heap.
+   */
+  private static final long HEAP_BYTES_PER_PARTITION_AND_WINDOW = 400;
+
+  private static final long MOST_HEAP_COUNTED = 8L << 30;
 
   private final KafkaSettings kafka;
   private final JobHistory history;
@@ -143,7 +155,7 @@ public final class TimeRangeRecount {
                 clock,
                 settings,
                 "recount",
-                InputSourceContext.BILLS_SHARE,
+                HeapShare.CUTS.of(Runtime.getRuntime().maxMemory()),
                 new CompletableFuture<>());
         try (InputSource source = InputSourceFactory.open(setup)) {
           long startedMs = clock.nowMs();
@@ -182,15 +194,27 @@ public final class TimeRangeRecount {
   }
 
   private ExactTotals addUp(JobTopicRangeReader reader, InputSource source, LogClock clock) {
+    long windowBytes =
+        HEAP_BYTES_PER_PARTITION_AND_WINDOW * (reader.input(job, manifest).partitions() + 1);
+    long heapBytes = Math.min(MOST_HEAP_COUNTED, Runtime.getRuntime().maxMemory());
+    long runMs = Math.max(1, heapBytes / windowBytes) * job.windowLengthMs();
+    return LongStream.iterate(fromMs, ms -> ms < toMs, ms -> ms + runMs)
+        .mapToObj(ms -> addUp(new Run(ms, Math.min(toMs, ms + runMs)), reader, source, clock))
+        .reduce(ExactTotals::absorb)
+        .orElseThrow();
+  }
+
+  private ExactTotals addUp(
+      Run run, JobTopicRangeReader reader, InputSource source, LogClock clock) {
     nextPartition.set(0);
-    PublishedOffsetRanges known = reader.extents(history, fromMs, toMs);
+    PublishedOffsetRanges known = reader.extents(history, run.fromMs(), run.toMs());
     InputLossWatcher.lookOnce(kafka, job, clock::nowMs).forEach(known::add);
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
-    noteResultsWithoutDecisions(reader, known);
+    noteResultsWithoutDecisions(run, reader, known);
     ExactTotals totals =
         IntStream.range(0, Math.min(MOST_THREADS, known.input().partitions()))
             .parallel()
-            .mapToObj(thread -> readPartitions(known, source))
+            .mapToObj(thread -> readPartitions(run, known, source))
             .reduce(ExactTotals::absorb)
             .orElseThrow();
     unfound.values().removeIf(events -> events <= 0);
@@ -202,9 +226,11 @@ public final class TimeRangeRecount {
   }
 
   private void noteResultsWithoutDecisions(
-      JobTopicRangeReader reader, PublishedOffsetRanges known) {
+      Run run, JobTopicRangeReader reader, PublishedOffsetRanges known) {
     NavigableSet<Long> undecided = new TreeSet<>();
-    for (long w = Math.max(fromMs, manifest.firstWindowMs()); w < toMs; w += job.windowLengthMs()) {
+    for (long w = Math.max(run.fromMs(), manifest.firstWindowMs());
+        w < run.toMs();
+        w += job.windowLengthMs()) {
       if (!known.has(w)) {
         undecided.add(w);
       }
@@ -221,7 +247,7 @@ public final class TimeRangeRecount {
   }
 
   /** Reads partitions until none is left. */
-  private ExactTotals readPartitions(PublishedOffsetRanges known, InputSource source) {
+  private ExactTotals readPartitions(Run run, PublishedOffsetRanges known, InputSource source) {
     ExactTotals totals =
         new ExactTotals(new CompiledJob(readingJob), query, Decoders.of(readingJob), classifier);
     int partitions = known.input().partitions();
@@ -232,7 +258,7 @@ public final class TimeRangeRecount {
         int partition = p;
         var range =
             new CompletenessCheckedRead.Range(
-                p, fromMs, toMs, job.windowLengthMs(), w -> known.of(w, partition));
+                p, run.fromMs(), run.toMs(), job.windowLengthMs(), w -> known.of(w, partition));
         CompletenessCheckedRead read = new CompletenessCheckedRead(range, addingTo(totals));
         input.begin(read);
         while (!read.isDone()) {
@@ -241,7 +267,7 @@ public final class TimeRangeRecount {
         if (read.obstacle().isPresent()) {
           nextPartition.set(partitions); // The other threads need not begin any more.
           refuse(
-              List.of(Math.min(read.windowMs(), toMs - job.windowLengthMs())),
+              List.of(Math.min(read.windowMs(), run.toMs() - job.windowLengthMs())),
               read.obstacle().get());
         }
       }

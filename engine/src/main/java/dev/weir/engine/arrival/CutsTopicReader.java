@@ -1,0 +1,66 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.common.TopicPartition;
+
+/** Reads the proposals in the cuts topic, in order. One thread at a time. */
+final class CutsTopicReader implements AutoCloseable {
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  private final Consumer<byte[], byte[]> consumer;
+  private final TopicPartition partition;
+  private long endAtStart;
+
+  /**
+   * Whether it began part of the way into the topic and is still at its first boundary, whose
+   * winning cut it may therefore have missed.
+   */
+  private boolean mayHaveMissedWinner;
+
+  private long firstBoundaryMs;
+
+  CutsTopicReader(Consumer<byte[], byte[]> consumer, TopicPartition partition) {
+    this.consumer = consumer;
+    this.partition = partition;
+    consumer.assign(List.of(partition));
+  }
+
+  /** Begins at most this many records before the topic's end. */
+  void start(long records) {
+    long start = consumer.beginningOffsets(List.of(partition)).get(partition);
+    endAtStart = consumer.endOffsets(List.of(partition)).get(partition);
+    long from = Math.max(start, endAtStart - records);
+    mayHaveMissedWinner = from > 0;
+    firstBoundaryMs = Long.MAX_VALUE;
+    consumer.seek(partition, from);
+  }
+
+  /** Whether it has read all that the topic held at its start. */
+  boolean hasCaughtUp() {
+    return consumer.position(partition) >= endAtStart;
+  }
+
+  List<WindowBoundaryCut> poll() {
+    List<WindowBoundaryCut> cuts = new ArrayList<>();
+    for (var record : consumer.poll(POLL)) {
+      CutJson.parse(record.value()).filter(this::counts).ifPresent(cuts::add);
+    }
+    return cuts;
+  }
+
+  private boolean counts(WindowBoundaryCut cut) {
+    firstBoundaryMs = Math.min(firstBoundaryMs, cut.boundaryMs());
+    mayHaveMissedWinner &= cut.boundaryMs() == firstBoundaryMs;
+    return !mayHaveMissedWinner;
+  }
+
+  @Override
+  public void close() {
+    KafkaSettings.closeNow(consumer);
+  }
+}

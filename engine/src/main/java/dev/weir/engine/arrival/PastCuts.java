@@ -1,0 +1,114 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.CutSchedule;
+import dev.weir.core.cut.WindowBoundaryCut;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Cuts that the process has forgotten, read again from their topic for a recount or a bill. It
+ * keeps one stretch of time, which reaches well beyond what was asked for, since recounts go from
+ * old to new. It reads the whole topic for that, since a later cut may show the stretch to be lost.
+ *
+ * <p>For any thread. The threads that wait for a stretch share its reading.
+ */
+final class PastCuts implements AutoCloseable {
+
+  /** A stretch has this part of the cuts that the process remembers, unless it must be longer. */
+  private static final int STRETCH_DIVISOR = 8;
+
+  private final Supplier<CutsTopicReader> readers;
+  private final Supplier<AcceptedCuts> latest;
+  private final CutSchedule schedule;
+
+  /** Null unless the stretch is being read. */
+  private CutsTopicReader reader;
+
+  private AcceptedCuts stretch = AcceptedCuts.empty(0);
+  private long stretchFromMs = Long.MAX_VALUE;
+  private long stretchToMs;
+  private long knownLossMs;
+
+  PastCuts(Supplier<CutsTopicReader> readers, Supplier<AcceptedCuts> latest, CutSchedule schedule) {
+    this.readers = readers;
+    this.latest = latest;
+    this.schedule = schedule;
+  }
+
+  /** Whether a boundary was cut in a partition, and the process no longer knows where. */
+  boolean isForgotten(int partition, long boundaryMs) {
+    var cuts = latest.get().of(partition);
+    return boundaryMs >= schedule.firstWindowMs()
+        && cuts.reaches(boundaryMs)
+        && cuts.offsetAt(boundaryMs).isEmpty();
+  }
+
+  /** What the topic says of a partition between two boundaries; or reads a little, and is empty. */
+  synchronized Optional<AcceptedCuts> between(int partition, long fromMs, long toMs) {
+    if (reader == null && !holds(partition, fromMs, toMs)) {
+      begin(fromMs, toMs);
+    }
+    if (reader != null) {
+      reader.poll().forEach(this::take);
+      if (reader.hasCaughtUp()) {
+        close();
+      }
+    }
+    return Optional.of(stretch)
+        .filter(any -> reader == null && stretchFromMs <= fromMs && toMs <= stretchToMs);
+  }
+
+  private boolean holds(int partition, long fromMs, long toMs) {
+    return stretchFromMs <= fromMs
+        && toMs <= stretchToMs
+        && stretch.of(partition).reaches(toMs)
+        && stretch.topicId().equals(latest.get().topicId())
+        && knownLossMs == latest.get().lossMs();
+  }
+
+  private void begin(long fromMs, long toMs) {
+    AcceptedCuts known = latest.get();
+    CutsTopicReader next = readers.get();
+    try {
+      next.start(Long.MAX_VALUE);
+    } catch (RuntimeException e) {
+      next.close();
+      throw e;
+    }
+    reader = next;
+    knownLossMs = known.lossMs();
+    int partitions = Math.max(1, known.partitions().size());
+    long boundaries = 1;
+    stretchFromMs = fromMs;
+    for (stretchToMs = fromMs;
+        stretchToMs < toMs || boundaries < known.entriesEach(partitions) / STRETCH_DIVISOR;
+        boundaries++) {
+      stretchToMs = schedule.boundaryAfter(stretchToMs);
+    }
+    // The oldest quarter goes when they are full, and later losses take a few entries.
+    stretch = AcceptedCuts.empty(Math.toIntExact(partitions * (boundaries * 3 / 2 + 64)));
+  }
+
+  /** After the stretch, only a loss or a new input topic matters. */
+  private void take(WindowBoundaryCut cut) {
+    List<WindowBoundaryCut.End> ends =
+        cut.ends().stream()
+            .filter(end -> end.truncated() || !stretch.of(end.partition()).reaches(stretchToMs))
+            .toList();
+    if (!cut.topicId().equals(stretch.topicId())) {
+      stretch = stretch.plus(cut);
+    } else if (!ends.isEmpty()) {
+      stretch = stretch.plus(cut.withEnds(ends));
+    }
+  }
+
+  @Override
+  public synchronized void close() {
+    if (reader != null) {
+      reader.close();
+      reader = null;
+    }
+  }
+}

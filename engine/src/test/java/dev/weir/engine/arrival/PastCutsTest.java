@@ -1,0 +1,109 @@
+package dev.weir.engine.arrival;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.CutSchedule;
+import dev.weir.core.cut.PartitionCuts;
+import dev.weir.core.cut.WindowBoundaryCut;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** One busy partition, whose offset at each boundary is that boundary's time. */
+class PastCutsTest {
+
+  private static final long WINDOW_MS = 10_000;
+  private static final long DAY_MS = 86_400_000;
+  private static final TopicPartition CUTS = new TopicPartition("cuts", 0);
+
+  private final List<byte[]> topic = new ArrayList<>();
+  private final PastCuts past =
+      new PastCuts(this::reader, this::latest, new CutSchedule(WINDOW_MS, any -> WINDOW_MS));
+
+  /** About its part of what a default heap holds for 400 partitions. */
+  private AcceptedCuts latest = AcceptedCuts.empty(2500);
+
+  private long nowMs;
+  private int readings;
+
+  @Test
+  void aBillReachesBackForAsLongAsCutsAreKept() {
+    cutUntil(7 * DAY_MS);
+
+    for (long fromMs : List.of(WINDOW_MS, DAY_MS, 6 * DAY_MS)) {
+      assertThat(past.isForgotten(0, fromMs)).isTrue();
+      PartitionCuts cuts = between(fromMs, fromMs + DAY_MS / 2);
+      for (long atMs = fromMs; atMs <= fromMs + DAY_MS / 2; atMs += WINDOW_MS) {
+        assertThat(cuts.offsetAt(atMs)).hasValue(atMs);
+      }
+    }
+  }
+
+  @Test
+  void windowsThatFollowEachOtherShareOneReadingAndLaterCutsAreNotKept() {
+    cutUntil(DAY_MS);
+
+    between(WINDOW_MS, 2 * WINDOW_MS);
+    PartitionCuts cuts = between(200 * WINDOW_MS, 201 * WINDOW_MS);
+
+    assertThat(readings).isOne();
+    assertThat(cuts.reaches(DAY_MS / 2)).isFalse();
+  }
+
+  @Test
+  void aLaterLossOfTheInputTakesTheCutsThatItReaches() {
+    cutUntil(DAY_MS);
+    assertThat(between(WINDOW_MS, 20 * WINDOW_MS).offsetAt(20 * WINDOW_MS)).hasValue(200_000);
+
+    cut(new WindowBoundaryCut.End(0, 100_000, 1, true));
+
+    PartitionCuts cuts = between(WINDOW_MS, 20 * WINDOW_MS);
+    assertThat(cuts.offsetAt(5 * WINDOW_MS)).hasValue(50_000);
+    assertThat(cuts.offsetAt(20 * WINDOW_MS)).hasValue(100_000);
+  }
+
+  private void cutUntil(long untilMs) {
+    while (nowMs < untilMs) {
+      cut(new WindowBoundaryCut.End(0, nowMs + WINDOW_MS, 0, false));
+    }
+  }
+
+  private void cut(WindowBoundaryCut.End end) {
+    nowMs += WINDOW_MS;
+    var cut =
+        new WindowBoundaryCut(
+            nowMs - WINDOW_MS, nowMs, nowMs, false, "node", "id", 1, List.of(end));
+    topic.add(CutJson.write(cut));
+    latest = latest.plus(cut);
+  }
+
+  private AcceptedCuts latest() {
+    return latest;
+  }
+
+  private PartitionCuts between(long fromMs, long toMs) {
+    Optional<AcceptedCuts> cuts = Optional.empty();
+    while (cuts.isEmpty()) {
+      cuts = past.between(0, fromMs, toMs);
+    }
+    return cuts.get().of(0);
+  }
+
+  private CutsTopicReader reader() {
+    readings++;
+    MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest");
+    CutsTopicReader reader = new CutsTopicReader(consumer, CUTS);
+    consumer.updateBeginningOffsets(Map.of(CUTS, 0L));
+    consumer.updateEndOffsets(Map.of(CUTS, (long) topic.size()));
+    for (int offset = 0; offset < topic.size(); offset++) {
+      consumer.addRecord(new ConsumerRecord<>(CUTS.topic(), 0, offset, null, topic.get(offset)));
+    }
+    return reader;
+  }
+}
