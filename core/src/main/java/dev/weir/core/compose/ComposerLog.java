@@ -19,6 +19,9 @@ public interface ComposerLog {
     void rivalClaimed();
 
     void published(ComposerLedger ledger);
+
+    /** What was published has been deleted, so earlier ledgers and snapshots are void. */
+    void restarted();
   }
 
   /** The time by the log's clock, as well as this node knows it. */

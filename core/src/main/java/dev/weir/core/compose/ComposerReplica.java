@@ -97,6 +97,7 @@ public final class ComposerReplica {
   private long backoffMs = BACKOFF_MS;
 
   private boolean inHandWasClaimed;
+  private boolean hasRestarted;
 
   public ComposerReplica(Setup setup, ComposerLog log, Observer observer) {
     this.setup = setup;
@@ -107,7 +108,7 @@ public final class ComposerReplica {
   /** Does what is due. It blocks only inside the log's methods. */
   public void step(boolean shouldLead) {
     if (composer == null) {
-      restore(log.open(records));
+      open();
     } else if (!leads && ((shouldLead && !isBackingOff()) || isOverdue())) {
       claim();
     } else if (leads && !inHand.isEmpty()) {
@@ -135,6 +136,14 @@ public final class ComposerReplica {
   /** False while all is published and the job's latest version has no composed query. */
   public boolean hasWork() {
     return composer == null || !inHand.isEmpty() || composer.version().compiled().job().composes();
+  }
+
+  private void open() {
+    hasRestarted = false;
+    Optional<byte[]> snapshot = log.open(records);
+    if (!hasRestarted) { // Otherwise the snapshot may be from before that.
+      restore(snapshot);
+    }
   }
 
   private void restore(Optional<byte[]> snapshot) {
@@ -322,6 +331,15 @@ public final class ComposerReplica {
         rivalClaimedMs = log.nowMs();
         noteClaim();
       }
+    }
+
+    @Override
+    public void restarted() {
+      hasRestarted = true;
+      composer = null;
+      leadIn = Optional.empty();
+      inHand = List.of();
+      publishedToMs = 0;
     }
 
     @Override

@@ -25,6 +25,12 @@ final class ComposerConsumer implements AutoCloseable {
   static final byte[] CLAIM_KEY = "composer".getBytes(UTF_8);
   static final byte[] LEDGER_KEY = "published".getBytes(UTF_8);
 
+  /** Its value is the id of the topic that has the windows which the ledger lists. */
+  static final byte[] OUTPUT_KEY = "output".getBytes(UTF_8);
+
+  /** Voids the ledgers before it. */
+  static final byte[] RESTART_KEY = "restart".getBytes(UTF_8);
+
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration GLANCE = Duration.ofMillis(20);
 
@@ -48,6 +54,7 @@ final class ComposerConsumer implements AutoCloseable {
   private long ownClaimOffset = -1;
   private long latestClosedMs;
   private boolean inDoubt = true;
+  private Optional<String> outputId = Optional.empty();
 
   ComposerConsumer(KafkaSettings kafka, ComposerTopics topics, JobHistoryFollower history) {
     this.history = history;
@@ -121,6 +128,11 @@ final class ComposerConsumer implements AutoCloseable {
       inDoubt = read.isEmpty();
       latestClosedMs = read.map(ComposerLedger::closedMs).orElse(latestClosedMs);
       read.ifPresent(listener::published);
+    } else if (Arrays.equals(record.key(), OUTPUT_KEY)) {
+      outputId = Optional.of(new String(record.value(), UTF_8));
+    } else if (Arrays.equals(record.key(), RESTART_KEY)) {
+      latestClosedMs = 0;
+      listener.restarted();
     }
   }
 
@@ -141,7 +153,7 @@ final class ComposerConsumer implements AutoCloseable {
     readLedgerTo(offset + 1, listener);
   }
 
-  private void readLedgerTo(long offset, ComposerLog.Listener listener) {
+  void readLedgerTo(long offset, ComposerLog.Listener listener) {
     long untilNs = System.nanoTime() + TIMEOUT.toNanos();
     while (consumer.position(topics.ledger(), TIMEOUT) < offset) {
       if (System.nanoTime() - untilNs > 0) {
@@ -154,6 +166,10 @@ final class ComposerConsumer implements AutoCloseable {
   /** Whether more may have been published than {@link #latestClosedMs} says. */
   boolean ledgerIsInDoubt() {
     return inDoubt;
+  }
+
+  Optional<String> outputId() {
+    return outputId;
   }
 
   long latestClosedMs() {

@@ -53,11 +53,14 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   /** On the last record of each window: the ledger that was committed with it. */
   private static final String LEDGER_HEADER = "weir.composed";
 
+  private static final byte[] NO_SNAPSHOT = {0};
+
   private final NodeContext context;
   private final RecountThreads recounting;
   private final ComposerTopics topics;
   private final ComposerConsumer consumer;
   private final TransactionalId id;
+  private final RecountsTopicWatch outputWatch;
 
   /** It is made before it is needed, so that a takeover waits for no connection. */
   private Producer<byte[], byte[]> producer;
@@ -86,6 +89,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
             context.admin(),
             topics.transactionalId(),
             List.of(topics.ledger(), topics.decisions(), topics.output(), topics.snapshots()));
+    outputWatch = new RecountsTopicWatch(context, topics);
     heardMs = nowMs();
   }
 
@@ -144,6 +148,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   @Override
   public void poll(long timeoutMs, Listener listener) {
     id.keepKnown();
+    outputWatch.checkIfDue();
     if (id.isKnown()) {
       prepareProducer(context.kafka());
     }
@@ -189,6 +194,29 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       listener.published(recovered);
       restore(recovered);
     }
+    if (producer != null && topics.ofRecounts()) {
+      recordOutput(outputWatch.start(), listener);
+    }
+  }
+
+  /** Has the ledger name the output topic, and starts it again if it named another. */
+  private void recordOutput(String topicId, Listener listener) {
+    if (consumer.outputId().equals(Optional.of(topicId))) {
+      return;
+    }
+    boolean isReplaced = consumer.outputId().isPresent();
+    if (isReplaced) {
+      save(NO_SNAPSHOT); // First, so that whoever hears of the restart finds no older one.
+    }
+    producer.beginTransaction();
+    if (isReplaced) {
+      var first = new ComposerLedger(outputWatch.panesGoneByMs(), List.of());
+      send(topics.ledger(), ComposerConsumer.RESTART_KEY, topicId.getBytes(UTF_8));
+      send(topics.ledger(), ComposerConsumer.LEDGER_KEY, first.toBytes());
+    }
+    var last = send(topics.ledger(), ComposerConsumer.OUTPUT_KEY, topicId.getBytes(UTF_8));
+    Transactions.commit(producer);
+    consumer.readLedgerTo(KafkaFutures.await(last).offset() + 1, listener);
   }
 
   private void restore(ComposerLedger ledger) {
@@ -297,6 +325,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       }
     }
     producer.flush();
+    outputWatch.check(); // A new topic must get the older windows first.
     return KafkaFutures.await(last).timestamp();
   }
 
@@ -327,6 +356,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public void resign() {
+    outputWatch.stop();
     if (producer != null) {
       producer.close(Duration.ZERO);
       producer = null;

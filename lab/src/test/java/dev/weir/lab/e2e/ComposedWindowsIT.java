@@ -25,7 +25,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Hopping and event-time windows on real Kafka, against the sums of what was sent. */
 class ComposedWindowsIT {
@@ -152,9 +151,6 @@ class ComposedWindowsIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-27, composed recounts are not written again",
-      withExceptions = AssertionError.class)
   void recountsAreWrittenAgainIfTheirTopicIsDeleted() throws Exception {
     try (Site site = new Site(folder, "2s", JOB);
         Admin admin = site.kafka().admin();
