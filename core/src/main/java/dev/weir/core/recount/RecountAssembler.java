@@ -12,10 +12,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Adds up one shard's recount from partials that are too many to hold, since each partition's
- * repeats every name. A query whose groups do not fit is added up again, a share of them at a time.
+ * repeats every name. A query whose groups do not fit is added up again, a share of them at a time,
+ * and a share that does not fit is split in turn.
  */
 public final class RecountAssembler {
 
@@ -26,10 +29,16 @@ public final class RecountAssembler {
     boolean forEach(Consumer<Partial> receiver);
   }
 
-  /** Answers that are not {@linkplain RecountResultBuilder#isExact exact} were too large. */
+  /**
+   * An answer that is not {@linkplain RecountResultBuilder#isExact exact} was too large to hold. If
+   * it is a plain query's, {@link #forEachShare} may still give it.
+   */
   public record Recount(Result result, LargestEventsReport largest) {}
 
-  private static final int[] SHARES_TRIED = {1, 4, 16};
+  private static final int SPLIT = 4;
+
+  /** A share that is still not exact has a name or a sum that no room would help. */
+  private static final int MOST_SHARES = 4096;
 
   /** In the row and in its JSON, where a control character takes six. */
   private static final int BYTES_PER_NAME_CHARACTER = 8;
@@ -61,10 +70,9 @@ public final class RecountAssembler {
     Recount whole = allAtOnce();
     List<Result.Answer> answers = new ArrayList<>(whole.result().answers());
     for (int query = 0; query < answers.size(); query++) {
-      for (int shares : SHARES_TRIED) {
-        if (!hasGap && !RecountResultBuilder.isExact(answers.get(query))) {
-          answers.set(query, inShares(query, shares).orElse(answers.get(query)));
-        }
+      Result.Answer answer = answers.get(query);
+      if (answer.query().composition().isPresent() && !RecountResultBuilder.isExact(answer)) {
+        answers.set(query, joinedShares(query).orElse(answer));
       }
     }
     return hasGap
@@ -77,25 +85,62 @@ public final class RecountAssembler {
     return new Recount(result(sums), LargestEventsReport.of(compiled, sums));
   }
 
-  /** Empty if a share does not fit, or all the rows together do not. */
-  private Optional<Result.Answer> inShares(int query, int shares) {
-    List<Result.Row> rows = new ArrayList<>();
-    List<Result.Row> absentParts = new ArrayList<>();
-    long left = rowBytesLeft;
-    Result.Answer last = null;
-    for (int share = 0; share < shares; share++) {
-      last =
-          result(sums(Optional.of(new QueryGroupShare(query, share, shares)))).answers().get(query);
-      left -= last.rows().stream().mapToLong(RecountAssembler::bytesOf).sum();
-      if (left < 0 || !RecountResultBuilder.isExact(last)) {
-        return Optional.empty();
-      }
-      rows.addAll(last.rows());
-      absentParts.addAll(last.absentParts());
+  /**
+   * Hands over exact answers that have each of a query's groups once, for as long as the receiver
+   * wants more. It says whether that was all of them.
+   */
+  public boolean forEachShare(int query, Predicate<Result.Answer> receiver) {
+    return forEachShare(query, 0, 1, receiver);
+  }
+
+  private boolean forEachShare(
+      int query, int share, int shares, Predicate<Result.Answer> receiver) {
+    return exactAnswer(query, share, shares)
+        .map(receiver::test)
+        .orElseGet(
+            () ->
+                !hasGap
+                    && shares < MOST_SHARES
+                    && IntStream.range(0, SPLIT)
+                        .allMatch(
+                            part ->
+                                forEachShare(
+                                    query, share + part * shares, SPLIT * shares, receiver)));
+  }
+
+  private Optional<Result.Answer> exactAnswer(int query, int share, int shares) {
+    WindowSums sums = sums(Optional.of(new QueryGroupShare(query, share, shares)));
+    return Optional.of(result(sums).answers().get(query))
+        .filter(answer -> !hasGap && RecountResultBuilder.isExact(answer));
+  }
+
+  /** Whether some partial has gone, so that nothing which it gave is of use. */
+  public boolean hasGap() {
+    return hasGap;
+  }
+
+  /** A composer takes a pane whole. Empty if the rows together do not fit. */
+  private Optional<Result.Answer> joinedShares(int query) {
+    List<Result.Answer> parts = new ArrayList<>();
+    long bytesBefore = rowBytesLeft;
+    Predicate<Result.Answer> keep =
+        part -> {
+          parts.add(part);
+          rowBytesLeft -= part.rows().stream().mapToLong(RecountAssembler::bytesOf).sum();
+          return rowBytesLeft >= 0;
+        };
+    if (!forEachShare(query, keep)) {
+      rowBytesLeft = bytesBefore;
+      return Optional.empty();
     }
-    rowBytesLeft = left;
+    Result.Answer any = parts.get(0);
     return Optional.of(
-        new Result.Answer(last.query(), rows, last.unlisted(), last.reasons(), absentParts));
+        new Result.Answer(
+            any.query(),
+            parts.stream().flatMap(part -> part.rows().stream()).toList(),
+            any.unlisted(),
+            any.reasons(),
+            parts.stream().flatMap(part -> part.absentParts().stream()).toList()));
   }
 
   private static long bytesOf(Result.Row row) {

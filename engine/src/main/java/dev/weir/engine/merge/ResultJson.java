@@ -126,9 +126,19 @@ public final class ResultJson {
     return records;
   }
 
-  /** One query's records for the recounts topic, where nothing is ever late. */
-  public static List<byte[]> recount(Job job, int shards, Result result, Result.Answer answer) {
-    return records(job, shards, result, answer, false);
+  /** Some of a plain query's rows for the recounts topic, where nothing is ever late. */
+  public static List<byte[]> recountRows(Job job, Result result, Result.Answer part) {
+    Result.Answer answer = SignedSumAnswer.of(job, part).answer();
+    ResultJson writer = new ResultJson(job, result, answer.query(), false);
+    return answer.rows().stream().map(row -> writer.row(row, false)).toList();
+  }
+
+  /** The record that follows all those rows, given any part of them. */
+  public static byte[] recountWindow(
+      Job job, int shards, Result result, Result.Answer part, int rows) {
+    SignedSumAnswer signed = SignedSumAnswer.of(job, part);
+    ResultJson writer = new ResultJson(job, result, signed.answer().query(), false);
+    return writer.end(writer.window(signed, shards, rows), signed.answer().reasons()).take();
   }
 
   /**
@@ -241,12 +251,16 @@ public final class ResultJson {
   }
 
   private JsonRecordBuilder window(SignedSumAnswer signed, int shards) {
+    return window(signed, shards, signed.answer().rows().size());
+  }
+
+  private JsonRecordBuilder window(SignedSumAnswer signed, int shards, int rows) {
     Result.Answer answer = signed.answer();
     // Only shard 0 gives the counts of the whole window, so that adding up shards counts them once.
     boolean first = result.shard() == 0;
     start("window");
     field("shards").number(shards);
-    field("rows").number(answer.rows().size());
+    field("rows").number(rows);
     field("events").number(first ? result.events() : 0);
     field("events_decoded").number(first ? result.eventsDecoded() : 0);
     field("events_unopened").number(result.eventsUnopened());

@@ -4,6 +4,7 @@ import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
+import dev.weir.engine.HeapShare;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import io.micrometer.core.instrument.Counter;
@@ -107,6 +108,9 @@ final class RecountCoordinator implements WorkerThread.Task {
         throttle.run(log == null ? this::claim : this::serve);
       } catch (InterruptException stopping) {
         LOG.debug("The node is stopping");
+      } catch (RecordSpool.DiskFailure e) {
+        LOG.warn("Recounts are held up. {}", e.getMessage());
+        finish();
       } catch (KafkaException e) {
         LOG.info("Recounts are interrupted, and will go on from their ledger: {}", e.toString());
         finish();
@@ -132,7 +136,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     for (long windowMs : next) {
       WindowRecountState window = inHand.get(windowMs);
       if (window == null) {
-        inHand.put(windowMs, new WindowRecountState(context, live, reader, windowMs));
+        inHand.put(windowMs, new WindowRecountState(context, throttle, live, reader, windowMs));
         return;
       }
       if (window.isReported()) {
@@ -173,7 +177,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   }
 
   private void publish(long windowMs, WindowRecountState window) {
-    if (!log.publish(windowMs, window::records, reader)) {
+    if (!write(windowMs, window)) {
       LOG.info("What a recount was made from has gone, so it begins again");
     } else if (window.obstacle().isPresent()) {
       unrecountable.increment();
@@ -188,6 +192,14 @@ final class RecountCoordinator implements WorkerThread.Task {
     if (window.followsStragglers()) {
       // What has been read of the window before may be without them.
       inHand.remove(context.history().get().windowBefore(windowMs));
+    }
+  }
+
+  private boolean write(long windowMs, WindowRecountState window) {
+    try (var spool = new RecordSpool(context.heapFor(HeapShare.RECOUNT) / 4)) {
+      var records = window.records(spool);
+      records.ifPresent(ofShards -> log.publish(windowMs, ofShards, reader));
+      return records.isPresent();
     }
   }
 

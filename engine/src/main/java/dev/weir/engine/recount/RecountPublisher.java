@@ -13,6 +13,7 @@ import dev.weir.core.recount.StragglerNotice;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.recount.RecordSpool.Records;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.JobVersionHeader;
@@ -28,7 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.function.IntFunction;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -47,7 +48,7 @@ import org.apache.kafka.common.TopicPartition;
 final class RecountPublisher implements AutoCloseable {
 
   /** One shard's records for the recounts topic, and those for the composer of recounts. */
-  record ShardRecount(List<byte[]> recounts, List<byte[]> pane, long stragglersBefore) {}
+  record ShardRecount(Records recounts, Records pane, long stragglersBefore) {}
 
   // The keys of the recount ledger.
   static final String REQUESTS = "requests";
@@ -297,37 +298,23 @@ final class RecountPublisher implements AutoCloseable {
   /**
    * Writes every shard's recount of a window, and the backlog without it, all or nothing. Of a
    * reopened window it writes no pane, and no second recount.
-   *
-   * @param recordsOfShard empty if they cannot be had now
-   * @return false if so, and nothing was published
    */
-  boolean publish(
-      long windowMs,
-      IntFunction<Optional<ShardRecount>> recordsOfShard,
-      JobTopicRangeReader reader) {
+  void publish(long windowMs, List<ShardRecount> ofShards, JobTopicRangeReader reader) {
     boolean isReopened = backlog.wasSettled(windowMs);
     boolean isRecounted = isReopened && reader.isRecounted(context.history().get(), windowMs);
     producer.beginTransaction();
-    Future<RecordMetadata> first = null;
     int version = context.history().get().at(windowMs).jobVersion();
+    if (ofShards.get(0).stragglersBefore() > 0) {
+      announce(new StragglerNotice(windowMs, ofShards.get(0).stragglersBefore()));
+      reopenWindowBefore(windowMs);
+    }
+    Future<RecordMetadata> first = null;
     for (int shard = 0; shard < shards; shard++) {
-      Optional<ShardRecount> records = recordsOfShard.apply(shard);
-      if (records.isEmpty()) {
-        Transactions.abort(producer);
-        return false;
+      if (!isReopened) {
+        sendAll(ofShards.get(shard).pane(), topics.paneRecounts(), shard, version);
       }
-      if (shard == 0 && records.get().stragglersBefore() > 0) {
-        announce(new StragglerNotice(windowMs, records.get().stragglersBefore()));
-        reopenWindowBefore(windowMs);
-      }
-      for (byte[] record : isReopened ? List.<byte[]>of() : records.get().pane()) {
-        producer.send(new ProducerRecord<>(topics.paneRecounts(), shard, null, record));
-      }
-      for (byte[] record : isRecounted ? List.<byte[]>of() : records.get().recounts()) {
-        var sent =
-            producer.send(
-                JobVersionHeader.mark(
-                    new ProducerRecord<>(topics.recounts(), shard, null, record), version));
+      if (!isRecounted) {
+        var sent = sendAll(ofShards.get(shard).recounts(), topics.recounts(), shard, version);
         first = first == null ? sent : first;
       }
     }
@@ -338,7 +325,17 @@ final class RecountPublisher implements AutoCloseable {
             : KafkaFutures.await(first).offset());
     send(BACKLOG, backlog.toBytes());
     Transactions.commit(producer);
-    return true;
+  }
+
+  /** Gives the first record's fate, or null if there is none. */
+  private Future<RecordMetadata> sendAll(Records records, String topic, int shard, int version) {
+    var first = new AtomicReference<Future<RecordMetadata>>();
+    records.forEach(
+        value -> {
+          var record = new ProducerRecord<byte[], byte[]>(topic, shard, null, value);
+          first.compareAndSet(null, producer.send(JobVersionHeader.mark(record, version)));
+        });
+    return first.get();
   }
 
   private Future<RecordMetadata> send(String key, byte[] value) {

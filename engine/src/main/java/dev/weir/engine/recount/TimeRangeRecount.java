@@ -1,6 +1,5 @@
 package dev.weir.engine.recount;
 
-import dev.weir.engine.HeapShare;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -12,6 +11,7 @@ import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.engine.HeapShare;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;

@@ -20,8 +20,10 @@ import dev.weir.core.sample.Partial;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.recount.RecordSpool.Records;
 import dev.weir.engine.recount.RecountPublisher.ShardRecount;
 import dev.weir.kafka.TopicNames;
 import java.util.ArrayList;
@@ -42,7 +44,11 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class WindowRecountState {
 
+  /** Shares take time as the square of the rows, and their partials are kept only for an hour. */
+  private static final long LONGEST_ADDING_MS = 20 * 60_000;
+
   private final NodeContext context;
+  private final RecountCpuThrottle throttle;
   private final Supplier<LivePipelineState> live;
   private final JobManifest version;
   private final CompiledJob compiled;
@@ -64,15 +70,18 @@ final class WindowRecountState {
   /** The partials that were last read, without their sums. */
   private PartialSelection selection;
 
+  private long giveUpMs;
   private boolean anyTooLarge;
   private long stragglersBefore;
 
   WindowRecountState(
       NodeContext context,
+      RecountCpuThrottle throttle,
       Supplier<LivePipelineState> live,
       JobTopicRangeReader reader,
       long windowMs) {
     this.context = context;
+    this.throttle = throttle;
     this.live = live;
     version = context.history().get().at(windowMs);
     Job job = context.history().get().job(version);
@@ -130,23 +139,41 @@ final class WindowRecountState {
   }
 
   /**
-   * A shard's records; empty if its partials or the input have gone, so that it must begin again.
+   * Each shard's records; empty if the partials or the input have gone, so that it must begin
+   * again.
    */
-  Optional<ShardRecount> records(int shard) {
+  Optional<List<ShardRecount>> records(RecordSpool spool) {
+    giveUpMs = context.clock().nowMs() + LONGEST_ADDING_MS;
+    List<ShardRecount> all = new ArrayList<>();
+    for (int shard = 0; shard < partialsFrom.length; shard++) {
+      Optional<ShardRecount> records = records(shard, spool);
+      if (records.isEmpty()) {
+        return Optional.empty();
+      }
+      all.add(records.get());
+    }
+    return Optional.of(all);
+  }
+
+  private Optional<ShardRecount> records(int shard, RecordSpool spool) {
     if (obstacle.isPresent()) {
-      return Optional.of(unrecountable(shard, obstacle.get()));
+      return Optional.of(unrecountable(shard, obstacle.get(), spool));
     }
     if (shard == 0
         && !reader.input(compiled.job(), context.manifest()).id().equals(known.input().id())) {
       return Optional.empty();
     }
     int room = MergerReplicas.roomIn(context.heapFor(HeapShare.RECOUNT));
-    return new RecountAssembler(compiled, windowMs, shard, room, receiver -> read(shard, receiver))
+    var assembler =
+        new RecountAssembler(compiled, windowMs, shard, room, receiver -> read(shard, receiver));
+    return assembler
         .assemble()
-        .map(recount -> records(shard, recount));
+        .map(recount -> records(recount, assembler, spool))
+        .filter(any -> !assembler.hasGap());
   }
 
-  private ShardRecount records(int shard, RecountAssembler.Recount recount) {
+  private ShardRecount records(
+      RecountAssembler.Recount recount, RecountAssembler assembler, RecordSpool spool) {
     long endMs = windowMs + compiled.job().windowLengthMs();
     Stragglers stragglers = known.stragglers(windowMs, selection.used(spanIds.size()));
     Result result =
@@ -154,24 +181,33 @@ final class WindowRecountState {
             .result()
             .withCutByTimestamps(context.source().isCutByTimestamps(windowMs, endMs))
             .withStragglers(stragglers);
-    tellMergers(shard, recount.largest());
-    int shards = context.manifest().shards();
-    List<byte[]> records = new ArrayList<>();
-    for (Result.Answer answer : result.answers()) {
-      boolean isExact = RecountResultBuilder.isExact(answer);
-      List<byte[]> its =
-          isExact ? ResultJson.recount(compiled.job(), shards, result, answer) : List.of();
-      if (isExact
-          && its.stream()
-              .allMatch(record -> record.length <= RecountResultBuilder.LONGEST_NAME_BYTES)) {
-        records.addAll(its);
+    tellMergers(result.shard(), recount.largest());
+    List<Records> records = new ArrayList<>();
+    for (int query = 0; query < result.answers().size(); query++) {
+      Result.Answer answer = result.answers().get(query);
+      if (answer.query().composition().isEmpty()) {
+        records.add(recordsOf(query, result, assembler, spool));
       } else {
-        anyTooLarge = true;
-        records.addAll(unrecountable(shard, answer.query(), UnrecountableReason.TOO_LARGE));
+        anyTooLarge |= !RecountResultBuilder.isExact(answer);
       }
     }
     stragglersBefore = stragglers.before();
-    return shardRecount(records, PaneResult.ofRecount(result));
+    return shardRecount(Records.of(records), PaneResult.ofRecount(result), spool);
+  }
+
+  private Records recordsOf(
+      int query, Result result, RecountAssembler assembler, RecordSpool spool) {
+    Result.Answer answer = result.answers().get(query);
+    var spooled = new SpooledAnswer(compiled.job(), partialsFrom.length, result, spool);
+    boolean isWhole =
+        RecountResultBuilder.isExact(answer)
+            ? spooled.add(answer)
+            : assembler.forEachShare(
+                query, part -> context.clock().nowMs() < giveUpMs && spooled.add(part));
+    anyTooLarge |= !isWhole;
+    return isWhole
+        ? spooled.finish()
+        : spool.add(unrecountable(result.shard(), answer.query(), UnrecountableReason.TOO_LARGE));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // If it is lost, bounds learn from the next.
@@ -193,6 +229,7 @@ final class WindowRecountState {
         partialsFrom[shard],
         reader.end(partials(shard)),
         record -> {
+          WorkerThread.rest(throttle.closingMs()); // A flood is added up over many closes.
           Partial.parse(record.value())
               .filter(this::wasReported)
               .filter(each -> headers.putIfAbsent(each.header().id(), each.withoutSums()) == null)
@@ -208,20 +245,21 @@ final class WindowRecountState {
     return partial.spans().stream().anyMatch(span -> source.equals(spanIds.get(span.partition())));
   }
 
-  private ShardRecount unrecountable(int shard, UnrecountableReason why) {
-    return shardRecount(
+  private ShardRecount unrecountable(int shard, UnrecountableReason why, RecordSpool spool) {
+    List<byte[]> records =
         compiled.job().queries().stream()
             .flatMap(query -> unrecountable(shard, query, why).stream())
-            .toList(),
-        PaneResult.unrecountable(windowMs, shard, why));
+            .toList();
+    return shardRecount(spool.add(records), PaneResult.unrecountable(windowMs, shard, why), spool);
   }
 
-  private ShardRecount shardRecount(List<byte[]> ofPlainQueries, PaneResult pane) {
+  private ShardRecount shardRecount(Records ofPlainQueries, PaneResult pane, RecordSpool spool) {
     return new ShardRecount(
-        version.isLeadIn(compiled.job(), windowMs) ? List.of() : ofPlainQueries,
-        compiled.job().composes()
-            ? PaneMessage.ofRecount(version.firstWindowMs(), pane).toRecords()
-            : List.of(),
+        version.isLeadIn(compiled.job(), windowMs) ? Records.of(List.of()) : ofPlainQueries,
+        spool.add(
+            compiled.job().composes()
+                ? PaneMessage.ofRecount(version.firstWindowMs(), pane).toRecords()
+                : List.of()),
         stragglersBefore);
   }
 

@@ -18,6 +18,8 @@ import java.util.function.Consumer;
  */
 final class ResultReaderFactory {
 
+  private static final long LEAST_RECOUNT_BYTES = 100 << 20;
+
   private final ResultStore store;
   private final JobHistoryFollower history;
   private final GroupInterner groups = new GroupInterner();
@@ -39,9 +41,16 @@ final class ResultReaderFactory {
       history.covering(version);
       catchUp();
     }
+    // Mergers limit a result's rows, but a recount can have any number.
+    long mostBytes =
+        recounts
+            ? Math.max(LEAST_RECOUNT_BYTES, store.budgetBytes() / store.shards())
+            : Long.MAX_VALUE;
     return store
         .job(version)
-        .map(job -> new ShardResultParser(job, version, recounts, shard, groups));
+        .map(
+            job ->
+                new ShardResultParser(job, version, recounts, shard, groups).limitedTo(mostBytes));
   }
 
   StragglerNoticeReader openNotices(KafkaSettings kafka) {

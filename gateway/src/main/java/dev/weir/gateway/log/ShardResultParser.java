@@ -16,17 +16,22 @@ import dev.weir.gateway.store.ShardWindowRecord;
 import dev.weir.kafka.JsonRecords;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns one producer's records in one shard's partition into results. It validates them, so that
  * the store and the API need not. Owned by one thread.
  */
 public final class ShardResultParser {
+
+  private static final Logger LOG = LoggerFactory.getLogger(ShardResultParser.class);
 
   private static final byte[] KIND = JsonRecordScanner.name("kind");
   private static final byte[] QUERY = JsonRecordScanner.name("query");
@@ -81,6 +86,7 @@ public final class ShardResultParser {
   private final Map<String, Begun> rowsByQuery = new HashMap<>();
   private final List<Uncommitted> uncommitted = new ArrayList<>();
   private long lastTornOffset = -1;
+  private long mostBytes = Long.MAX_VALUE;
 
   // The record being read. Its fields may come in any order, so values are held by the job's names
   // for them.
@@ -123,6 +129,12 @@ public final class ShardResultParser {
     fields = new String[fieldNames.length];
     measures = new ServedBound[measureNames.length];
     standardErrors = new double[measureNames.length];
+  }
+
+  /** Passes over a result whose rows would take more heap than this. */
+  public ShardResultParser limitedTo(long bytes) {
+    mostBytes = bytes;
+    return this;
   }
 
   /**
@@ -234,7 +246,10 @@ public final class ShardResultParser {
       bounds.add(measures[measure]);
     }
     ShardRows.Builder rows = begun(shape.query, offset).rows;
-    rows.add(groups.intern(new GroupKeyValues(values)), bounds, errors, basis, uncertain, reasons);
+    if (rows.bytes() <= mostBytes) {
+      rows.add(
+          groups.intern(new GroupKeyValues(values)), bounds, errors, basis, uncertain, reasons);
+    }
   }
 
   private void endWindow(ShardWindowRecord summary, long offset) throws IOException {
@@ -251,6 +266,12 @@ public final class ShardResultParser {
               summary,
               rows,
               new ResultLocation(recounts, shard, positionMs, begun.firstOffset, offset)));
+    } else if (begun.rows.bytes() > mostBytes) {
+      LOG.warn(
+          "Totals cannot use the {} rows of {} at {}. Raise --history-mb.",
+          summary.rows(),
+          summary.query(),
+          Instant.ofEpochMilli(summary.startMs()));
     } else {
       lastTornOffset = offset;
     }

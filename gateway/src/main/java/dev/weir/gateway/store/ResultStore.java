@@ -126,6 +126,10 @@ public final class ResultStore {
     return catalog.firstWindowMs(catalog.current());
   }
 
+  public long budgetBytes() {
+    return budgetBytes;
+  }
+
   public int shards() {
     return shards;
   }

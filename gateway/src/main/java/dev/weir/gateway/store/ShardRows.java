@@ -130,6 +130,9 @@ public final class ShardRows {
   /** Collects rows in any order. */
   public static final class Builder {
 
+    /** Its group's objects, and the entries that find them. */
+    private static final int BYTES_PER_ROW = 300;
+
     private final SortedMap<GroupKeyValues, double[]> rows = new TreeMap<>();
     private final List<List<String>> reasons = new ArrayList<>();
     private final Set<GroupKeyValues> uncertain = new HashSet<>();
@@ -138,10 +141,16 @@ public final class ShardRows {
     private int offTarget;
     private int measures;
     private boolean hasErrors;
+    private long bytes;
 
     /** If {@code ordered}, it remembers the order in which rows are added. */
     public Builder(boolean ordered) {
       places = ordered ? new HashMap<>() : null;
+    }
+
+    /** About the heap that its rows take until they are built. */
+    public long bytes() {
+      return bytes;
     }
 
     /** Adds a row, with any basis, and a bound and any standard error for each measure in order. */
@@ -170,6 +179,10 @@ public final class ShardRows {
         hasErrors |= !Double.isNaN(error);
       }
       rows.put(group, cells);
+      bytes += BYTES_PER_ROW + (long) Double.BYTES * cells.length;
+      for (int position = 0; position < group.size(); position++) {
+        bytes += group.value(position) == null ? 0 : group.value(position).length();
+      }
       if (places != null) {
         places.put(group, places.size());
       }

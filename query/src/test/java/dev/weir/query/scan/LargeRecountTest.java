@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -116,13 +117,20 @@ class LargeRecountTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: PACING-3, more rows than a heap holds",
-      withExceptions = AssertionError.class)
   void aFloodOfAnySizeIsRecounted() {
     scan(0, campaigns(1000));
 
     assertThat(spend(recount(100, this::handOver).get(0))).hasSize(1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: PACING-3, a name of over a megabyte",
+      withExceptions = AssertionError.class)
+  void aNameOfAnyLengthCostsTheOthersNothing() {
+    scan(0, List.of(new Ad("c", "s"), new Ad("x".repeat(1_100_000), "s")));
+
+    assertThat(spend(recount(1000, this::handOver).get(0))).containsEntry("c", 3.0);
   }
 
   private static List<Ad> campaigns(int count) {
@@ -145,11 +153,28 @@ class LargeRecountTest {
   }
 
   private static List<Result.Answer> recount(int room, RecountAssembler.Partials source) {
-    return new RecountAssembler(COMPILED, 0, 0, room, source)
-        .assemble()
-        .orElseThrow()
-        .result()
-        .answers();
+    var assembler = new RecountAssembler(COMPILED, 0, 0, room, source);
+    List<Result.Answer> answers = assembler.assemble().orElseThrow().result().answers();
+    return IntStream.range(0, answers.size())
+        .mapToObj(
+            query ->
+                RecountResultBuilder.isExact(answers.get(query))
+                    ? answers.get(query)
+                    : joinedShares(assembler, query, room).orElse(answers.get(query)))
+        .toList();
+  }
+
+  private static Optional<Result.Answer> joinedShares(
+      RecountAssembler assembler, int query, int room) {
+    List<Result.Answer> parts = new ArrayList<>();
+    if (!assembler.forEachShare(query, parts::add)) {
+      return Optional.empty();
+    }
+    assertThat(parts)
+        .allMatch(part -> RecountResultBuilder.isExact(part) && part.rows().size() <= room);
+    List<Result.Row> rows = parts.stream().flatMap(part -> part.rows().stream()).toList();
+    Result.Answer any = parts.get(0);
+    return Optional.of(new Result.Answer(any.query(), rows, any.unlisted(), any.reasons()));
   }
 
   private static Map<String, Double> spend(Result.Answer answer) {
