@@ -117,7 +117,7 @@ public final class Composer {
     return nextPaneMs() != version.firstMs()
         ? Optional.empty()
         : queries.values().stream()
-            .filter(query -> LeadIn.isNeeded(query, version, versions))
+            .filter(query -> LeadIn.isNeeded(query, version))
             .findFirst()
             .map(query -> new LeadIn(query, version));
   }

@@ -27,6 +27,9 @@ public final class ComposerReplica {
   private static final int FEWEST_PANES_BETWEEN_SNAPSHOTS = 8;
   private static final int MOST_PANES_BETWEEN_SNAPSHOTS = 1000;
 
+  /** A lead-in can take hours, which a restart must not begin again. */
+  private static final long LEAD_IN_SNAPSHOT_MS = 60_000;
+
   private static final long POLL_MS = 50;
 
   /**
@@ -89,6 +92,7 @@ public final class ComposerReplica {
   private long rivalClaimedMs = Long.MIN_VALUE / 2;
   private long panesSinceSnapshot;
   private long bytesUntilSnapshot;
+  private long savedMs;
 
   /**
    * It doubles with each further claim for one window, since the leader may only need longer to
@@ -113,7 +117,7 @@ public final class ComposerReplica {
       claim();
     } else if (leads && !inHand.isEmpty()) {
       publish();
-    } else if (leads && isSnapshotDue() && composer.canBeSaved()) {
+    } else if (leads && isSnapshotDue() && canBeSaved()) {
       saveSnapshot();
     } else if (!inHand.isEmpty() || !addNextPane()) {
       if (inHand.isEmpty() && !setup.ofRecounts()) {
@@ -163,7 +167,14 @@ public final class ComposerReplica {
       return null;
     }
     List<Long> offsets = in.list(WireReader::number);
-    begin(in.last(newComposer().read(in)), offsets);
+    Composer restored = newComposer().read(in);
+    boolean hasLeadIn = in.remaining() > Integer.BYTES; // More than the checksum is left.
+    leadIn =
+        in.last(
+            hasLeadIn
+                ? Optional.of(restored.neededLeadIn().orElseThrow().read(in))
+                : Optional.empty());
+    begin(restored, offsets);
     return composer;
   }
 
@@ -176,7 +187,15 @@ public final class ComposerReplica {
     assembler = new PaneAssembler(setup.shards(), offsets, setup.bufferBytes());
   }
 
+  private boolean canBeSaved() {
+    return composer.canBeSaved()
+        && leadIn.filter(begun -> begun.query().hasOverdueWindows()).isEmpty();
+  }
+
   private boolean isSnapshotDue() {
+    if (leadIn.isPresent()) {
+      return panesSinceSnapshot > 0 && log.nowMs() - savedMs >= LEAD_IN_SNAPSHOT_MS;
+    }
     return panesSinceSnapshot >= MOST_PANES_BETWEEN_SNAPSHOTS
         || (panesSinceSnapshot >= FEWEST_PANES_BETWEEN_SNAPSHOTS && bytesUntilSnapshot <= 0);
   }
@@ -186,14 +205,17 @@ public final class ComposerReplica {
     // This is reset even if saving fails, so that repeated attempts cannot delay windows for ever.
     panesSinceSnapshot = 0;
     bytesUntilSnapshot = snapshot.length;
+    savedMs = log.nowMs();
     log.save(snapshot);
   }
 
   /** The writer gets its full size at once, since growing it would need a third copy in memory. */
   private byte[] snapshot() {
     composer.unprepare();
-    WireWriter out = new WireWriter(composer.bytes()).number(SNAPSHOT_VERSION);
+    int bytes = composer.bytes() + leadIn.map(begun -> begun.query().bytes()).orElse(0);
+    WireWriter out = new WireWriter(bytes).number(SNAPSHOT_VERSION);
     composer.write(out.list(assembler.resumeOffsets(), (offset, to) -> to.number(offset)));
+    leadIn.ifPresent(begun -> begun.write(out));
     return out.seal();
   }
 
@@ -205,6 +227,7 @@ public final class ComposerReplica {
     }
     if (leadIn.isEmpty() && wantsRecountsOfNextPane()) {
       leadIn = composer.neededLeadIn();
+      savedMs = log.nowMs();
     }
     if (leadIn.isPresent()) {
       return addPaneOf(leadIn.get());
@@ -225,11 +248,16 @@ public final class ComposerReplica {
   }
 
   private boolean addPaneOf(LeadIn begun) {
-    var panes = log.recount(composer.version(), begun.query().name(), begun.nextPaneMs());
-    panes.ifPresent(begun::add);
+    begun.giveUpIfOverdue(log.nowMs());
     if (begun.isDone()) {
       composer.adopt(begun);
       leadIn = Optional.empty();
+      return true;
+    }
+    var panes = log.recount(composer.version(), begun.query().name(), begun.nextPaneMs());
+    if (panes.isPresent()) {
+      begun.add(panes.get());
+      panesSinceSnapshot++;
     }
     return panes.isPresent();
   }

@@ -1,5 +1,9 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.job.Job;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.List;
 
 /**
@@ -9,8 +13,11 @@ import java.util.List;
  */
 public final class LeadIn {
 
-  /** One thread reads it, and all later recounts of composed windows wait for that. */
-  static final long LONGEST_MS = 3_600_000;
+  /**
+   * Later recounts of composed windows wait for it. So long after its version began, their panes
+   * are about to expire, and by default its own input and decisions have.
+   */
+  private static final long PATIENCE_MS = 6 * 24 * 3_600_000L;
 
   private final QueryComposer query;
   private final long paneMs;
@@ -25,19 +32,17 @@ public final class LeadIn {
   }
 
   /** Whether a query that has yet to get its first pane should have one. */
-  static boolean isNeeded(QueryComposer query, JobVersions.Version version, JobVersions versions) {
-    long openMs = query.openMs();
-    long earliestMs = Math.max(versions.at(0).firstMs(), version.firstMs() - LONGEST_MS);
-    if (query.sinceMs() != version.firstMs()
-        || openMs >= version.firstMs()
-        || openMs < earliestMs) {
-      return false;
-    }
-    // Under other fields, events that were valid when they came might be taken for invalid.
-    QueryVersion own = QueryVersion.in(version.compiled().job(), query.name()).orElseThrow();
-    return versions.between(openMs, version.firstMs()).stream()
-        .flatMap(earlier -> QueryVersion.in(earlier.compiled().job(), query.name()).stream())
-        .allMatch(own::readsTheSameAs);
+  static boolean isNeeded(QueryComposer query, JobVersions.Version version) {
+    return query.sinceMs() == version.firstMs() && query.openMs() < version.firstMs();
+  }
+
+  /**
+   * Whether a version that had the query may have taken other events to be valid than a later one.
+   * A bill goes by the earlier, so a pane is recounted only if they agree on all its events.
+   */
+  public static boolean mayDisagree(Job earlier, Job later, String query) {
+    QueryVersion own = QueryVersion.in(later, query).orElseThrow();
+    return !QueryVersion.in(earlier, query).stream().allMatch(own::readsTheSameAs);
   }
 
   QueryComposer query() {
@@ -52,8 +57,42 @@ public final class LeadIn {
     return nextPaneMs >= endMs;
   }
 
-  /** Takes every shard's result for the next pane. */
+  /**
+   * Takes every shard's result for the next pane, and passes over those that this makes useless.
+   */
   public void add(List<PaneResult> panes) {
+    long addedMs = nextPaneMs;
+    addOne(panes);
+    panes.stream()
+        .flatMap(pane -> pane.obstacle().stream())
+        .findFirst()
+        .ifPresent(why -> giveUpUntil(query.openAfter(addedMs), why));
+  }
+
+  void giveUpIfOverdue(long nowMs) {
+    if (nowMs - endMs > PATIENCE_MS) {
+      giveUpUntil(endMs, UnrecountableReason.INPUT_DELETED);
+    }
+  }
+
+  private void giveUpUntil(long untilMs, UnrecountableReason why) {
+    while (nextPaneMs < Math.min(untilMs, endMs)) {
+      addOne(List.of(PaneResult.unrecountable(nextPaneMs, 0, why)));
+    }
+  }
+
+  void write(WireWriter out) {
+    query.write(out.number(nextPaneMs));
+  }
+
+  /** Restores the state that {@link #write} saved. */
+  LeadIn read(WireReader in) {
+    nextPaneMs = in.number();
+    query.read(in);
+    return this;
+  }
+
+  private void addOne(List<PaneResult> panes) {
     query.add(nextPaneMs, panes);
     nextPaneMs += paneMs;
   }

@@ -107,6 +107,15 @@ final class QueryComposer {
     return history.firstPaneMs(windows.endAfter(startedMs));
   }
 
+  /** The first time after a pane's start at which one of its windows opens. */
+  long openAfter(long paneMs) {
+    long endMs = windows.endAfter(Math.max(startedMs, paneMs));
+    while (history.firstPaneMs(endMs) <= paneMs) {
+      endMs += windows.slideMs();
+    }
+    return history.firstPaneMs(endMs);
+  }
+
   /** A new one that publishes the same windows, but is given panes from an earlier time on. */
   QueryComposer beginningAt(long paneMs) {
     return new QueryComposer(columns, shards, mostBytes, paneMs, startedMs);

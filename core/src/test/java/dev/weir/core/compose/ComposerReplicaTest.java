@@ -16,13 +16,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComposerReplicaTest {
 
@@ -278,20 +278,63 @@ class ComposerReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: COMPOSE-8, only an hour before a change is read again",
-      withExceptions = AssertionError.class)
   void aWindowThatOpenedHoursBeforeItsQueryIsRecounted() {
     int panes = 2 * 3600;
-    job = new CountingJob(WindowSpec.tumble(2 * PANE_MS));
-    nextJob = new CountingJob(WindowSpec.tumble(panes * PANE_MS));
-    changedMs = FIRST_PANE_MS + (panes - 2) * PANE_MS;
+    changeNearTheEndOfAWindowOf(panes);
     recountAcrossTheChange(panes);
 
     assertThat(topics.published).singleElement().matches(p -> p.window().unrecountable().isEmpty());
   }
 
+  @Test
+  void aLongLeadInGoesOnFromItsSnapshotAfterEachRestart() {
+    int panes = 600;
+    changeNearTheEndOfAWindowOf(panes);
+    mergeAcrossTheChange(panes);
+    LongFunction<List<PaneResult>> quick = topics.leadIn;
+    topics.leadIn =
+        paneMs -> {
+          topics.nowMs += 1000;
+          return quick.apply(paneMs);
+        };
+
+    IntStream.range(0, 15).forEach(restarts -> run(100_000, new Node(true)));
+
+    assertThat(topics.published).hasSize(1);
+    assertThat(topics.published.get(0).window().answer().rows().get(0).measures())
+        .containsExactly(Bound.exact((double) LongStream.range(0, panes).sum()));
+  }
+
+  @Test
+  void theRestOfAWindowIsNotReadOnceOneOfItsPanesIsGone() {
+    changeNearTheEndOfAWindowOf(600);
+    mergeAcrossTheChange(600);
+    List<Long> asked = new ArrayList<>();
+    topics.leadIn =
+        paneMs -> {
+          asked.add(paneMs);
+          return List.of(PaneResult.unrecountable(paneMs, 0, UnrecountableReason.INPUT_DELETED));
+        };
+
+    run(600_000, new Node(true));
+
+    assertThat(asked).containsExactly(FIRST_PANE_MS);
+    assertThat(topics.published.get(0).window().unrecountable())
+        .contains(UnrecountableReason.INPUT_DELETED);
+  }
+
+  private void changeNearTheEndOfAWindowOf(int panes) {
+    job = new CountingJob(WindowSpec.tumble(2 * PANE_MS));
+    nextJob = new CountingJob(WindowSpec.tumble(panes * PANE_MS));
+    changedMs = FIRST_PANE_MS + (panes - 2) * PANE_MS;
+  }
+
   private void recountAcrossTheChange(int panes) {
+    mergeAcrossTheChange(panes);
+    run(panes * PANE_MS, new Node(true));
+  }
+
+  private void mergeAcrossTheChange(int panes) {
     begin(2 * SHARDS, 1);
     topics.failureRate = 0.1;
     topics.leadIn =
@@ -302,7 +345,6 @@ class ComposerReplicaTest {
                 .toList();
     IntStream.range(0, panes * SHARDS)
         .forEach(i -> merge(result(i / SHARDS, i % SHARDS, true), true));
-    run(panes * PANE_MS, new Node(true));
   }
 
   @Test

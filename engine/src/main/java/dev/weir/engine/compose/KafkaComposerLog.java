@@ -16,6 +16,7 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TransactionalPublisher;
+import dev.weir.engine.recount.LeadInReader;
 import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.JobIdHeader;
@@ -56,7 +57,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private static final byte[] NO_SNAPSHOT = {0};
 
   private final NodeContext context;
-  private final RecountThreads recounting;
+  private final LeadInReader leadIns;
   private final ComposerTopics topics;
   private final ComposerConsumer consumer;
   private final TransactionalId id;
@@ -80,7 +81,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   KafkaComposerLog(NodeContext context, ComposerTopics topics, RecountThreads recounting) {
     this.context = context;
-    this.recounting = recounting;
+    leadIns = recounting.newLeadInReader();
     this.topics = topics;
 
     consumer = new ComposerConsumer(context.kafka(), topics, context.history());
@@ -141,8 +142,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   @Override
   public Optional<List<PaneResult>> recount(
       JobVersions.Version version, String query, long paneMs) {
-    Job job = context.history().get().jobAt(version.firstMs());
-    return recounting.leadIn(job, query, paneMs).run();
+    return leadIns.pane(version, query, paneMs);
   }
 
   @Override

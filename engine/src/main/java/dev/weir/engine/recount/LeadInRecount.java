@@ -1,15 +1,14 @@
 package dev.weir.engine.recount;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.compose.LeadIn;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowArithmetic;
-import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.CompletenessCheckedRead;
-import dev.weir.core.recount.ExactPartitionScan;
-import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
@@ -23,90 +22,117 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.query.Decoders;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.errors.InterruptException;
 
 /**
- * Reads one pane from before a version of the job, under that version, on the caller's thread and
- * in spare CPU. The input is held to the decisions of the versions that did read it, whose own
+ * Reads a run of panes from before a version of the job, under that version, on the caller's thread
+ * and in spare CPU. The input is held to the decisions of the versions that did read it, whose own
  * panes may have another length.
  */
-public final class LeadInRecount {
+final class LeadInRecount {
 
   private static final long PATIENCE_MS = 10_000;
+  private static final int BYTES_PER_PARTIAL = 300;
 
   private final NodeContext context;
   private final RecountCpuThrottle throttle;
   private final JobHistory history;
+  private final Job job;
   private final Query query;
-  private final BatchScanner.Setup scanning;
+  private final CompiledJob compiled;
   private final long fromMs;
   private final long toMs;
 
-  /** For each span of offsets, every shard's partial. */
-  private final List<List<Partial>> partials = new ArrayList<>();
+  /** By pane, and then for each span of offsets, every shard's partial. */
+  private final Map<Long, List<List<Partial>>> partials = new HashMap<>();
 
-  private long bytesLeft;
+  private final long mostBytes;
+  private long bytes;
   private boolean lacksSchema;
+  private Optional<UnrecountableReason> obstacle = Optional.empty();
 
+  /** A hash of which events one reading has found to be invalid. */
+  private long invalidEvents;
+
+  /** For the panes that start in [fromMs, toMs). */
   LeadInRecount(
-      NodeContext context, RecountCpuThrottle throttle, Job job, String query, long paneMs) {
+      NodeContext context,
+      RecountCpuThrottle throttle,
+      Job job,
+      String query,
+      long fromMs,
+      long toMs) {
     this.context = context;
     this.throttle = throttle;
+    this.job = job;
     this.query = job.query(query);
     history = context.history().get();
-    bytesLeft = context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2;
-    fromMs = paneMs;
-    toMs = paneMs + job.windowLengthMs();
-    CompiledJob compiled = RecountResultBuilder.compiled(job, job.queries());
-    scanning =
-        new BatchScanner.Setup(
-            compiled,
-            Decoders.of(compiled.job()),
-            history.first().seed(),
-            history.first().shards(),
-            (partition, offset, why) -> lacksSchema |= why.startsWith(Decoder.NO_SCHEMA));
+    mostBytes = context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2;
+    this.fromMs = fromMs;
+    this.toMs = toMs;
+    compiled = RecountResultBuilder.compiled(job, job.queries());
   }
 
-  /**
-   * Every shard's result, or nothing while the earlier versions still owe results or a missing
-   * schema may yet come.
-   */
-  public Optional<List<PaneResult>> run() {
+  /** False while the earlier versions still owe results, or a missing schema may yet come. */
+  boolean run() {
     List<JobManifest> versions = history.between(fromMs, toMs);
-    if (versions.stream().anyMatch(history.unfinished()::contains)) {
-      return Optional.empty();
+    boolean isBeforeJob = toMs <= history.first().firstWindowMs();
+    if (!isBeforeJob && versions.stream().anyMatch(history.unfinished()::contains)) {
+      return false;
     }
     boolean schemasAreSettled = context.clock().nowMs() >= toMs + Decoder.SCHEMA_LAG_MS;
     for (JobManifest version : versions) {
-      Optional<UnrecountableReason> obstacle = read(version);
-      if (obstacle.isPresent()) {
-        return Optional.of(List.of(PaneResult.unrecountable(fromMs, 0, obstacle.get())));
-      }
+      obstacle = obstacle.or(() -> read(version));
     }
-    if (lacksSchema && !schemasAreSettled) {
-      return Optional.empty();
-    }
-    return Optional.of(IntStream.range(0, scanning.shards()).mapToObj(this::paneOf).toList());
+    return !lacksSchema || schemasAreSettled;
   }
 
-  private PaneResult paneOf(int shard) {
-    int room = MergerReplicas.roomIn(context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2);
-    List<Partial> own = partials.stream().map(ofSpan -> ofSpan.get(shard)).toList();
+  /** Whether some of its panes cannot be recounted, so that none is. */
+  boolean hasObstacle() {
+    return obstacle.isPresent();
+  }
+
+  boolean isSmall() {
+    return bytes < mostBytes / 4;
+  }
+
+  boolean has(long paneMs) {
+    return fromMs <= paneMs && paneMs < toMs;
+  }
+
+  /** Every shard's result for one of its panes. */
+  List<PaneResult> pane(long paneMs) {
+    return obstacle
+        .map(why -> List.of(PaneResult.unrecountable(paneMs, 0, why)))
+        .orElseGet(
+            () ->
+                IntStream.range(0, history.first().shards())
+                    .mapToObj(shard -> pane(paneMs, shard))
+                    .toList());
+  }
+
+  private PaneResult pane(long paneMs, int shard) {
+    List<Partial> own =
+        partials.getOrDefault(paneMs, List.of()).stream().map(ofSpan -> ofSpan.get(shard)).toList();
+    boolean isCut = context.source().isCutByTimestamps(paneMs, paneMs + job.windowLengthMs());
     return PaneResult.ofRecount(
-        RecountResultBuilder.result(scanning.compiled(), fromMs, shard, own, room)
-            .withCutByTimestamps(context.source().isCutByTimestamps(fromMs, toMs)));
+        RecountResultBuilder.result(compiled, paneMs, shard, own, MergerReplicas.roomIn(mostBytes))
+            .withCutByTimestamps(isCut));
   }
 
-  /** Reads those of a version's own panes that overlap this one. */
+  /** Reads those of a version's own panes that overlap these. */
   private Optional<UnrecountableReason> read(JobManifest version) {
-    Job job = history.job(version);
-    long lengthMs = job.windowLengthMs();
-    long firstMs = Math.max(version.firstWindowMs(), job.windowOf(fromMs));
+    Job own = history.job(version);
+    long lengthMs = own.windowLengthMs();
+    long firstMs =
+        version.equals(history.at(fromMs)) ? own.windowOf(fromMs) : version.firstWindowMs();
     long endMs = Math.min(history.endMs(version), WindowArithmetic.ceiling(toMs, lengthMs));
     PublishedOffsetRanges known;
     try (var reader = new JobTopicRangeReader(context.kafka(), context.admin())) {
@@ -119,49 +145,64 @@ public final class LeadInRecount {
             && !query.composition().orElseThrow().windows().fitsPanesOf(lengthMs);
     if (lacksCuts
         || !LongStream.iterate(firstMs, ms -> ms < endMs, ms -> ms + lengthMs)
-            .allMatch(known::has)) {
+            .allMatch(ms -> ms < version.firstWindowMs() || known.has(ms))) {
       return Optional.of(UnrecountableReason.NO_DECISION);
     }
     if (!known.lostWindows().isEmpty()) {
       return Optional.of(UnrecountableReason.INPUT_LOST);
     }
-    try (var input = new RecountInputReader(context.source(), job.topic(), PATIENCE_MS)) {
-      return IntStream.range(0, known.input().partitions())
-          .mapToObj(
-              p ->
-                  new CompletenessCheckedRead.Range(
-                      p, firstMs, endMs, lengthMs, w -> known.of(w, p)))
-          .map(range -> read(input, range))
-          .filter(Optional::isPresent)
-          .findFirst()
-          .orElse(Optional.empty());
-    }
+    List<CompletenessCheckedRead.Range> ranges =
+        IntStream.range(0, known.input().partitions())
+            .mapToObj(
+                p ->
+                    new CompletenessCheckedRead.Range(
+                        p, firstMs, endMs, lengthMs, w -> known.of(w, p)))
+            .toList();
+    invalidEvents = 0;
+    Optional<UnrecountableReason> found = read(ranges, compiled, this::keep);
+    return LeadIn.mayDisagree(own, job, query.name())
+        ? found.or(() -> requireAgreement(ranges, own))
+        : found;
+  }
+
+  /** Reads them again under the version that held then, which must find the same events invalid. */
+  private Optional<UnrecountableReason> requireAgreement(
+      List<CompletenessCheckedRead.Range> ranges, Job own) {
+    long found = invalidEvents;
+    invalidEvents = 0;
+    return read(ranges, RecountResultBuilder.compiled(own, own.queries()), (paneMs, unused) -> {})
+        .or(
+            () ->
+                Optional.of(UnrecountableReason.NO_DECISION).filter(why -> invalidEvents != found));
   }
 
   private Optional<UnrecountableReason> read(
-      RecountInputReader input, CompletenessCheckedRead.Range range) {
-    var task =
-        new NodeRecountQueue.Task(0, fromMs, range.partition(), PartitionWindowOffsets.UNKNOWN);
-    ExactPartitionScan scan = new ExactPartitionScan(scanning, task, 0, this::keep);
-    AtomicLong reachedMs = new AtomicLong();
-    AtomicLong position = new AtomicLong();
-    var read =
-        new CompletenessCheckedRead(
-            range,
-            (windowMs, batch) -> {
-              long stampMs = Math.max(windowMs, batch.timestampMs());
-              long atMs = reachedMs.accumulateAndGet(stampMs, Math::max);
-              if (fromMs <= atMs && atMs < toMs) {
-                scan.take(fromMs, batch);
-                position.set(batch.nextOffset());
-              }
-            });
-    input.begin(read);
-    while (!read.isDone() && bytesLeft > 0) {
-      step(input);
+      List<CompletenessCheckedRead.Range> ranges,
+      CompiledJob under,
+      BiConsumer<Long, List<Partial>> sink) {
+    JobManifest first = history.first();
+    var scanning =
+        new BatchScanner.Setup(
+            under, Decoders.of(under.job()), first.seed(), first.shards(), this::noteInvalid);
+    try (var input = new RecountInputReader(context.source(), job.topic(), PATIENCE_MS)) {
+      for (CompletenessCheckedRead.Range range : ranges) {
+        var scans = new LeadInPaneScans(scanning, range.partition(), fromMs, toMs, sink);
+        var read = new CompletenessCheckedRead(range, scans);
+        input.begin(read);
+        while (!read.isDone() && bytes < mostBytes) {
+          step(input);
+        }
+        if (!read.isDone() || read.obstacle().isPresent()) {
+          return read.obstacle().or(() -> Optional.of(UnrecountableReason.TOO_LARGE));
+        }
+      }
     }
-    scan.finish(0, position.get());
-    return bytesLeft > 0 ? read.obstacle() : Optional.of(UnrecountableReason.TOO_LARGE);
+    return Optional.empty();
+  }
+
+  private void noteInvalid(int partition, long offset, String why) {
+    lacksSchema |= why.startsWith(Decoder.NO_SCHEMA);
+    invalidEvents += Hashing.komihash5_0().hashLongLongToLong(partition, offset);
   }
 
   private void step(RecountInputReader input) {
@@ -177,8 +218,8 @@ public final class LeadInRecount {
     }
   }
 
-  private void keep(List<Partial> ofSpan) {
-    partials.add(ofSpan);
-    ofSpan.forEach(partial -> bytesLeft -= partial.bytes());
+  private void keep(long paneMs, List<Partial> ofSpan) {
+    partials.computeIfAbsent(paneMs, ms -> new ArrayList<>()).add(ofSpan);
+    ofSpan.forEach(partial -> bytes += BYTES_PER_PARTIAL + partial.bytes());
   }
 }

@@ -1,6 +1,5 @@
 package dev.weir.engine.recount;
 
-import dev.weir.core.job.Job;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
@@ -38,11 +37,9 @@ public final class RecountThreads implements AutoCloseable {
     throttle = new RecountCpuThrottle(context.clock(), cpu, live);
   }
 
-  /**
-   * The recount of a pane from before a version of the job, in the CPU that these threads share.
-   */
-  public LeadInRecount leadIn(Job ofVersion, String query, long paneMs) {
-    return new LeadInRecount(context, throttle, ofVersion, query, paneMs);
+  /** Recounts panes from before a version of the job, in the CPU that these threads share. */
+  public LeadInReader newLeadInReader() {
+    return new LeadInReader(context, throttle);
   }
 
   /** Starts them, unless they are running. */

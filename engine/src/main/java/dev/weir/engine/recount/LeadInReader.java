@@ -1,0 +1,66 @@
+package dev.weir.engine.recount;
+
+import dev.weir.core.compose.JobVersions;
+import dev.weir.core.compose.PaneResult;
+import dev.weir.core.job.Job;
+import dev.weir.engine.NodeContext;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Gives a composer the panes from before a version of the job. It reads as many at a time as take
+ * little memory and time, since a day has tens of thousands, and each read must first look up its
+ * decisions and offsets. One thread owns an instance.
+ */
+public final class LeadInReader {
+
+  private static final long LONGEST_RUN_MS = 600_000;
+
+  /** The next run is twice as long if this one was read faster. */
+  private static final long QUICK_MS = 10_000;
+
+  private record Wanted(long versionMs, String query) {}
+
+  private final NodeContext context;
+  private final RecountCpuThrottle throttle;
+
+  private Wanted wanted;
+  private Optional<LeadInRecount> run = Optional.empty();
+  private long panesAtATime = 1;
+
+  LeadInReader(NodeContext context, RecountCpuThrottle throttle) {
+    this.context = context;
+    this.throttle = throttle;
+  }
+
+  /** Every shard's result, or nothing if it is too soon, or if it must be asked again. */
+  public Optional<List<PaneResult>> pane(JobVersions.Version version, String query, long paneMs) {
+    Wanted next = new Wanted(version.firstMs(), query);
+    if (!next.equals(wanted) || run.filter(read -> read.has(paneMs)).isEmpty()) {
+      wanted = next;
+      run = Optional.empty();
+      run = readFrom(paneMs);
+    }
+    Optional<List<PaneResult>> pane = run.map(read -> read.pane(paneMs));
+    run = run.filter(read -> read.has(paneMs + version.compiled().job().windowLengthMs()));
+    return pane;
+  }
+
+  private Optional<LeadInRecount> readFrom(long paneMs) {
+    Job job = context.history().get().jobAt(wanted.versionMs());
+    long lengthMs = job.windowLengthMs();
+    long panes = Math.max(1, Math.min(panesAtATime, LONGEST_RUN_MS / lengthMs));
+    long toMs = Math.min(wanted.versionMs(), paneMs + panes * lengthMs);
+    long beganMs = context.clock().nowMs();
+    var read = new LeadInRecount(context, throttle, job, wanted.query(), paneMs, toMs);
+    if (!read.run()) {
+      return Optional.empty();
+    } else if (read.hasObstacle() && toMs > paneMs + lengthMs) {
+      panesAtATime = 1; // It may lie in any of them, or in their number.
+      return Optional.empty();
+    }
+    boolean wasEasy = read.isSmall() && context.clock().nowMs() - beganMs < QUICK_MS;
+    panesAtATime = wasEasy ? 2 * panes : panes / 2 + 1;
+    return Optional.of(read);
+  }
+}
