@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param leastUnlisted by signed sum, the least that the groups without a row can add up to
  * @param eventsLate the events since the previous close that came too late for one of their windows
  * @param eventsWild the events since that close whose own time is absent, or too far in the future
+ * @param eventsLateError how far either of those may be from the truth; 0 if they are counts
  * @param obstacle why one of its panes could not be recounted
  */
 public record ComposedWindow(
@@ -27,6 +28,7 @@ public record ComposedWindow(
     Map<String, Double> leastUnlisted,
     long eventsLate,
     long eventsWild,
+    long eventsLateError,
     Optional<UnrecountableReason> obstacle) {
 
   public Result.Answer answer() {

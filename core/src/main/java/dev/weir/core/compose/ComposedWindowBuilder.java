@@ -115,6 +115,7 @@ final class ComposedWindowBuilder {
         least,
         Math.round(sinceLast.late),
         Math.round(sinceLast.wild),
+        sinceLast.lateError(),
         drawnOn.obstacle);
   }
 

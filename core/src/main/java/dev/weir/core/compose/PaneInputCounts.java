@@ -13,6 +13,11 @@ import java.util.Set;
 /** The counts of events and the input flags of a run of panes, for one query. */
 final class PaneInputCounts {
 
+  /** It is saved above the reasons' bits, which older builds pass over. */
+  private static final int ERROR_SHIFT = 3;
+
+  private static final int MOST_ERROR = Integer.MAX_VALUE >> ERROR_SHIFT;
+
   long events;
   long decoded;
   long unopened;
@@ -25,6 +30,9 @@ final class PaneInputCounts {
   // Estimates, if the panes were sampled.
   double late;
   double wild;
+
+  /** How far either may be from the truth, but for missing events. At its most, it is unknown. */
+  private int lateError;
 
   boolean recounted;
   boolean cutByTimestamps;
@@ -72,6 +80,17 @@ final class PaneInputCounts {
     }
   }
 
+  /** Notes that the late or the wild may be so many more events, or fewer. */
+  void doubtLateCounts(double error) {
+    lateError = (int) Math.min(MOST_ERROR, lateError + Math.ceil(error));
+  }
+
+  /** How far the counts of late and wild events may be from the truth about those in the log. */
+  long lateError() {
+    double error = lateError == MOST_ERROR ? Double.POSITIVE_INFINITY : lateError + missing;
+    return (long) Math.ceil(Math.min(error, Math.max((double) events, Math.max(late, wild))));
+  }
+
   /** Notes that an unknown number of events is missing. */
   void missUncounted() {
     missing = Double.POSITIVE_INFINITY;
@@ -89,6 +108,7 @@ final class PaneInputCounts {
     missing += other.missing;
     late += other.late;
     wild += other.wild;
+    doubtLateCounts(other.lateError);
     recounted |= other.recounted;
     cutByTimestamps |= other.cutByTimestamps;
     obstacle = obstacle.or(() -> other.obstacle);
@@ -100,7 +120,7 @@ final class PaneInputCounts {
     out.number(events).number(decoded).number(unopened).number(unread).number(invalid);
     out.real(missing).real(late).real(wild);
     out.flag(recounted).flag(cutByTimestamps).text(obstacle.map(Enum::name).orElse(null));
-    PaneResult.write(reasons, out);
+    out.number(PaneResult.bitsOf(reasons) | lateError << ERROR_SHIFT);
     Arrays.stream(unlisted).forEach(out::real);
   }
 
@@ -117,7 +137,9 @@ final class PaneInputCounts {
     read.recounted = in.flag();
     read.cutByTimestamps = in.flag();
     read.obstacle = Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf);
-    read.reasons.addAll(PaneResult.readReasons(in));
+    int bits = in.integer();
+    read.reasons.addAll(PaneResult.reasonsIn(bits));
+    read.lateError = bits >> ERROR_SHIFT;
     Arrays.setAll(read.unlisted, measure -> in.real());
     return read;
   }

@@ -39,6 +39,22 @@ final class PaneInputHistory {
     }
   }
 
+  /**
+   * Learns from a replaced query which earlier panes were cut by timestamps, and nothing else about
+   * them. Its own panes begin at {@code sinceMs}.
+   */
+  void takeCutsFrom(PaneInputHistory before, long sinceMs) {
+    if (before.runs.values().stream().anyMatch(run -> run.cutByTimestamps)) {
+      before.runs.forEach(
+          (startMs, run) -> {
+            PaneInputCounts cuts = new PaneInputCounts(columns);
+            cuts.cutByTimestamps = run.cutByTimestamps;
+            runs.put(startMs, cuts);
+          });
+      runs.put(sinceMs, new PaneInputCounts(columns));
+    }
+  }
+
   /** The start of the first pane that can hold an event of a window. */
   long firstPaneMs(long endMs) {
     return columns.job.windowOf(composition.openMs(endMs));

@@ -89,14 +89,14 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
         .forEach(
             (name, most) ->
                 out.text(name).real(most.together()).real(most.each()).real(most.likely()));
-    write(answer.reasons(), out);
+    out.number(bitsOf(answer.reasons()));
     out.list(answer.absentParts(), PaneResult::write);
   }
 
   private static void write(Result.Row row, WireWriter out) {
     out.list(row.group(), (value, to) -> to.text(value)).list(row.measures(), PaneResult::write);
     out.number(BASES.indexOf(row.basis()));
-    write(row.reasons(), out);
+    out.number(bitsOf(row.reasons()));
   }
 
   private static void write(Bound bound, WireWriter out) {
@@ -109,12 +109,12 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
     }
   }
 
-  static void write(Set<Result.Reason> reasons, WireWriter out) {
+  static int bitsOf(Set<Result.Reason> reasons) {
     int bits = 0;
     for (Result.Reason reason : reasons) {
       bits |= 1 << REASONS.indexOf(reason);
     }
-    out.number(bits);
+    return bits;
   }
 
   /** Empty if the bytes are damaged, or are not a pane of this job. */
@@ -157,7 +157,8 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
     for (int left = in.count(); left > 0; left--) {
       unlisted.put(in.text(), new Result.Unlisted(in.real(), in.real(), in.real()));
     }
-    return new Result.Answer(query, rows, unlisted, readReasons(in), in.list(PaneResult::readRow));
+    return new Result.Answer(
+        query, rows, unlisted, reasonsIn(in.integer()), in.list(PaneResult::readRow));
   }
 
   private static Result.Row readRow(WireReader in) {
@@ -165,7 +166,7 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
         in.list(WireReader::text),
         in.list(PaneResult::readBound),
         BASES.get(in.integer()),
-        readReasons(in));
+        reasonsIn(in.integer()));
   }
 
   private static Bound readBound(WireReader in) {
@@ -174,8 +175,7 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
         : new Bound(in.real(), in.real(), in.real(), in.real());
   }
 
-  static Set<Result.Reason> readReasons(WireReader in) {
-    int bits = in.integer();
+  static Set<Result.Reason> reasonsIn(int bits) {
     Set<Result.Reason> reasons = EnumSet.allOf(Result.Reason.class);
     reasons.removeIf(reason -> (bits & 1 << REASONS.indexOf(reason)) == 0);
     return reasons;

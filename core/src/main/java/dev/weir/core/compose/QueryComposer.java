@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.WindowSpec;
@@ -95,6 +96,7 @@ final class QueryComposer {
     } else {
       startedMs = Math.max(before.startedMs, sinceMs - before.composition.closeMs(0));
       nextEndMs = Math.min(nextEndMs, windows.endAfter(startedMs));
+      history.takeCutsFrom(before.history, sinceMs);
     }
   }
 
@@ -158,7 +160,7 @@ final class QueryComposer {
     Map<Long, List<Result.Row>> bySlice =
         composition.eventTime().isEmpty()
             ? Map.of(windows.sliceOf(paneMs), answer.rows())
-            : placeByEventTime(paneMs, answer.rows(), counts);
+            : placeByEventTime(paneMs, answer, counts);
     bySlice.forEach((sliceMs, rows) -> slice(sliceMs).addRows(answer, rows));
     if (answer.listsEveryGroup()) {
       return;
@@ -173,19 +175,22 @@ final class QueryComposer {
   }
 
   private Map<Long, List<Result.Row>> placeByEventTime(
-      long paneMs, List<Result.Row> rows, PaneInputCounts counts) {
+      long paneMs, ShardPaneAnswer answer, PaneInputCounts counts) {
     Map<Long, List<Result.Row>> bySlice = new TreeMap<>();
-    for (Result.Row row : rows) {
+    counts.doubtLateCounts(answer.mostEventsWithoutARow());
+    for (Result.Row row : answer.rows()) {
       String value = row.group().get(row.group().size() - 1);
       long slot = value == null ? EventTime.WILD : Long.parseLong(value);
-      double events = row.measures().get(0).estimate();
+      Bound events = row.measures().get(0);
       if (slot == EventTime.WILD) {
-        counts.wild += events;
+        counts.wild += events.estimate();
+        counts.doubtLateCounts(events.arm());
         continue;
       }
       long sliceMs = EventTime.sliceOf(windows, slot, paneMs);
       if (slot == EventTime.LATE || isClosed(windows.endAfter(sliceMs), paneMs)) {
-        counts.late += events;
+        counts.late += events.estimate();
+        counts.doubtLateCounts(events.arm());
       }
       if (slot != EventTime.LATE && !isClosed(windows.lastEndHolding(sliceMs), paneMs)) {
         bySlice.computeIfAbsent(holderOf(sliceMs, paneMs), ms -> new ArrayList<>()).add(row);

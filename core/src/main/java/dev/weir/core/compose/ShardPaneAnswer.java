@@ -53,6 +53,12 @@ final class ShardPaneAnswer {
     }
   }
 
+  /** At the query's confidence, the most events that pass {@code WHERE} and are in none of its rows. */
+  double mostEventsWithoutARow() {
+    return (hasWorstCase ? unlisted(0).together() : unlisted(0).likely())
+        + answer.absentParts().stream().mapToDouble(part -> part.measures().get(0).high()).sum();
+  }
+
   /**
    * Events whose labels are too long to keep may be one group in every pane, so they add up. They
    * are filed under a key that no whole has, since a group with a name cannot be among them.

@@ -184,9 +184,6 @@ class ComposerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-25, a window that is open at a change of its query lacks cut_by",
-      withExceptions = AssertionError.class)
   void aWindowThatIsOpenWhenItsQueryIsReplacedSaysThatItWasCutByTimestamps() {
     CountingJob job = new CountingJob(WindowSpec.tumble(4000));
     QueryComposer before = composerOf(job, FIRST_PANE_MS);

@@ -168,6 +168,9 @@ public final class ResultJson {
     if (window.composition().eventTime().isPresent()) {
       field("events_late").number(window.eventsLate());
       field("events_wild").number(window.eventsWild());
+      if (window.eventsLateError() > 0) {
+        field("events_late_error").number(window.eventsLateError());
+      }
     }
     // A plain query's record says this more precisely, and gateways apply that to every query.
     if (window.followsStragglers()

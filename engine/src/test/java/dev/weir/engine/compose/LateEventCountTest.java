@@ -1,19 +1,20 @@
 package dev.weir.engine.compose;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.engine.compose.OrderStream.Reading;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateEventCountTest {
 
   private static final String SQL =
       "SELECT shop, SUM(price) AS spend FROM orders GROUP BY TUMBLE(sold, INTERVAL '2' SECOND), shop";
 
-  private static void assertIsCounted(Reading reading) {
+  /** Gives the error that the window states. */
+  private static long assertIsCounted(Reading reading) {
     OrderStream stream = new OrderStream(SQL, true, 5, 5000, 1);
     List<ComposedWindow> windows = stream.run(16, pane -> reading);
     ComposedWindow last = windows.get(windows.size() - 1);
@@ -26,20 +27,18 @@ class LateEventCountTest {
                         <= o.paneMs() - OrderStream.LATENESS_MS)
             .count();
 
-    assertThat(last.eventsLate()).isEqualTo(late);
+    assertThat(last.eventsLate()).isCloseTo(late, within(last.eventsLateError()));
+    assertThat(last.eventsLateError()).isLessThan(last.result().events() / 2);
+    return last.eventsLateError();
   }
 
   @Test
   void eventsLateIsExactIfAllIsRead() {
-    assertIsCounted(Reading.EXACT);
+    assertThat(assertIsCounted(Reading.EXACT)).isZero();
   }
 
-  /** It is printed as a plain number, so a reader takes it for a count. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-25, a sampled events_late has no bound",
-      withExceptions = AssertionError.class)
-  void eventsLateIsExactIfRangesAreSkipped() {
-    assertIsCounted(Reading.SKIPPING);
+  void eventsLateIsWithinItsStatedErrorIfRangesAreSkipped() {
+    assertThat(assertIsCounted(Reading.SKIPPING)).isPositive();
   }
 }

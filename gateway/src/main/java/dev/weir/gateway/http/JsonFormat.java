@@ -274,6 +274,10 @@ final class JsonFormat {
     if (operator && window.query().isInEventTime()) {
       out.writeNumberField("events_late", window.sum(result -> result.summary().eventsLate()));
       out.writeNumberField("events_wild", window.sum(result -> result.summary().eventsWild()));
+      long error = window.sum(result -> result.summary().eventsLateError());
+      if (error > 0) {
+        out.writeNumberField("events_late_error", error);
+      }
     }
     GroupFilter reader = window.breakdown() ? selection.filter() : GroupFilter.ALL;
     out.writeObjectFieldStart("unlisted");

@@ -19,6 +19,7 @@ import java.util.OptionalDouble;
  * @param eventsLate in event time, those that came after a window of theirs had closed
  * @param cutBy null, or how the window was cut if no node saw its boundary
  * @param eventsWild in event time, those whose time is null or too far ahead
+ * @param eventsLateError how far the late and the wild may each be from the truth
  */
 public record ShardWindowRecord(
     String query,
@@ -32,6 +33,7 @@ public record ShardWindowRecord(
     long eventsUnread,
     long eventsLate,
     long eventsWild,
+    long eventsLateError,
     Map<String, Ceiling> unlisted,
     List<String> reasons,
     boolean late,

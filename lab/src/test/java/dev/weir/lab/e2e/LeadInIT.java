@@ -58,7 +58,8 @@ class LeadInIT {
 
   private static String withColumn(String job, String field, String more) {
     return job.replace(
-            "fields:\n", "fields:\n  %s: {type: integer, min: 0, max: 9%s}\n".formatted(field, more))
+            "fields:\n",
+            "fields:\n  %s: {type: integer, min: 0, max: 9%s}\n".formatted(field, more))
         .replace(" FROM", ", SUM(%s) AS total_%s FROM".formatted(field, field));
   }
 
@@ -77,7 +78,9 @@ class LeadInIT {
         .until(
             () -> {
               int partition = arrivalsMs.size() % 2;
-              var sale = new ProducerRecord<String, String>(site.input(), partition, null, "{\"shop\":\"s\"}");
+              var sale =
+                  new ProducerRecord<String, String>(
+                      site.input(), partition, null, "{\"shop\":\"s\"}");
               arrivalsMs.add(KafkaFutures.await(producer.send(sale)).timestamp());
               long afterMs = Math.max(timeMs, arrivalsMs.get(0));
               return site.results(site.topics().recounts()).stream()
