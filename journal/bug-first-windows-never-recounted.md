@@ -7,15 +7,26 @@
 
 **Fix.** Before a version's first pane, the composer of recounts reads those panes again under the new version
 (`LeadIn`, `LeadInRecount`). It holds the input to the earlier version's decisions, uses only spare CPU, and feeds the
-panes to a second composer of the query, which replaces the first when it is done. A restart begins it again. Owing a
+panes to a second composer of the query, which replaces the first when it is done. Owing a
 new query no such window would have been simpler, but every window that ends after the boundary is promised a result.
 
-**Cost.** One thread of one node reads them, and later recounts of composed windows wait. So it goes back at most an
-hour. It is also not done where the change altered the input's fields, since events that were valid when they came
-could then count as invalid. Those windows stay flagged, and only `weir recount` computes them.
+At first it went back an hour at most, and not across a change of fields or before the job's start. Now:
 
-**Tests.** `ComposerReplicaTest.theFirstWindowsOfAChangedQueryAreRecountedWithThePanesBeforeIt`. What is left is in
-`ComposerReplicaTest.aWindowThatOpenedHoursBeforeItsQueryIsRecounted`, which is expected to fail.
+- Panes are read up to ten minutes at a time (`LeadInReader`), so the time follows the events and not the number of panes.
+- The snapshot holds a lead-in's progress, or nodes that restart daily might never finish one. An older build takes such a
+  snapshot for another version's, and reads the panes again.
+- Once a pane is gone, the rest of its windows is not read.
+- Across a change of fields, the panes are read under both versions, which must find the same events invalid.
+- Before the job's start there are no decisions, and the log is judged as it is for a bill of that time.
+
+**Cost.** One thread of one node reads them, and later recounts of composed windows wait: for a daily query that is added at noon,
+as long as one core takes to decode that morning. It gives up after six days, when those later panes are about to expire.
+
+**What cannot be recounted.** A change can make earlier events invalid, as a new field that is not `optional` does. They count in the
+bill, which leaves the new column out, and have no value for that column. A recount must have every column and agree with the
+bill, so there is none to give.
+
+**Tests.** `ComposerReplicaTest`, `LeadInIT`.
 
 A pane is read in one step of its thread, which on a busy job can take more than the minute of CPU after which the health check
 fails. So the read notes its progress (`StuckThreadDetectorTest.aLongStepThatPollsOrGetsSomewhereIsNotStuck`). This was found by reading.

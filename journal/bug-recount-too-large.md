@@ -10,13 +10,17 @@ belong to any group. The coordinator also held all partitions' partials at once,
 total of several groups: an unlisted region may be any campaign's.
 
 **Fix.** Recounts keep names of up to a megabyte, and end a partial inside a batch if need be. `RecountAssembler` adds each
-partial as it is read. A query that does not fit is added up again in 1, 4 or 16 shares of its groups, with the strata that
-it cannot tell apart folded into one. So a flood of campaigns costs a query by region nothing.
+partial as it is read. A query that does not fit is added up again a share of its groups at a time, with the strata that
+it cannot tell apart folded into one. So a flood of campaigns costs a query by region nothing. A share that does not fit is split
+in four. A plain query's rows go to a `RecordSpool`, which spills to a temporary file, and the transaction begins only when all
+shards are added up, since it would time out otherwise.
 
-**Cost.** Each share reads the shard's partials again. A recount's rows can be larger, and about three times as many, as a
-result's. The live result of such a window is as wide as before.
+**Cost.** Each share reads the shard's partials again, so the time grows as the square of the rows, and other recounts wait. The
+live result of such a window is as wide as before.
 
-**Not fixed.** A query with more rows in a shard than the coordinator can hold, about 160,000 for each GiB of heap, or with
-a row of over a megabyte, is still `too_large`. Bills are not affected.
+**Not fixed.** A window is given up after 20 minutes of adding, before its partials expire. A gateway holds a recount's rows in
+its heap, so it passes over one that would fill it. Folding the smallest rows into `unlisted` there would not give exact totals
+either. A name of over a megabyte cannot be a row on a stock topic, and without that row the recount is not exact; it costs
+only its query. Bills are not affected by any of these.
 
-**Tests.** `LargeRecountTest`.
+**Tests.** `LargeRecountTest`, `RecordSpoolTest`, `HugeRecountTest`. The first and the last have an expected failure.

@@ -1,19 +1,44 @@
 # Recounts and bills that never came (KNOWN-27)
 
-**How it showed.** The documents admitted it. Nodes that always sample never recounted, so one window with missing input left
-a total without a useful upper bound for good. And by arrival, a bill held only seven hours of cuts for 400 partitions.
+The documents admitted all three.
 
-**Cause.** Recounts had only spare CPU. A bill gave cuts the same twentieth of its heap as a node does.
+## Nodes that always sample never recounted
+
+**Cause.** Recounts had only spare CPU, so one window with missing input left a total without a useful upper bound for good.
 
 **Fix.** After three minutes of shedding, a node gives 5% of its CPU to windows that missed input. Requests say which those
-are, in a last field that older builds do not read. A bill gives cuts 35% of its heap.
+are, in a last field that older builds do not read. After five minutes it gives the same to merely sampled windows, but not
+while a reader is behind, and an open window displaces them. That CPU counts as overhead, so readers plan for it by sampling,
+and do not run out of time.
 
-**Cost.** Such a node's live bounds are a little wider while it owes one of those windows.
+**Cost.** Such a node's live bounds are a little wider. It cannot keep up, and no share could: a node that cannot decode its
+input once cannot decode it twice. A node of 0.3 cores that decoded 4% of its input recounted a small open window 209 s after
+its start, and had not recounted one of the full load after 330 s.
 
-**Not fixed.** Merely sampled windows still wait for spare CPU. A bill that is older than its heap holds is still refused,
-since it does not read only its own cuts. Composed recounts are not written again after their topic is lost.
+**Tests.** `BurstTrackerTest`, `NodeRecountQueueTest`.
 
-On real processes, a node of 0.3 cores that decoded 4% of its input recounted a small open window 209 s after its start. The
-wait grows with the overload: an open window of the full load had not been recounted after 330 s.
+## By arrival, bills and recounts reached back only as far as cuts fitted the heap
 
-**Tests.** `BurstTrackerTest`, `CutsTopicTest`. Those and `ComposedWindowsIT` each have an expected failure for what is not fixed.
+**Cause.** A process kept the latest cuts, seven hours of them for 400 partitions, and took older input to be deleted.
+Giving a bill a larger share only moved the limit to a day and a half.
+
+**Fix.** Whoever reads a forgotten time reads its cuts again from their topic (`PastCuts`). The whole topic is read, so that they
+are the same function of it as the latest cuts are, and a later truncation still takes them. A bill reads a long range in runs of
+windows, which also limits what it holds of the decisions.
+
+**Cost.** One reading of the cuts topic for each run of a bill, and for about each hour of a node's backlog at 400 partitions.
+A node then holds up to a fifth more cuts. Such a recount always says `cut_by`.
+
+**Tests.** `PastCutsTest`, `WindowsByArrivalIT.windowsWhoseCutsAreForgottenAreBilled`.
+
+## Composed recounts were not written again after their topic was deleted
+
+**Cause.** The composer's ledger outlived the topic that it spoke of.
+
+**Fix.** The ledger names that topic's id, in a record that older builds pass over. A leader that finds another id erases the
+snapshot, and then restarts the ledger at the oldest pane that is kept. It looks at each claim, before each commit, and every 10 s.
+
+**Cost.** One request to Kafka for each composed recount. If the composer's ledger is deleted together with the recounts, it
+is recovered from the decisions, and the lost windows are not written again.
+
+**Test.** `ComposedWindowsIT.recountsAreWrittenAgainIfTheirTopicIsDeleted`.

@@ -53,7 +53,9 @@ final class ShardPaneAnswer {
     }
   }
 
-  /** At the query's confidence, the most events that pass {@code WHERE} and are in none of its rows. */
+  /**
+   * At the query's confidence, the most events that pass {@code WHERE} and are in none of its rows.
+   */
   double mostEventsWithoutARow() {
     return (hasWorstCase ? unlisted(0).together() : unlisted(0).likely())
         + answer.absentParts().stream().mapToDouble(part -> part.measures().get(0).high()).sum();

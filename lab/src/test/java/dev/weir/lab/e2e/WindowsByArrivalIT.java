@@ -92,6 +92,33 @@ class WindowsByArrivalIT {
     }
   }
 
+  /**
+   * In so small a heap, a bill keeps about 200 cuts for each of 300 partitions, and reads 550 at a
+   * time.
+   */
+  @Test
+  void windowsWhoseCutsAreForgottenAreBilled() throws Exception {
+    int windows = 600;
+    try (Site site = new Site(folder, "60s");
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(300, "CreateTime");
+      long toMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
+      long fromMs = toMs - windows * Site.WINDOW_MS;
+      for (long atMs = fromMs; atMs < toMs; atMs += Site.WINDOW_MS) {
+        send(producer, site, atMs);
+      }
+      producer.flush();
+      ChildProcess node = site.startNode("--start", fromMs);
+      site.awaitWindows(published -> !published.isEmpty());
+      node.kill();
+
+      site.limitHeap("64m");
+      String bill = site.run("recount", "--from", fromMs, "--to", toMs);
+
+      assertThat(bill).contains("\"c\",\"eu\",%d,%d,".formatted(windows, windows));
+    }
+  }
+
   @Test
   void eventTimeFollowsTheProducersTimestampsAndCountsTheLateAndTheWild() throws Exception {
     String byRecordTime =
