@@ -11,7 +11,7 @@ file is still in every heap, and is parsed once at each start. A small merger le
 windows to a larger one.
 
 **Tests.** `GroupsWithoutARowTest.theRowsOfAQueryWithManyColumnsTakeNoMoreThanTwiceTheRoomOfItsTable`,
-`JobHistoryTest.theRowsOfOldLookupTablesAreNotAllKept`, `JobChangerTest`.
+`JobHistoryTest.theRowsOfOldLookupTablesAreNotAllKept`, `JobChangerTest`, which has both refusals.
 
 A version's id is asked for each record, so the digest of its file is remembered. The file's hash code was tried first, but
 two jobs with the same `--seed` and start then had one id if their files collided

@@ -31,6 +31,18 @@ class NodeRecountQueueTest {
   }
 
   @Test
+  void aSampledWindowIsOutrankedOnlyWhileAnOpenOneIsWanted() {
+    work.heard(REQUESTS.subList(1, 2), 0);
+    NodeRecountQueue.Task sampled = work.take(Set.of(0), 0).orElseThrow();
+    assertThat(work.isOutranked(sampled)).isFalse();
+
+    work.heard(List.of(REQUESTS.get(0).asOpen(), REQUESTS.get(1)), 0);
+
+    assertThat(work.isOutranked(sampled)).isTrue();
+    assertThat(work.isOutranked(work.take(Set.of(0), 0).orElseThrow())).isFalse();
+  }
+
+  @Test
   void itHelpsWithTheMostUrgentWindowOnceThatHasWaited() {
     work.heard(REQUESTS, 0);
     assertThat(work.take(Set.of(), 0)).isEmpty();

@@ -60,7 +60,7 @@ public final class JobChanger {
   private static final long LONGEST_JITTER_MS = 1000;
   private static final int MOST_ATTEMPTS = 20;
 
-  /** A quarter of the default heap. */
+  /** It fits in the part of the default heap that no table may take. */
   private static final long MOST_BYTES_OF_FILES = 256 << 20;
 
   private final KafkaSettings kafka;
@@ -158,7 +158,7 @@ public final class JobChanger {
     JobManifest last = history.latest();
     Job job = history.job(last);
     requireUnusedNames(topics.ofVersion(last.jobVersion() + 1).versionNamespace());
-    requireRoomFor(history, jobFile);
+    requireRoomFor(history.versions().stream().map(JobManifest::jobFile), jobFile);
     Job nextJob = JobFile.parse(jobFile);
     requireAbleNodes(RunningNodeFinder.read(kafka, topics, clock.getAsLong()), nextJob);
     // A change must be refused before it creates a topic or fences a publisher.
@@ -217,12 +217,9 @@ public final class JobChanger {
         .orElseThrow(() -> new TimeoutException("Topic " + topics.job() + " has no job."));
   }
 
-  private static void requireRoomFor(JobHistory history, String jobFile) {
+  static void requireRoomFor(Stream<String> earlierFiles, String jobFile) {
     long bytes =
-        Stream.concat(history.versions().stream().map(JobManifest::jobFile), Stream.of(jobFile))
-            .distinct()
-            .mapToLong(String::length)
-            .sum();
+        Stream.concat(earlierFiles, Stream.of(jobFile)).distinct().mapToLong(String::length).sum();
     if (bytes > MOST_BYTES_OF_FILES) {
       throw new SetupException(
           ("Every node keeps the files of all the job's versions, and they may take at most %d MiB."

@@ -8,6 +8,8 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.query.JobFile;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class JobChangerTest {
@@ -19,6 +21,16 @@ class JobChangerTest {
          "format":%d,"heap_bytes":%d}"""
             .formatted(role, JobManifest.FORMAT, heapMebibytes << 20);
     return List.of(NodeStatus.parse(json.getBytes(UTF_8)).orElseThrow());
+  }
+
+  @Test
+  void aChangeIsRefusedOnceTheFilesOfAllVersionsWouldFillTheHeap() {
+    String table = "x".repeat(16 << 20);
+
+    JobChanger.requireRoomFor(Stream.generate(() -> table).limit(100), table);
+    assertThatThrownBy(
+            () -> JobChanger.requireRoomFor(IntStream.range(0, 16).mapToObj(n -> n + table), table))
+        .hasMessageContaining("new `namespace:`");
   }
 
   @Test

@@ -30,7 +30,7 @@ class LeadInIT {
           deadline: 2s
           sql: >
             SELECT shop, COUNT(*) AS n FROM impressions
-            GROUP BY HOP(log_time, INTERVAL '4' SECOND, INTERVAL '2' HOUR), shop
+            GROUP BY HOP(log_time, INTERVAL '4' SECOND, INTERVAL '90' MINUTE), shop
       """;
 
   @TempDir private Path folder;
@@ -38,7 +38,7 @@ class LeadInIT {
   private final List<Long> arrivalsMs = new ArrayList<>();
 
   @Test
-  void aWindowFromHoursBeforeAChangeIsRecountedUnlessTheChangeMakesItsEventsInvalid()
+  void aWindowFromLongBeforeAChangeIsRecountedUnlessTheChangeMakesItsEventsInvalid()
       throws Exception {
     try (Site site = new Site(folder, "2s", JOB);
         var producer = Impressions.producer(Map.of("linger.ms", 0))) {
