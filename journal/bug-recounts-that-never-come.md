@@ -29,6 +29,9 @@ windows, which also limits what it holds of the decisions.
 **Cost.** One reading of the cuts topic for each run of a bill, and for about each hour of a node's backlog at 400 partitions.
 A node then holds up to a fifth more cuts. Such a recount always says `cut_by`.
 
+**Not fixed.** Live readers still have only the latest cuts, so they take a backlog that is older for lost. Each reads
+many partitions at once, at different times, so one stretch of old cuts would not serve it. It was not attempted.
+
 **Tests.** `PastCutsTest`, `WindowsByArrivalIT.windowsWhoseCutsAreForgottenAreBilled`.
 
 ## Composed recounts were not written again after their topic was deleted
