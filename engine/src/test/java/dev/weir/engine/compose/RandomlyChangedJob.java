@@ -121,7 +121,8 @@ public final class RandomlyChangedJob {
           : ResultJson.composed(job, window.composed.get(), false);
     }
     Result result = result(job, window.startMs);
-    return ResultJson.recount(job, 1, result, result.answers().get(1));
+    return ResultJson.records(
+        job, 1, result.withAnswers(result.answers().subList(1, 2)), List.of(false));
   }
 
   private LeadIn finish(LeadIn leadIn, Job job) {
