@@ -16,15 +16,25 @@ search for a first cut believed the first place that it tried.
 - A checkpoint now keeps the leader epoch of a backlog's position, which that check needs. Without it a handover
   together with a truncation also went unnoticed.
 - A first cut must be borne out by eight places spread over the rest of the log.
+- Nor is it cut before the offsets of a result that is already out (`PublishedReach`).
+- Nor before what the node's own readers had seen ahead of the boundary (`NodeSightings`). After a short pause the reader, the merger and the
+  cutter all wake at once, so neither checkpoints nor results come in time: `compose/cut_ahead` still broke now and then, once with a lower bound above
+  the truth. A node that was not reading the partition gives the one that was 1.5 s to cut first.
+- A reader that knows no epoch withdraws the window too. If it had skipped there itself, it has asked each new leader about
+  that end already; and the saved ends of the input show a loss without it.
+- A withdrawal names the cut. The merger asks leaders about the window, waits up to half a second, and counts it if they name
+  the same cut. It had published `events_missing: null` at once (P14). A window that was withdrawn for a forged offset has no cut, and stays uncounted.
 
-**What is left.** The window is still `input_lost` if its result was published with offsets that were not checkpointed and
-the cut then falls before them, or if the reader does not know the epoch of its last record. A withdrawn window's result
-has `events_missing: null`, since no leader is asked about it. In one run of the audit's `arrival`, every total and bill was exact in
-the end, and the only objections were to two results whose missing events were not counted (P14).
+**What is left.** The window is still `input_lost`, and its result counts events of the next, if another node than the reader's makes the cut, and
+the result is committed after that node has looked at checkpoints and decisions. That takes a node that is starting, one that had looked at the
+partition earlier in the window, or a reader's node that can send a partial but cannot cut. Letting the cut overrule the result was turned down: the same
+overlap is what a lost tail leaves, so a bill could then be exact without events that a result had counted.
 
 **Cost.** One request to the group's coordinator for each round of missed cuts, and up to eight small fetches for each
-partition at a job's start. An older merger reads the withdrawal as a loss, as before. An older node cannot read a
+partition at a job's start. A boundary that is cut after its cutoff waits for a look at the decisions, for 5 s at most.
+If the reader's node is gone, a missed boundary is cut 1.5 s later. An older merger reads the withdrawal as a loss, as before. An older node cannot read a
 backlog's checkpoint, and starts from the oldest unpublished window.
 
-**Tests.** `CutInputLogTest.aReaderThatRanPastTheCutWithdrawsTheWindow`, `CheckpointTest`,
+**Tests.** `WindowsByArrivalIT.aMissedBoundaryIsNotCutBeforeOffsetsThatAResultHasUsed`, `MergerTest.aWindowThatWasReadPastItsCut…`,
+`CutInputLogTest.aReaderThatRanPastTheCutWithdrawsTheWindow`, `CheckpointTest`,
 `BoundaryOffsetSearchTest.aBatchFromTheFutureDoesNotPutOldRecordsInAJobsFirstWindow`.

@@ -10,7 +10,11 @@ reported that as a loss, and recounts take a loss for proof.
 **Fix.** The reader reports a doubt (`OffsetSpan.Doubt`). The merger drops it if any earlier result reached the
 log's start, so the window is exact and on time. Otherwise the window's start is unknown: it is flagged, and its
 recount decides. A new job's first window on such a partition stays `input_deleted`, since nothing shows when the deleted
-records were written.
+records were written. No fix is possible: a partition whose last events were deleted a second after they came, inside that window, answers every
+request as one whose events expired last week. Retention's setting is no proof, since a limit in bytes or an operator can delete sooner.
+
+A span has room for one doubt, and a stamp from the future once hid this one. The reader now reports two spans
+(`aStampFromTheFutureDoesNotHideThatAWindowsStartWasDeleted`).
 
 **Cost.** None. The doubt is a new value in the place of a flag, which an older merger reads as a loss, as before.
 

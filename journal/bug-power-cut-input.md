@@ -9,7 +9,7 @@ no more flushed than the input was.
 **Options.** Doubting every restart of all replicas needs no state, but a client cannot tell that from a rolling restart,
 and on one broker every restart would cost a bill. Flushing partials would miss the last 1 to 4 s.
 
-**Fix.** `weir kafka`, the demo and `deploy/` flush by default. On any input that is not flushed, the nodes that merge
+**Fix.** `weir kafka`, the demo and `deploy/` flush by default. On any input, the nodes that merge
 shard 0 save each partition's end and leader epoch to a flushed topic, five times a second. When a partition has a new
 leader, they ask it where the old epoch ends. An end before the saved one proves a loss, which is recorded before the ends
 move on. Mergers look once before they publish, and flag the windows from the last record that survived to the first new one. Recounts and bills refuse those

@@ -12,10 +12,16 @@ a new leader, `SeenEndChecker` asks where that epoch ended. If that is earlier, 
 record are lost. Earlier windows of the backlog stay exact. Comparing ends alone would not do: a new leader's high
 watermark can be behind with nothing lost, and a log can have grown back.
 
-**What is left.** The end is in the reader's memory until it reaches the loss, so it goes if the partition moves first. A
-tail of which no node heard leaves no trace.
+**Once the reader has gone.** Its memory goes with it. Nodes already saved the input's ends against [power cuts](bug-power-cut-input.md), but only
+on an input that is not flushed, and flushing is no defence against an unclean election. They now do so on every input.
 
-**Cost.** One round trip for each partition with a backlog, at each change of leader.
+**What is left.** An end that only a reader had heard of, and which it forgets by stopping: one from the log's last fifth of a second, or from a time at which
+no merger of shard 0 ran. A reader learns an end with each fetch, and can die before any write, so no design keeps them all.
+A tail of which no node heard leaves no trace.
+
+**Cost.** One round trip for each partition with a backlog, at each change of leader. On a flushed input, two nodes now ask
+for the ends and save them five times a second, as they did on others.
 
 **Tests.** `InputFeedTest.aTailThatWasHeardOfAndLostUnreadFlagsItsWindowsAndNoOthers`, and
 `aNewLeaderWhoseFollowersAreBehindHasLostNothing` against false alarms.
+`PowerCutIT.aFlushedInputThatLosesATailWhichANodeHadHeardOfIsNotBilled`.

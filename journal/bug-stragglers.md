@@ -30,15 +30,29 @@ with only composed queries, behind a window that had been recounted already, and
 Now every window or pane is read again, and what is found goes to gateways as a `StragglerNotice`. That is in the input-ends
 topic, since a record of a new kind among the recounts would be an error to the verifier of an older build.
 
-**Still open.** Totals stay open, and are not wrong, if the window had been recounted before its stragglers came, or if
-the query is composed. The second reading has the right rows, but a window's recount may be written only once. Holding
-recounts back would delay them all, and no wait is long enough for a quiet partition. With `recounts: off` nothing looks further
-than the next result, so a total can stay exact and short. `ShortWindowsTest` and `MergerTest` each have a test that is expected to fail.
+**What the second fix missed.**
+
+- *A window that had had its one recount* stayed open for good. Its second reading now goes to a topic of its own, `corrections`,
+  which a gateway follows once it has heard of any stragglers. It takes a correction that includes more of them than its best rows do.
+- *The two counts at a boundary* were taken from different offsets if shards had closed the window at different places, if its result was
+  not closed, or if the partition was new. So stragglers went unseen, or a right total stayed open. Both now start from the least end that
+  any shard proved, or else from the first edge that a later result knew (`LaterEdgeFinder`). Such a window's recount waits for that result, since nothing
+  else would show stragglers that came between the two.
+- *With `recounts: off`* nothing looked further than the next result. The coordinator now runs there too, and walks back by asking leaders
+  for offsets (`StragglerSearch`). It reads no event and writes only notices.
+- *An older coordinator* would have recounted a reopened window a second time. Such windows are now saved after all that it reads of the
+  backlog. A notice says when it has been answered, so a new coordinator finds the ones that an older one dropped.
+
+**Still open.** Totals of a composed query stay open, and are not wrong. A composer is a function of the panes in order and has dropped
+the slices of closed windows, so a correction would need a second composer run over every pane of each window that the stragglers touch.
+That was not built, and `ComposerTest` has a test that is expected to fail.
 
 **Cost.** Two optional fields in a `window` record, and optional tails in a decision and in saved sums. A late window
 may wait up to 5 s for a neighbour's decision; one that can be on time never waits. An older coordinator or gateway
 ignores the fields, so the fix holds once every node is upgraded. Each gateway has one more consumer, which is nearly always idle.
+A job has one more topic. The recount of a window that did not know its end comes about one window later. With `recounts: off`, one node
+follows the results. An older gateway rejects saved sums that hold a correction.
 
 **Tests.** `MergerTest` (four tests, from `aResultSaysHowManyStragglersItFollows…`), `ShortWindowsTest`,
 `ExactPartitionScanTest.theWindowAfterStragglersIsRecountedWithoutThem`,
-`BillTest.stragglersAreFollowedBackIntoAWindowWhoseResultWasNotClosed`, and the three tests of stragglers in `LostInputIT`.
+`BillTest.stragglersAreFollowedBackIntoAWindowWhoseResultWasNotClosed`, the three tests after it, `RecountBacklogTest`, and the four tests of stragglers in `LostInputIT`.

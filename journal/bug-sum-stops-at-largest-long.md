@@ -7,6 +7,7 @@
 **Fix.** `WireWriter.whole` writes such a sum as a mark and a full double. The mark is 2⁶³ − 2, which no double equals,
 so no stored record holds it. Every smaller sum has the same bytes as before.
 
-**Cost.** An older node cannot read a partial that holds such a sum. Upgrade mergers first in a job that has them; its answers were wrong before.
+**Cost.** A partial that holds such a sum has one more byte at its end. An older merger would misread the sum, but rejects a partial
+that is too long, so it flags the window as `missing_input`. Its recount waits for a coordinator of the new build.
 
-**Test.** `ExtremeInputTest.aSumGoesOnPastTheLargestLong`.
+**Test.** `ExtremeInputTest.aSumGoesOnPastTheLargestLong`, and `PartialTest`.

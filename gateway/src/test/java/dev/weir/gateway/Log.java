@@ -5,6 +5,7 @@ import dev.weir.core.job.Query;
 import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.JsonRecords;
@@ -205,16 +206,20 @@ public final class Log {
 
     /** Commits this long after the window's end. */
     public ShardResult commitAfter(long delayMs) {
-      return commit(false, delayMs);
+      return commit(ResultTopic.RESULTS, delayMs);
     }
 
     /** Commits it to the recounts topic instead. */
     public ShardResult recount() {
-      return commit(true, 600_000);
+      return commit(ResultTopic.RECOUNTS, 600_000);
     }
 
-    private ShardResult commit(boolean recount, long delayMs) {
-      ShardResultParser parser = new ShardResultParser(ofJob, ofVersion, recount, shard, groups);
+    public ShardResult correction() {
+      return commit(ResultTopic.CORRECTIONS, 700_000);
+    }
+
+    private ShardResult commit(ResultTopic topic, long delayMs) {
+      ShardResultParser parser = new ShardResultParser(ofJob, ofVersion, topic, shard, groups);
       try {
         for (byte[] json : records()) {
           parser.read(json, 0, json.length, nextOffsets[shard]++);

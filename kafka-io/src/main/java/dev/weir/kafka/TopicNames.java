@@ -93,6 +93,11 @@ public record TopicNames(String namespace, int jobVersion) {
     return namespace + ".recounts";
   }
 
+  /** Windows that were read again for stragglers that came after their one recount. */
+  public String corrections() {
+    return namespace + ".corrections";
+  }
+
   /** Which windows await a recount; written in the same transaction as each recount. */
   public String recountLedger() {
     return namespace + ".recount-ledger";
@@ -208,6 +213,7 @@ public record TopicNames(String namespace, int jobVersion) {
         recountLedger(),
         recountPartials(),
         inputEnds(),
+        corrections(),
         partials(),
         decisions(),
         ledger(),

@@ -62,6 +62,7 @@ public record TopicSpec(
         keptFor(Duration.ofDays(7), topics.results(), shards).flushed(),
         keptFor(Duration.ofDays(7), topics.decisions(), shards).flushed(),
         keptFor(Duration.ofDays(7), topics.recounts(), shards).flushed(),
+        keptFor(Duration.ofDays(7), topics.corrections(), shards).flushed(),
         compacted(topics.recountLedger(), 1).flushed(),
         keptFor(Duration.ofHours(1), topics.recountPartials(), shards));
   }

@@ -31,10 +31,17 @@ public final class CutInputLog implements InputLog {
 
   private final UntimedInputLog log;
   private final CutSchedule schedule;
+  private final NodeSightings ofNode;
 
   private final Map<Integer, Sighting> sightings = new HashMap<>();
 
   public CutInputLog(UntimedInputLog log, CutSchedule schedule) {
+    this(log, schedule, new NodeSightings());
+  }
+
+  /** One that tells its node's cutter what it has seen. */
+  public CutInputLog(UntimedInputLog log, CutSchedule schedule, NodeSightings ofNode) {
+    this.ofNode = ofNode;
     this.log = log;
     this.schedule = schedule;
   }
@@ -142,9 +149,12 @@ public final class CutInputLog implements InputLog {
    */
   private Sighting saw(int partition, PartitionCuts cuts, long end) {
     Sighting known = sighting(partition, cuts);
-    if (end > known.end() && isWellBeforeCut(cuts)) {
-      known = new Sighting(known.boundaryMs(), end, log.nowMs());
-      sightings.put(partition, known);
+    if (isWellBeforeCut(cuts)) {
+      ofNode.note(partition, known.boundaryMs(), end);
+      if (end > known.end()) {
+        known = new Sighting(known.boundaryMs(), end, log.nowMs());
+        sightings.put(partition, known);
+      }
     }
     return known;
   }

@@ -3,23 +3,34 @@ package dev.weir.core.failover;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * A replica's sign of life, written among its shard's partials. Whoever reads one has also read
  * every partial that was saved before it was sent.
  *
  * @param leading whether the replica holds the shard's claim, or is taking it
+ * @param edges by window and partition, what the input's leaders have told a standby. The publisher
+ *     may be cut off from some of them.
  */
-public record Heartbeat(String node, boolean leading, long sentMs) {
+public record Heartbeat(
+    String node, boolean leading, long sentMs, Map<Long, Map<Integer, LeaderWindowOffsets>> edges) {
 
   private static final int VERSION = 1;
 
   private static final long PERIOD_MS = 100;
   private static final long PERIOD_WHEN_LATE_MS = 500;
   private static final long PERIOD_WHEN_IDLE_MS = 1000;
+
+  /** One that passes nothing on. */
+  public Heartbeat(String node, boolean leading, long sentMs) {
+    this(node, leading, sentMs, Map.of());
+  }
 
   /**
    * When a replica should next send one. They are frequent only while a result is owed. The rest
@@ -38,12 +49,13 @@ public record Heartbeat(String node, boolean leading, long sentMs) {
   }
 
   public byte[] toBytes() {
-    return new WireWriter()
-        .number(VERSION)
-        .bytes(node.getBytes(UTF_8))
-        .flag(leading)
-        .number(sentMs)
-        .seal();
+    WireWriter out =
+        new WireWriter().number(VERSION).bytes(node.getBytes(UTF_8)).flag(leading).number(sentMs);
+    // Older builds stop reading before this.
+    edges.forEach(
+        (windowMs, found) ->
+            found.forEach((partition, told) -> told.write(out.number(windowMs).number(partition))));
+    return out.seal();
   }
 
   /** Empty if it is corrupt or of another version. */
@@ -52,6 +64,14 @@ public record Heartbeat(String node, boolean leading, long sentMs) {
   }
 
   private static Heartbeat read(WireReader in) {
-    return new Heartbeat(new String(in.bytes(), UTF_8), in.flag(), in.number());
+    Heartbeat heartbeat =
+        new Heartbeat(new String(in.bytes(), UTF_8), in.flag(), in.number(), new TreeMap<>());
+    while (in.remaining() > Integer.BYTES) {
+      heartbeat
+          .edges
+          .computeIfAbsent(in.number(), windowMs -> new TreeMap<>())
+          .put(in.integer(), LeaderWindowOffsets.read(in));
+    }
+    return heartbeat;
   }
 }

@@ -20,9 +20,11 @@ import dev.weir.core.merge.Result;
 import dev.weir.core.merge.UnreadablePartialException;
 import dev.weir.core.sample.Partial;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.TreeMap;
 
 /**
  * One of a shard's two mergers, as a {@linkplain ReplicaState state machine}. Both replicas read
@@ -102,6 +104,7 @@ public final class MergerReplica {
   private volatile List<String> replicas;
   private volatile long owedSinceMs = Long.MAX_VALUE;
   private volatile double rowsKeptShare = 1;
+  private volatile Map<Long, Map<Integer, LeaderWindowOffsets>> edgesToRelay = Map.of();
 
   private PublicationLedger ledgerAtStart;
   private Merger merger;
@@ -230,9 +233,7 @@ public final class MergerReplica {
     log.lostWindows().ifPresent(merger::inputWasLost);
     merger.inputHas(partitions.getAsInt());
     merger.rewind(nowMs).ifPresent(log::followPartials);
-    for (LeaderWindowOffsets.Request request : merger.edgesWanted(nowMs)) {
-      merger.hear(request.windowMs(), log.edges(request));
-    }
+    askForEdges(nowMs);
     Optional<Long> due =
         rewrite
             .filter(w -> !merger.ledger().has(w))
@@ -260,6 +261,20 @@ public final class MergerReplica {
     } else {
       log.poll(WATCH_MS, records);
     }
+  }
+
+  /** Only the windows that can be given up next are relayed, to keep heartbeats small. */
+  private void askForEdges(long nowMs) {
+    Map<Long, Map<Integer, LeaderWindowOffsets>> urgent = new TreeMap<>();
+    for (LeaderWindowOffsets.Request request : merger.edgesWanted(nowMs)) {
+      long windowMs = request.windowMs();
+      Map<Integer, LeaderWindowOffsets> found = log.edges(request);
+      merger.hear(windowMs, found);
+      if (windowMs == merger.ledger().settledBeforeMs() || !schedule.isLate(windowMs, nowMs)) {
+        urgent.put(windowMs, found);
+      }
+    }
+    edgesToRelay = urgent;
   }
 
   /** Waits for records, but no longer than to the next step of a close. */
@@ -416,7 +431,8 @@ public final class MergerReplica {
 
   /** What to write among the shard's partials now. */
   public Heartbeat heartbeat(long nowMs) {
-    return new Heartbeat(setup.node(), state.leads(), nowMs);
+    boolean leads = state.leads();
+    return new Heartbeat(setup.node(), leads, nowMs, leads ? Map.of() : edgesToRelay);
   }
 
   public double rowsKeptShare() {
@@ -457,6 +473,7 @@ public final class MergerReplica {
     @Override
     public void heartbeat(Heartbeat heartbeat) {
       detector.hear(heartbeat, owedSinceMs, log.nowMs());
+      heartbeat.edges().forEach(merger::hearRelayed);
     }
 
     @Override

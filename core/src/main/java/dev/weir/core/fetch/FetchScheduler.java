@@ -357,7 +357,7 @@ final class FetchScheduler {
         }
       }
       case OUT_OF_RANGE -> outOfRange.add(cursor);
-      case DIVERGED -> truncate(cursor, fetched.visibleEnd(), Loss.TRUNCATED);
+      case DIVERGED -> truncate(cursor, fetched.visibleEnd());
       case RETRY -> {}
     }
   }
@@ -440,7 +440,7 @@ final class FetchScheduler {
     } else if (cursor.position() < place.logStart()) {
       lose(cursor, place.logStart(), Loss.DELETED);
     } else if (cursor.position() > place.visibleEnd()) {
-      truncate(cursor, place.visibleEnd(), Loss.TRUNCATED);
+      truncate(cursor, place.visibleEnd());
     }
     cursor.sawEnd(place.visibleEnd(), log.nowMs());
   }
@@ -462,18 +462,13 @@ final class FetchScheduler {
     cursor.lost(resumeAt, log.nowMs());
   }
 
-  /** Without the epoch of what it has read, a cursor cannot rule out that the log was cut back. */
   private void withdraw(PartitionCursor cursor, long cut) {
-    if (cursor.lastEpoch() == EventBatch.UNKNOWN_EPOCH) {
-      truncate(cursor, cut, Loss.PAST_CUT);
-    } else {
-      losses.lost(cursor.partition(), cut, cursor.position(), Loss.PAST_CUT);
-      cursor.ranPastEnd();
-    }
+    losses.lost(cursor.partition(), cut, cursor.position(), Loss.PAST_CUT);
+    cursor.ranPastEnd(cut);
   }
 
-  private void truncate(PartitionCursor cursor, long keptTo, Loss why) {
-    losses.lost(cursor.partition(), keptTo, cursor.position(), why);
+  private void truncate(PartitionCursor cursor, long keptTo) {
+    losses.lost(cursor.partition(), keptTo, cursor.position(), Loss.TRUNCATED);
     cursor.truncated(keptTo, log.nowMs());
   }
 }

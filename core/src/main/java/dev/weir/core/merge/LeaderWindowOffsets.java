@@ -1,5 +1,7 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
 import java.util.Set;
 
 /**
@@ -12,6 +14,14 @@ import java.util.Set;
  * @param isStable whether no transaction that began before {@code to} is still open
  */
 public record LeaderWindowOffsets(long from, long to, long logStart, boolean isStable) {
+
+  public void write(WireWriter out) {
+    out.number(from + 1).number(to).number(logStart).flag(isStable);
+  }
+
+  public static LeaderWindowOffsets read(WireReader in) {
+    return new LeaderWindowOffsets(in.number() - 1, in.number(), in.number(), in.flag());
+  }
 
   /**
    * What a merger needs to know of a window that its readers have not finished.

@@ -244,7 +244,7 @@ public final class Merger {
         schedule.endMs(w) <= nowMs;
         w += schedule.windowLengthMs()) {
       if (!ledger.has(w) && !schedule.isLate(w, nowMs)) {
-        if (pending(w).isFinished(partitions) || stopsWaiting(w, nowMs, readToMs)) {
+        if (isReady(w, nowMs) || stopsWaiting(w, nowMs, readToMs)) {
           return Optional.of(markDue(w, nowMs));
         }
       }
@@ -253,7 +253,7 @@ public final class Merger {
       return Optional.empty();
     }
     for (var entry : pending.headMap(nowMs - schedule.windowLengthMs(), true).entrySet()) {
-      if (entry.getValue().isFinished(partitions)) {
+      if (isReady(entry.getKey(), nowMs)) {
         return Optional.of(markDue(entry.getKey(), nowMs));
       }
     }
@@ -272,6 +272,16 @@ public final class Merger {
     return givesUp && schedule.isLate(oldest, nowMs)
         ? Optional.of(markDue(oldest, nowMs))
         : Optional.empty();
+  }
+
+  /** Whether its readers are done, and leaders have had time to count what those withdrew. */
+  private boolean isReady(long windowMs, long nowMs) {
+    PendingWindow window = pending(windowMs);
+    return window.isFinished(partitions)
+        && (!window.needsCount(partitions)
+            || hasLostInput(windowMs)
+            || window.isCounted(partitions, before(windowMs))
+            || (window.askedMs > 0 && nowMs >= window.askedMs + LATE_EDGES_WAIT_MS));
   }
 
   /**
@@ -312,7 +322,7 @@ public final class Merger {
     List<LeaderWindowOffsets.Request> requests = new ArrayList<>();
     for (long windowMs : windows) {
       boolean isOwed = !ledger.has(windowMs) && !hasLostInput(windowMs);
-      if (isOwed && nowMs >= countsFromMs(windowMs) && !pending(windowMs).isFinished(partitions)) {
+      if (isOwed && nowMs >= countsFromMs(windowMs) && pending(windowMs).needsCount(partitions)) {
         requests.add(pending(windowMs).request(windowMs, partitions, before(windowMs), nowMs));
       }
     }
@@ -323,6 +333,13 @@ public final class Merger {
   public void hear(long windowMs, Map<Integer, LeaderWindowOffsets> found) {
     if (!ledger.has(windowMs)) {
       pending(windowMs).hear(found);
+    }
+  }
+
+  /** The same for what they have told the shard's other replica. */
+  public void hearRelayed(long windowMs, Map<Integer, LeaderWindowOffsets> found) {
+    if (pending.containsKey(windowMs)) {
+      pending(windowMs).hearRelayed(found);
     }
   }
 

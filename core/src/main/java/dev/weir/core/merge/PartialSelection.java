@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -189,7 +190,22 @@ public final class PartialSelection {
 
   /** Whether the chosen partials reach from a partition's first offset to its last. */
   boolean isWhole(int partition) {
-    return chosen.isWhole(partition);
+    return !voidedAt.containsKey(partition) && chosen.isWhole(partition);
+  }
+
+  /** The offset at which a reader withdrew a partition's window: its cut, if it has one. */
+  OptionalLong withdrawnAt(int partition) {
+    Integer place = voidedAt.get(partition);
+    return (place == null ? List.<OffsetSpan>of() : candidates.get(place).spans())
+        .stream()
+            .filter(span -> span.partition() == partition && span.voidsWindow())
+            .mapToLong(OffsetSpan::to)
+            .findFirst();
+  }
+
+  /** Whether a reader has withdrawn offsets that the log still holds. */
+  boolean hasWithdrawal() {
+    return !lossy.containsAll(voidedAt.keySet());
   }
 
   /** Whether every partition's reader has reported all that it will. */

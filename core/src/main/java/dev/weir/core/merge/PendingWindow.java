@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** What a merger holds of a window that is not yet published. */
 final class PendingWindow {
@@ -21,6 +22,9 @@ final class PendingWindow {
   private final List<Partial> partials = new ArrayList<>();
   private final Map<Long, Long> offsetsById = new HashMap<>();
   private final Map<Integer, LeaderWindowOffsets> edges = new HashMap<>();
+
+  /** The partitions whose edges it knows only from the shard's other replica. */
+  private final Set<Integer> relayed = new TreeSet<>();
 
   /**
    * The partitions in which some span reaches the window's end. No partials need be selected until
@@ -101,6 +105,19 @@ final class PendingWindow {
   }
 
   void hear(Map<Integer, LeaderWindowOffsets> found) {
+    relayed.removeAll(found.keySet());
+    take(found);
+  }
+
+  /** The same at second hand, which counts only until it has an answer of its own. */
+  void hearRelayed(Map<Integer, LeaderWindowOffsets> found) {
+    Map<Integer, LeaderWindowOffsets> wanted = new HashMap<>(found);
+    wanted.keySet().removeIf(p -> edges.containsKey(p) && !relayed.contains(p));
+    relayed.addAll(wanted.keySet());
+    take(wanted);
+  }
+
+  private void take(Map<Integer, LeaderWindowOffsets> found) {
     found.forEach(
         (partition, told) -> {
           if (!told.equals(edges.put(partition, told)) && !cover().isWhole(partition)) {
@@ -141,6 +158,18 @@ final class PendingWindow {
       finished = closed.nextClearBit(0) >= partitions && cover().isFinished(partitions);
     }
     return finished;
+  }
+
+  /** Whether readers have left offsets out, or withdrawn them, so that leaders must count them. */
+  boolean needsCount(int partitions) {
+    return !isFinished(partitions) || cover().hasWithdrawal();
+  }
+
+  /** Whether the extent of every partition that has lost nothing is known. */
+  boolean isCounted(int partitions, IntFunction<PartitionWindowOffsets> before) {
+    return IntStream.range(0, partitions)
+        .mapToObj(p -> used(p, before.apply(p)))
+        .allMatch(each -> each.lossy() || each.extent().isBounded());
   }
 
   /**
@@ -212,11 +241,13 @@ final class PendingWindow {
     if (told == null || lossy || cover().isWhole(partition)) {
       return new MergeDecision.Used(partition, lossy, read, false);
     }
-    long from = read.hasStart() ? read.from() : before.closed() ? before.to() : told.from();
+    long earliest = before.closed() ? before.to() : PartitionWindowOffsets.UNKNOWN_START;
+    long from = read.hasStart() ? read.from() : Math.max(earliest, told.from());
     boolean agrees =
         from != PartitionWindowOffsets.UNKNOWN_START
             && from <= Math.min(told.to(), cover().firstOffset(partition))
-            && (read.closed() ? read.to() == told.to() : read.to() <= told.to());
+            && (read.closed() ? read.to() == told.to() : read.to() <= told.to())
+            && cover().withdrawnAt(partition).orElse(told.to()) == told.to();
     if (!agrees) {
       return new MergeDecision.Used(partition, false, read, false);
     }

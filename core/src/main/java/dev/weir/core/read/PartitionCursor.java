@@ -492,16 +492,22 @@ public final class PartitionCursor {
    * Withdraws the window's partials, because its end was recorded before offsets that went into
    * them. The log is whole, so the window is left to a recount.
    */
-  public void ranPastEnd() {
-    seenEnd.doubt(position, lastEpoch);
-    leaveToRecount();
+  public void ranPastEnd(long cut) {
+    if (lastEpoch != EventBatch.UNKNOWN_EPOCH) {
+      seenEnd.doubt(position, lastEpoch);
+    }
+    withdraw(cut);
   }
 
   /** Withdraws the window's partials, and goes on from the next window's start. */
   void leaveToRecount() {
+    withdraw(0); // It does not know the end, and a leader that is asked would be wrong again.
+  }
+
+  private void withdraw(long end) {
     partials.sendAll();
     partials.add(
-        windowMs, new OffsetSpan(partition, 0, 0, true, true, suspectsLoss(), Doubt.WITHDRAWN));
+        windowMs, new OffsetSpan(partition, end, end, true, true, suspectsLoss(), Doubt.WITHDRAWN));
     startAt(Checkpoint.startOf(windowEndMs()));
     partials.sendAll();
   }
@@ -516,6 +522,10 @@ public final class PartitionCursor {
   }
 
   private void close() {
+    if (doubt(false) == Doubt.FOLLOWS_DELETED && doubt(true) == Doubt.CLOSED_EARLY) {
+      partials.add(windowMs, span(false)); // A span has room for only one doubt.
+      beginSpan(false);
+    }
     partials.add(windowMs, span(true));
     windowMs += windowLengthMs;
     gaps = 0;

@@ -4,11 +4,14 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Stragglers;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * What the results of a run of windows, and of the window before it, say about its input. The log
@@ -20,6 +23,8 @@ public final class PublishedOffsetRanges {
   /** The topic that has the input's name now, and whether the job began on it. */
   public record Input(String id, boolean isOriginal, int partitions) {}
 
+  private static final long UNKNOWN = PartitionWindowOffsets.UNKNOWN_START;
+
   private final long previousMs;
   private final long fromMs;
   private final long toMs;
@@ -27,6 +32,9 @@ public final class PublishedOffsetRanges {
   private final Input input;
   private final NavigableMap<Long, Window> windows = new TreeMap<>();
   private final Set<Long> touchedByLosses = new TreeSet<>();
+
+  /** By partition, the first edge that a result after the run knew, or {@link #UNKNOWN}. */
+  private final Map<Integer, Long> laterEdges = new HashMap<>();
 
   /** For the windows that start in [fromMs, toMs), each of which is {@code windowMs} long. */
   public PublishedOffsetRanges(long fromMs, long toMs, long windowMs, Input input) {
@@ -93,22 +101,61 @@ public final class PublishedOffsetRanges {
   }
 
   /**
-   * Compares the offsets that a recount found for a window with those of the results. A predecessor
+   * The partitions whose end is unknown to the run's last result, and to the later ones that it has
+   * {@linkplain #meetLater met}. Stragglers could come there unnoticed after a recount.
+   */
+  List<Integer> lackingEnd() {
+    Window last = windows.get(toMs - windowMs);
+    return IntStream.range(0, last.partitions())
+        .filter(p -> last.firstEnd(p) == UNKNOWN && !laterEdges.containsKey(p))
+        .boxed()
+        .toList();
+  }
+
+  long toMs() {
+    return toMs;
+  }
+
+  /** Takes the windows after the run, in order and one at a time. Each must have a result. */
+  void meetLater(PublishedOffsetRanges later) {
+    Window window = later.windows.get(later.fromMs);
+    for (int partition = 0; partition < window.partitions(); partition++) {
+      if (window.isReplaced || window.isLossy(partition)) {
+        laterEdges.putIfAbsent(partition, UNKNOWN);
+      } else if (window.firstEdge(partition) != UNKNOWN) {
+        laterEdges.putIfAbsent(partition, window.firstEdge(partition));
+      }
+    }
+  }
+
+  /**
+   * Compares the offsets that a recount found for a window with those of the results. Both windows
+   * at a boundary count from the same offset, so that their numbers can be compared. A predecessor
    * that is not published yet has no stragglers, since its merger will check it against this one.
    */
   public Stragglers stragglers(long startMs, List<MergeDecision.Used> recounted) {
+    Window own = windows.get(startMs);
+    Window previous = windows.get(previousOf(startMs));
     long before = 0;
     long included = 0;
     for (MergeDecision.Used used : recounted) {
-      PartitionWindowOffsets result = of(startMs, used.partition());
-      if (has(previousOf(startMs)) && result.hasStart()) {
-        before += Math.max(0, used.extent().from() - result.from());
-      }
-      if (result.closed()) {
-        included += Math.max(0, used.extent().to() - result.to());
+      int p = used.partition();
+      long end = either(own.firstEnd(p), laterEdges.getOrDefault(p, UNKNOWN));
+      included += beyond(end, used.extent().to());
+      if (previous != null) {
+        long start = either(previous.firstEnd(p), either(own.firstEdge(p), end));
+        before += beyond(start, used.extent().from());
       }
     }
     return new Stragglers(before, included);
+  }
+
+  private static long either(long offset, long otherwise) {
+    return offset == UNKNOWN ? otherwise : offset;
+  }
+
+  private static long beyond(long edge, long offset) {
+    return edge == UNKNOWN ? 0 : Math.max(0, offset - edge);
   }
 
   private long previousOf(long startMs) {
@@ -140,10 +187,10 @@ public final class PublishedOffsetRanges {
         .forEach(
             (startMs, window) -> {
               boolean isLost = window.isReplaced;
+              Window previous = windows.get(previousOf(startMs));
               for (int partition = 0; partition < window.partitions(); partition++) {
-                PartitionWindowOffsets before = before(startMs, partition);
-                boolean followsStragglers =
-                    before.closed() && window.extent(partition).from() > before.to();
+                long end = previous == null ? UNKNOWN : previous.firstEnd(partition);
+                boolean followsStragglers = beyond(end, window.extent(partition).from()) > 0;
                 isLost |= window.isLossy(partition) && !followsStragglers;
               }
               if (isLost) {
@@ -165,6 +212,9 @@ public final class PublishedOffsetRanges {
     /** Whether its offsets are those of another topic. */
     private boolean isReplaced;
 
+    /** By partition, the least end at which a shard closed it, where others went further. */
+    private Map<Integer, Long> earlierEnds = Map.of();
+
     void add(MergeDecision.Used used) {
       int partition = used.partition();
       if (partition >= partitions()) {
@@ -175,6 +225,12 @@ public final class PublishedOffsetRanges {
         flags = Arrays.copyOf(flags, partition + 1);
       }
       PartitionWindowOffsets both = extent(partition).with(used.extent());
+      for (PartitionWindowOffsets one : List.of(extent(partition), used.extent())) {
+        if (one.closed() && one.to() < both.to()) {
+          earlierEnds = new HashMap<>(earlierEnds);
+          earlierEnds.merge(partition, one.to(), Math::min);
+        }
+      }
       froms[partition] = both.from();
       tos[partition] = both.to();
       flags[partition] |= (byte) ((both.closed() ? CLOSED : 0) | (used.isLost() ? LOSSY : 0));
@@ -187,6 +243,20 @@ public final class PublishedOffsetRanges {
     PartitionWindowOffsets extent(int partition) {
       return new PartitionWindowOffsets(
           froms[partition], tos[partition], (flags[partition] & CLOSED) != 0);
+    }
+
+    /** The least end that any shard proved. A partition that was added since was empty. */
+    long firstEnd(int partition) {
+      if (isReplaced || partition >= partitions()) {
+        return isReplaced ? UNKNOWN : 0;
+      }
+      boolean isProven = extent(partition).closed() && !isLossy(partition);
+      return isProven ? earlierEnds.getOrDefault(partition, tos[partition]) : UNKNOWN;
+    }
+
+    /** Its start, or else its end: stragglers can pass only a window that is empty. */
+    long firstEdge(int partition) {
+      return partition < partitions() ? either(froms[partition], firstEnd(partition)) : 0;
     }
 
     boolean isLossy(int partition) {

@@ -90,7 +90,7 @@ public final class RecountBacklog {
   }
 
   private void saw(long windowMs, int shard, Need need) {
-    if (settled.has(windowMs) || isWaiting(windowMs)) {
+    if (hasSeen(windowMs)) {
       return;
     }
     Incomplete before = incomplete.getOrDefault(windowMs, new Incomplete(new BitSet(), need));
@@ -108,11 +108,14 @@ public final class RecountBacklog {
 
   /** Takes a window whose result has turned out to lack input, though it may be settled. */
   public void reopen(long windowMs) {
-    if (isWanted(Need.OPEN, jobAt.apply(windowMs).recounts())) {
-      incomplete.remove(windowMs);
-      waiting.values().forEach(windows -> windows.remove(windowMs));
-      waiting.get(Need.OPEN).add(windowMs);
-    }
+    incomplete.remove(windowMs);
+    waiting.values().forEach(windows -> windows.remove(windowMs));
+    waiting.get(Need.OPEN).add(windowMs);
+  }
+
+  /** Whether every shard's result of a window has come. */
+  public boolean hasSeen(long windowMs) {
+    return settled.has(windowMs) || isWaiting(windowMs);
   }
 
   /** Whether a window has been recounted, or was found not to need it, even if it was reopened. */
@@ -124,7 +127,7 @@ public final class RecountBacklog {
     return switch (setting) {
       case ALL -> need != Need.NONE;
       case DEGRADED -> need == Need.OPEN || need == Need.DEGRADED;
-      case OFF -> false;
+      case OFF -> need == Need.OPEN; // Not to be recounted, but stragglers may lie before it.
     };
   }
 
@@ -188,7 +191,8 @@ public final class RecountBacklog {
     for (long offset : resultOffsets) {
       out.number(offset);
     }
-    for (NavigableSet<Long> windows : waiting.values()) {
+    for (NavigableSet<Long> all : waiting.values()) {
+      List<Long> windows = all.stream().filter(windowMs -> !settled.has(windowMs)).toList();
       out.number(windows.size());
       long previousMs = 0;
       for (long windowMs : windows) {
@@ -201,9 +205,12 @@ public final class RecountBacklog {
         (windowMs, seen) ->
             out.number(windowMs).bytes(seen.shards().toByteArray()).text(seen.need().name()));
     out.text(recountsId);
-    if (Arrays.stream(paneOffsets).anyMatch(offset -> offset > 0)) {
+    List<Long> reopened = waiting.get(Need.OPEN).stream().filter(settled::has).toList();
+    if (!reopened.isEmpty() || Arrays.stream(paneOffsets).anyMatch(offset -> offset > 0)) {
       Arrays.stream(paneOffsets).forEach(out::number);
     }
+    // Older builds stop reading before these, whose recounts they might write a second time.
+    reopened.forEach(out::number);
     return out.seal();
   }
 
@@ -243,6 +250,9 @@ public final class RecountBacklog {
     }
     if (in.remaining() > Integer.BYTES) {
       Arrays.setAll(paneOffsets, shard -> in.number());
+    }
+    while (in.remaining() > Integer.BYTES) {
+      reopen(in.number());
     }
     return this;
   }

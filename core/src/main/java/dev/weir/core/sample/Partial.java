@@ -59,7 +59,11 @@ public final class Partial {
         Header.read(in),
         EventCounts.read(in),
         in.list(SampledRange::read),
-        new StratumTable.Share(in.number(), in.integer(), in.compressed()));
+        new StratumTable.Share(
+            in.number(),
+            in.integer(),
+            in.compressed(),
+            in.remaining() > Integer.BYTES && in.flag()));
   }
 
   public byte[] toBytes() {
@@ -67,7 +71,9 @@ public final class Partial {
     header.write(out);
     counts.write(out);
     out.list(ranges, SampledRange::write);
-    return out.number(share.invalid()).number(share.strata()).compressed(share.sums()).seal();
+    out.number(share.invalid()).number(share.strata()).compressed(share.sums());
+    // Anything more makes an older build reject the partial, and count its offsets as missing.
+    return (share.hasLargeSum() ? out.flag(true) : out).seal();
   }
 
   /**
@@ -127,7 +133,7 @@ public final class Partial {
   /** Only what it says of offsets and counts, which takes little memory. */
   public Partial withoutSums() {
     return new Partial(
-        header, counts, ranges, new StratumTable.Share(share.invalid(), 0, new byte[0]));
+        header, counts, ranges, new StratumTable.Share(share.invalid(), 0, new byte[0], false));
   }
 
   /** About how much memory it takes. */

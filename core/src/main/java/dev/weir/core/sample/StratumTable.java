@@ -27,7 +27,11 @@ final class StratumTable {
 
   /** One shard's part of a partial. */
   @SuppressWarnings("ArrayRecordComponent") // Only carried to the partial.
-  record Share(long invalid, int strata, byte[] sums) {}
+  record Share(long invalid, int strata, byte[] sums, boolean hasLargeSum) {
+    Share(long invalid, int strata, WireWriter sums) {
+      this(invalid, strata, sums.toBytes(), sums.hasLargeWhole());
+    }
+  }
 
   /** A key is kept whole but charged as its name, and a decimal may have any number of zeros. */
   private static final int MOST_KEY_PADDING = 256;
@@ -348,7 +352,7 @@ final class StratumTable {
       }
     }
     return IntStream.range(0, shards)
-        .mapToObj(shard -> new Share(invalid[shard], strata[shard], sums[shard].toBytes()))
+        .mapToObj(shard -> new Share(invalid[shard], strata[shard], sums[shard]))
         .toList();
   }
 

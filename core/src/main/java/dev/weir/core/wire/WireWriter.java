@@ -17,6 +17,7 @@ public final class WireWriter {
 
   private byte[] bytes;
   private int size;
+  private boolean hasLargeWhole;
 
   public WireWriter() {
     this(256);
@@ -40,7 +41,16 @@ public final class WireWriter {
 
   /** A whole number that is held in a double, as a sum is. It may be too large for a long. */
   public WireWriter whole(double value) {
-    return Math.abs(value) >= 0x1p63 ? number(REAL_FOLLOWS).real(value) : number((long) value);
+    if (Math.abs(value) >= 0x1p63) {
+      hasLargeWhole = true;
+      return number(REAL_FOLLOWS).real(value);
+    }
+    return number((long) value);
+  }
+
+  /** Whether some {@link #whole} was too large for a long, which an older build would misread. */
+  public boolean hasLargeWhole() {
+    return hasLargeWhole;
   }
 
   public WireWriter flag(boolean value) {

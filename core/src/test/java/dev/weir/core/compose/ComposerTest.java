@@ -57,6 +57,19 @@ class ComposerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-5, a composed window beside stragglers is never exact",
+      withExceptions = AssertionError.class)
+  void aComposedWindowAfterStragglersIsExactInTheEnd() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(1000));
+    Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
+    Result result = job.result(FIRST_PANE_MS, 0, List.of("a"), Bound.exact(1));
+    PaneResult recount = PaneResult.ofRecount(result.withStragglers(new Stragglers(5, 0)));
+
+    assertThat(composer.add(List.of(recount)).get(0).unrecountable()).isEmpty();
+  }
+
+  @Test
   void groupsThatDoNotFitAreFlaggedAndAllowedForInEveryBound() {
     CountingJob job = new CountingJob(WindowSpec.hop(1000, 4000));
     Composer composer = new Composer(JobVersions.of(job.compiled, FIRST_PANE_MS), 1, 4 * 3000);

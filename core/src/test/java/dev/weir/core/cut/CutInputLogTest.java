@@ -47,8 +47,9 @@ class CutInputLogTest {
               (output, checkpoints) -> partials.add(output.partials().get(0)),
               new SplittableRandom(1)::nextLong,
               batch -> (log.nowMs += log.scanMs) > 0));
+  private final NodeSightings sightings = new NodeSightings();
   private final CutInputLog cutLog =
-      new CutInputLog(log, new CutSchedule(window(0), timeMs -> WINDOW_MS));
+      new CutInputLog(log, new CutSchedule(window(0), timeMs -> WINDOW_MS), sightings);
   private final InputFeed feed =
       new InputFeed(reader, cutLog, (partition, from, to, why) -> losses.add(why));
 
@@ -99,9 +100,17 @@ class CutInputLogTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-17, a cut before offsets whose leader epoch is not known",
-      withExceptions = AssertionError.class)
+  void aReadersNodeKnowsAllThatItMayHaveReportedAndCutsAMissedBoundaryFirst() {
+    runUntil(window(1) + 1200, 1);
+
+    assertThat(sightings.before(0, window(1)).orElseThrow())
+        .isBetween(used(0).extent().to(), 1000L);
+    Map<Integer, Long> missedMs = Map.of(0, window(1), 1, window(1));
+    assertThat(sightings.mayCut(missedMs, log.nowMs)).containsExactly(0);
+    assertThat(sightings.mayCut(missedMs, log.nowMs + 1500)).containsExactlyInAnyOrder(0, 1);
+  }
+
+  @Test
   void aReaderThatIsPastTheCutLosesNothingThoughItKnowsNoEpoch() {
     log.end = 1000;
     log.nowMs = window(1);

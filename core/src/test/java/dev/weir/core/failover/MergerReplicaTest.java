@@ -204,6 +204,26 @@ class MergerReplicaTest {
     assertThat(states).containsSequence(ReplicaState.LEADER, ReplicaState.CLAIMING);
   }
 
+  @Test
+  void aPublisherThatCannotReachTheInputsLeaderTakesItsStandbysCount() {
+    runUntil(1200);
+    var edges = Map.of(window(0), Map.of(0, new LeaderWindowOffsets(0, 10, 0, true)));
+    byte[] sent = new Heartbeat("other", false, END_MS + 1200, edges).toBytes();
+    hear(Heartbeat.parse(sent).orElseThrow());
+    runUntil(1900);
+
+    assertThat(log.written.eventsMissing()).hasValue(10);
+  }
+
+  @Test
+  void aStandbyRelaysWhatTheInputsLeadersHaveToldIt() {
+    log.edges = Map.of(0, new LeaderWindowOffsets(0, 10, 0, true));
+    log.unread.add(listener -> listener.claimed("other", 9));
+    runUntil(800);
+
+    assertThat(replica.heartbeat(log.nowMs()).edges()).containsEntry(window(0), log.edges);
+  }
+
   private List<String> publishAt(long atMs) {
     clockMs = atMs;
     finish(0);
@@ -266,6 +286,8 @@ class MergerReplicaTest {
     boolean losesCommitReply;
     long commitStallsMs;
     boolean holdsClaim;
+    Map<Integer, LeaderWindowOffsets> edges = Map.of();
+    Result written;
     private long claims;
     private long claimsRead;
     private MergeDecision openDecision;
@@ -313,7 +335,7 @@ class MergerReplicaTest {
 
     @Override
     public Map<Integer, LeaderWindowOffsets> edges(LeaderWindowOffsets.Request request) {
-      return Map.of();
+      return edges;
     }
 
     @Override
@@ -340,6 +362,7 @@ class MergerReplicaTest {
 
     @Override
     public Reply write(Result result, MergeDecision decision, PublicationLedger ledger) {
+      written = result;
       openDecision = decision;
       openLedger = ledger;
       long stampMs = nowMs() + logAheadMs;

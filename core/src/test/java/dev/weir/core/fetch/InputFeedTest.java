@@ -67,7 +67,7 @@ class InputFeedTest {
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: INPUT-11, an end that was heard of is forgotten with its reader",
+      value = "Known issue: INPUT-11, an end that only a reader had heard of is forgotten with it",
       withExceptions = AssertionError.class)
   void aTailThatAnEarlierReaderHeardOfIsKnownToBeLost() {
     hearOfFiftyOffsets();
@@ -132,6 +132,18 @@ class InputFeedTest {
       assertThat(missing(n)).isEmpty();
       assertThat(used(n).lossy()).isFalse();
     }
+  }
+
+  @Test
+  void aStampFromTheFutureDoesNotHideThatAWindowsStartWasDeleted() {
+    append(3);
+    expireAll();
+    append(3, 9);
+    startReaderAt(3);
+    run(20);
+
+    assertThat(used(3).extent().hasStart()).isFalse();
+    assertThat(used(3).extent().closed()).isFalse();
   }
 
   private void hearOfFiftyOffsets() {

@@ -58,15 +58,43 @@ class MergerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: AUDIT-8, a window that was read past its cut is not counted",
-      withExceptions = AssertionError.class)
   void leadersAreAskedHowMuchAWithdrawnWindowMisses() {
     send(0, 0, 0, 10, true, true);
     OffsetSpan withdrawal = new OffsetSpan(1, 0, 0, true, true, false, OffsetSpan.Doubt.WITHDRAWN);
     merger.accept(Toy.partial(99, window(0), withdrawal), 1, window(1));
 
     assertThat(merger.edgesWanted(CUTOFF_MS)).anyMatch(request -> request.partitions().contains(1));
+  }
+
+  @Test
+  void aWindowThatWasReadPastItsCutWaitsForItsCountThoughItIsLate() {
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 0, 30, true, false);
+    withdrawAt(20);
+    long nowMs = window(3) + 5000;
+    merger.edgesWanted(nowMs);
+    assertThat(due(nowMs)).isEmpty();
+
+    merger.hear(window(0), Map.of(1, new LeaderWindowOffsets(0, 20, 0, true)));
+    assertThat(due(nowMs)).contains(window(0));
+    assertThat(result(0).eventsMissing()).hasValue(20);
+    assertThat(result(0).events()).isEqualTo(30);
+  }
+
+  @Test
+  void aWithdrawnWindowIsNotCountedByASearchThatItsReaderDoesNotBearOut() {
+    send(0, 0, 0, 10, true, true);
+    withdrawAt(0);
+    merger.edgesWanted(CUTOFF_MS - 500);
+    assertThat(due(CUTOFF_MS)).as("with no answer").contains(window(0));
+
+    merger.hear(window(0), Map.of(1, new LeaderWindowOffsets(0, 20, 0, true)));
+    assertThat(result(0).eventsMissing()).isEmpty();
+  }
+
+  private void withdrawAt(long cut) {
+    var span = new OffsetSpan(1, cut, cut, true, true, false, OffsetSpan.Doubt.WITHDRAWN);
+    merger.accept(Toy.partial(99, window(0), span), 99, window(1));
   }
 
   @Test
@@ -423,9 +451,6 @@ class MergerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-5, with recounts off, stragglers that no reader reports in time",
-      withExceptions = AssertionError.class)
   void aResultSaysThatItFollowsStragglersThoughOnlyTheLeaderKnowsItsStart() {
     sendWhole(0);
     publish(window(0));
@@ -487,6 +512,20 @@ class MergerTest {
     sendWhole(1);
 
     assertThat(result(1).eventsMissing()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue: KNOWN-17, a cut that falls before the offsets of a result that it raced with",
+      withExceptions = AssertionError.class)
+  void aCutBeforeTheOffsetsOfAnUnclosedResultIsNoLoss() {
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 0, 15, true, false);
+    publish(window(0));
+    sendWhole(1);
+
+    assertThat(merger.draft(window(1)).decision().used()).noneMatch(MergeDecision.Used::isLost);
   }
 
   @Test

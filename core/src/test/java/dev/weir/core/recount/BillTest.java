@@ -11,7 +11,10 @@ import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Stragglers;
 import dev.weir.core.sample.EventBatch;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -79,6 +82,55 @@ class BillTest {
     List<MergeDecision.Used> found = decision(2, TOPIC, false, closed(14, 14)).used();
 
     assertThat(known.stragglers(window(2), found)).isEqualTo(new Stragglers(4, 4));
+  }
+
+  @Test
+  void stragglersAreCountedFromTheShardThatClosedFirst() {
+    published(1, closed(0, 10));
+    published(1, closed(0, 14));
+    published(2, closed(14, 20));
+
+    assertThat(recount(2, closed(14, 20)).before()).isEqualTo(4);
+    assertThat(recount(1, closed(0, 14)).included()).isEqualTo(4);
+  }
+
+  @Test
+  void stragglersInAPartitionThatTheResultDidNotHaveAreIncludedInItsRecount() {
+    published(1, closed(0, 10));
+    published(2, closed(10, 20), closed(3, 5));
+
+    assertThat(recount(2, closed(10, 20), closed(3, 5)).before()).isEqualTo(3);
+    assertThat(recount(1, closed(0, 10), closed(0, 3)).included()).isEqualTo(3);
+  }
+
+  @Test
+  void aResultThatDidNotKnowItsEndCountsFromTheFirstLaterOneThatKnewAnEdge() {
+    published(2, new PartitionWindowOffsets(0, 5, false));
+    published(3, PartitionWindowOffsets.UNKNOWN);
+    List<Long> asked = new ArrayList<>();
+    Map<Long, PartitionWindowOffsets> later = new HashMap<>();
+    var finder = new LaterEdgeFinder(ms -> rangeOf(ms, later.get(ms), asked));
+    later.put(window(4), PartitionWindowOffsets.UNKNOWN);
+    assertThat(finder.complete(known)).hasValue(window(5));
+    later.put(window(5), closed(10, 10));
+
+    assertThat(finder.complete(known)).isEmpty();
+    assertThat(asked).containsExactly(window(4), window(5), window(5));
+    assertThat(recount(3, closed(8, 10))).isEqualTo(Stragglers.NONE);
+    assertThat(recount(3, closed(14, 14))).isEqualTo(new Stragglers(4, 4));
+  }
+
+  private Stragglers recount(int window, PartitionWindowOffsets... found) {
+    return known.stragglers(window(window), decision(window, TOPIC, false, found).used());
+  }
+
+  private PublishedOffsetRanges rangeOf(long ms, PartitionWindowOffsets extent, List<Long> asked) {
+    asked.add(ms);
+    var range = new PublishedOffsetRanges(ms, ms + Toy.WINDOW_MS, Toy.WINDOW_MS, known.input());
+    if (extent != null) {
+      range.add(decision((int) ((ms - window(0)) / Toy.WINDOW_MS), TOPIC, false, extent));
+    }
+    return range;
   }
 
   @Test

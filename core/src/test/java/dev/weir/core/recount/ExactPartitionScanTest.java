@@ -15,6 +15,7 @@ import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Window 1 is recounted. Each event's value is its offset. */
 class ExactPartitionScanTest {
@@ -107,6 +108,15 @@ class ExactPartitionScanTest {
   @Test
   void aWindowThatBeginsAtTheStartOfWhatRetentionLeftMayHaveBeenLonger() {
     assertThat(located(10, 10, true).obstacle()).contains(UnrecountableReason.INPUT_DELETED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue: INPUT-9, a job's first window in a partition whose events have all expired",
+      withExceptions = AssertionError.class)
+  void aFirstWindowHasLostNothingIfAllEventsExpiredLongBeforeIt() {
+    assertThat(located(50, 50, true).obstacle()).isEmpty();
   }
 
   @Test

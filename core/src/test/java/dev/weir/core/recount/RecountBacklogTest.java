@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Toy;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.RecountBacklog.Need;
+import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
 class RecountBacklogTest {
@@ -48,6 +49,17 @@ class RecountBacklogTest {
 
     backlog.settle(window(1), 40);
     assertThat(backlog.next(9)).containsExactly(window(0));
+  }
+
+  @Test
+  void aReopenedWindowIsSavedWhereAnOlderBuildWillNotRecountItAgain() {
+    saw(0, Need.OPEN, Need.OPEN);
+    backlog.settle(window(0), 40);
+    byte[] settled = backlog.toBytes();
+    backlog.reopen(window(0));
+
+    assertThat(backlog.toBytes())
+        .startsWith(Arrays.copyOf(settled, settled.length - Integer.BYTES));
   }
 
   @Test

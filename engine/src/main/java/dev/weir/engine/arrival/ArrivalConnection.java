@@ -45,7 +45,7 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
     this.offsets = offsets;
     this.cuts = cuts;
     fetcher = new Fetcher(brokers);
-    log = new CutInputLog(this, cuts.schedule());
+    log = new CutInputLog(this, cuts.schedule(), cuts.sightings());
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.CutSchedule;
+import dev.weir.core.cut.NodeSightings;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
@@ -34,6 +35,7 @@ final class CutsTopic implements WorkerThread.Task {
   private final PastCuts past;
   private final Producer<byte[], byte[]> producer;
   private final CutSchedule schedule;
+  private final NodeSightings sightings = new NodeSightings();
   private volatile AcceptedCuts accepted;
 
   CutsTopic(InputSourceContext setup) {
@@ -101,6 +103,10 @@ final class CutsTopic implements WorkerThread.Task {
   }
 
   /** For any thread. */
+  NodeSightings sightings() {
+    return sightings;
+  }
+
   CutSchedule schedule() {
     return schedule;
   }

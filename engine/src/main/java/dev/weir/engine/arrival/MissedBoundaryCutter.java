@@ -5,6 +5,7 @@ import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.CommittedCheckpointText;
 import dev.weir.engine.InputSourceContext;
@@ -26,7 +27,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -58,6 +61,10 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     final WindowBoundaryCut.End end;
     final long start;
     Optional<Checkpoint> reported = Optional.empty();
+
+    /** How far its first uncut window is known to reach, by readers here or by its result. */
+    long reached;
+
     long nextMs;
     boolean isFirstCut;
 
@@ -69,6 +76,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       this.start = start;
       nextMs = schedule.nextBoundaryMs(accepted.of(end.partition()));
       isFirstCut = accepted.of(end.partition()).isEmpty();
+      reached = isFirstCut ? 0 : cuts.sightings().before(end.partition(), nextMs).orElse(0);
       at =
           new Stamp(end.truncated() ? end.offset() : accepted.of(end.partition()).lastOffset(), -1);
     }
@@ -106,7 +114,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
 
     /** How far readers have put offsets in the windows before a boundary. */
     private long readBefore(long boundaryMs) {
-      return reported.map(at -> Math.min(end.offset(), at.readBefore(boundaryMs))).orElse(0L);
+      long read = reported.map(at -> at.readBefore(boundaryMs)).orElse(0L);
+      return Math.min(end.offset(), Math.max(reached, read));
     }
 
     /**
@@ -133,8 +142,12 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private final LogClock clock;
   private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
+  private final PublishedReach results;
 
   private ProducerTimestampReader probe;
+
+  /** A node that starts can read nothing until the cuts are made, so it waits for no other. */
+  private boolean isStarting = true;
 
   MissedBoundaryCutter(InputSourceContext setup, InputOffsetLookups offsets, CutsTopic cuts) {
     node = setup.node();
@@ -145,12 +158,14 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     this.cuts = cuts;
     schedule = cuts.schedule();
     history = setup.history();
+    results = new PublishedReach(kafka, new TopicNames(setup.job().namespace()));
   }
 
   /** Nodes look at different moments, so that one mostly does the work for all. */
   @Override
   public void step() {
     WorkerThread.rest(LOOK_MS + ThreadLocalRandom.current().nextLong(LOOK_MS));
+    isStarting = false;
     catchUp();
   }
 
@@ -207,12 +222,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   }
 
   private List<Behind> partitionsBehind(Description topic, AcceptedCuts accepted, long lastMs) {
-    List<Integer> partitions =
-        IntStream.range(0, topic.partitions())
-            .filter(p -> schedule.nextBoundaryMs(accepted.of(p)) <= lastMs)
-            .filter(topic.leaders()::containsKey)
-            .boxed()
-            .toList();
+    List<Integer> partitions = partitionsToCut(topic, accepted, lastMs);
     List<Behind> behind = new ArrayList<>();
     if (!partitions.isEmpty()) {
       history.refresh(); // The panes may have changed their length while this node was away.
@@ -222,8 +232,43 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
           .forEach((p, start) -> behind.add(new Behind(checked.get(p), start.offset(), accepted)));
       Map<Integer, Checkpoint> reported = checkpoints(topic, behind);
       behind.forEach(b -> b.reported = Optional.ofNullable(reported.get(b.end.partition())));
+      notePublished(topic, behind.stream().filter(this::mayHaveResult).toList());
     }
     return behind;
+  }
+
+  private List<Integer> partitionsToCut(Description topic, AcceptedCuts accepted, long lastMs) {
+    Map<Integer, Long> missedMs = new TreeMap<>();
+    IntStream.range(0, topic.partitions())
+        .forEach(p -> missedMs.put(p, schedule.nextBoundaryMs(accepted.of(p))));
+    missedMs.values().removeIf(boundaryMs -> boundaryMs > lastMs);
+    List<Integer> ownTurn = cuts.sightings().mayCut(missedMs, clock.nowMs());
+    return missedMs.keySet().stream()
+        .filter(p -> isStarting || accepted.of(p).isEmpty() || ownTurn.contains(p))
+        .filter(topic.leaders()::containsKey)
+        .toList();
+  }
+
+  /** Without a cut, a result is published no sooner than the cutoff. */
+  private boolean mayHaveResult(Behind partition) {
+    long windowMs = schedule.boundaryBefore(partition.nextMs);
+    return !partition.isFirstCut
+        && clock.nowMs() >= new DeadlineSchedule(history.get().jobAt(windowMs)).cutoffMs(windowMs);
+  }
+
+  /** A result may have used partials whose checkpoints were never committed. */
+  private void notePublished(Description topic, List<Behind> behind) {
+    NavigableMap<Long, Integer> shards = new TreeMap<>();
+    behind.forEach(
+        b -> shards.put(schedule.boundaryBefore(b.nextMs), history.get().first().shards()));
+    Map<Long, Map<Integer, Long>> reached = results.of(shards, topic.topicId());
+    for (Behind each : behind) {
+      long published =
+          reached
+              .getOrDefault(schedule.boundaryBefore(each.nextMs), Map.of())
+              .getOrDefault(each.end.partition(), 0L);
+      each.reached = Math.max(each.reached, published);
+    }
   }
 
   /** The entries of those partitions whose leaders could be asked about truncation in time. */

@@ -22,8 +22,10 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Tells a node's mergers of input that the log has lost. A power cut takes the input's tail
- * together with the partials and checkpoints that could have shown it. So the input's ends are
- * saved to disk several times a second, and compared with the log after each change of leader.
+ * together with the partials and checkpoints that could have shown it. An unclean election takes it
+ * even from an input that is flushed, and the reader that had heard of it may be gone. So the
+ * input's ends are saved to disk several times a second, and compared with the log after each
+ * change of leader.
  */
 public final class InputLossWatcher implements WorkerThread.Task {
 
@@ -96,7 +98,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
         hasCaughtUp = true;
       }
       topic.losses().forEach(this::hear);
-      if (!hasLooked || (savesEnds.getAsBoolean() && !context.input().isFlushed())) {
+      if (!hasLooked || savesEnds.getAsBoolean()) {
         look();
       }
       topic.follow(hasLooked ? EVERY : EVERY.dividedBy(10));

@@ -64,15 +64,9 @@ final class DecisionLookups {
 
   private Attempt begin(long windowMs, boolean isFirst) {
     return new Attempt(
-        CompletableFuture.supplyAsync(() -> read(windowMs), DecisionLookups::inOwnThread),
+        CompletableFuture.supplyAsync(() -> read(windowMs), DecisionsTopicReader::inOwnThread),
         System.nanoTime(),
         isFirst);
-  }
-
-  private static void inOwnThread(Runnable task) {
-    Thread thread = new Thread(task, "decision-lookup");
-    thread.setDaemon(true);
-    thread.start();
   }
 
   private Optional<MergeDecision> read(long windowMs) {

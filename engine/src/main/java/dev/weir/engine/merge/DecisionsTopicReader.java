@@ -66,6 +66,13 @@ public final class DecisionsTopicReader implements AutoCloseable {
     admin = kafka.admin();
   }
 
+  /** Runs a lookup for a caller that must not wait on this topic. */
+  public static void inOwnThread(Runnable lookup) {
+    Thread thread = new Thread(lookup, "decision-lookup");
+    thread.setDaemon(true);
+    thread.start();
+  }
+
   /** How many decisions the mergers have made about each window. It keeps none of them. */
   public NavigableMap<Long, Integer> countResults(long fromMs, long toMs) {
     NavigableMap<Long, Integer> counts = new TreeMap<>();

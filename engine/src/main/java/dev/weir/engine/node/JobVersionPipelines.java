@@ -164,6 +164,8 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
         .forEach(this::retire);
     if (history.job(history.latest()).recounts() != Job.Recounts.OFF) {
       recounts.start();
+    } else if (!history.latest().byArrival()) {
+      recounts.startCoordinator();
     }
     if (offer.merges()) {
       composers.startAsNeeded(history);

@@ -26,6 +26,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
@@ -89,6 +90,11 @@ final class JobTopicRangeReader implements AutoCloseable {
     }
   }
 
+  /** What the mergers' decisions say about one window. */
+  PublishedOffsetRanges extents(JobHistory history, long windowMs) {
+    return extents(history, windowMs, windowMs + history.jobAt(windowMs).windowLengthMs());
+  }
+
   /** What the mergers' decisions say about the windows that start in [fromMs, toMs). */
   PublishedOffsetRanges extents(JobHistory history, long fromMs, long toMs) {
     JobManifest manifest = history.at(fromMs);
@@ -120,16 +126,21 @@ final class JobTopicRangeReader implements AutoCloseable {
   /** The losses of input that nodes have recorded. */
   List<InputLoss> losses(TopicNames topics) {
     List<InputLoss> losses = new ArrayList<>();
+    findings(topics, record -> InputLoss.parse(record.value()).ifPresent(losses::add));
+    return losses;
+  }
+
+  /** Hands over every record of a loss or of stragglers. */
+  void findings(TopicNames topics, Consumer<ConsumerRecord<byte[], byte[]>> receiver) {
     var partition = new TopicPartition(topics.inputEnds(), TopicNames.INPUT_LOSSES);
     read(
         partition,
         0,
         end(partition),
         record -> {
-          InputLoss.parse(record.value()).ifPresent(losses::add);
+          receiver.accept(record);
           return true;
         });
-    return losses;
   }
 
   /** Shard 0's results, for those of some windows that have one. */

@@ -26,7 +26,6 @@ record PublishedWindowSummary(
     boolean missingInput,
     boolean degraded,
     boolean allListed,
-    boolean followsStragglers,
     long invalid,
     long missing) {
 
@@ -69,7 +68,6 @@ record PublishedWindowSummary(
         json.path("events_missing").asLong(1) > 0,
         json.path("degraded").asBoolean(),
         json.path("unlisted").valueStream().allMatch(most -> most.path("high").asDouble(1) == 0),
-        json.path("stragglers_before").asLong() > 0,
         json.path("events_invalid").asLong(),
         json.path("events_missing").asLong());
   }

@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.recount.LaterEdgeFinder;
 import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
@@ -42,6 +43,9 @@ final class RecountCoordinator implements WorkerThread.Task {
   /** How long it waits for news, and how often it repeats its requests. */
   private static final long ROUND_MS = 2000;
 
+  /** A result that has not come this long after its window's end is no longer waited for. */
+  private static final long RESULT_PATIENCE_MS = 60_000;
+
   private static final long SAVE_MS = 60_000;
   private static final long CHECK_MS = 10_000;
 
@@ -58,10 +62,14 @@ final class RecountCoordinator implements WorkerThread.Task {
   private final Map<Need, AtomicInteger> waiting = new EnumMap<>(Need.class);
   private final Map<Long, WindowRecountState> inHand = new HashMap<>();
 
+  /** The windows in hand that are not yet requested, each with the later one that it waits for. */
+  private final Map<Long, Long> held = new HashMap<>();
+
   // Null unless it holds the claim.
   private JobTopicRangeReader reader;
   private RecountPublisher log;
   private RecountBacklog backlog;
+  private LaterEdgeFinder laterEdges;
 
   private List<Long> requested = List.of();
   private long notBeforeMs;
@@ -122,6 +130,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     reader = new JobTopicRangeReader(context.kafka(), context.admin());
     log = new RecountPublisher(context);
     backlog = log.claim(reader);
+    laterEdges = new LaterEdgeFinder(ms -> reader.extents(context.history().get(), ms));
     savedMs = nowMs();
   }
 
@@ -129,6 +138,8 @@ final class RecountCoordinator implements WorkerThread.Task {
   private void serve() {
     List<Long> next = backlog.next(WINDOWS_IN_HAND);
     inHand.keySet().retainAll(next);
+    inHand.keySet().removeIf(windowMs -> held.containsKey(windowMs) && !isDue(held.get(windowMs)));
+    held.keySet().retainAll(inHand.keySet());
     waiting.forEach((need, count) -> count.set(backlog.waiting(need)));
     if (inHand.keySet().containsAll(next) || nowMs() - requestedMs >= ROUND_MS) {
       request(next);
@@ -136,7 +147,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     for (long windowMs : next) {
       WindowRecountState window = inHand.get(windowMs);
       if (window == null) {
-        inHand.put(windowMs, new WindowRecountState(context, throttle, live, reader, windowMs));
+        begin(windowMs);
         return;
       }
       if (window.isReported()) {
@@ -162,10 +173,23 @@ final class RecountCoordinator implements WorkerThread.Task {
     }
   }
 
+  private void begin(long windowMs) {
+    WindowRecountState window =
+        new WindowRecountState(context, throttle, live, reader, laterEdges, windowMs);
+    inHand.put(windowMs, window);
+    window.awaitedMs().stream().filter(this::isDue).forEach(ms -> held.put(windowMs, ms));
+  }
+
+  /** Whether a window's result is still to come. */
+  private boolean isDue(long windowMs) {
+    long endMs = windowMs + context.history().get().jobAt(windowMs).windowLengthMs();
+    return !backlog.hasSeen(windowMs) && nowMs() < endMs + RESULT_PATIENCE_MS;
+  }
+
   private void request(List<Long> next) {
     List<RecountRequest> requests =
         next.stream()
-            .filter(inHand::containsKey)
+            .filter(w -> inHand.containsKey(w) && !held.containsKey(w))
             .map(w -> inHand.get(w).request(next.indexOf(w) < backlog.waiting(Need.OPEN)))
             .toList();
     List<Long> ids = requests.stream().map(RecountRequest::id).toList();
@@ -179,6 +203,8 @@ final class RecountCoordinator implements WorkerThread.Task {
   private void publish(long windowMs, WindowRecountState window) {
     if (!write(windowMs, window)) {
       LOG.info("What a recount was made from has gone, so it begins again");
+    } else if (window.isOnlySearched()) {
+      LOG.debug("Searched for stragglers before {}", Instant.ofEpochMilli(windowMs));
     } else if (window.obstacle().isPresent()) {
       unrecountable.increment();
       LOG.warn(

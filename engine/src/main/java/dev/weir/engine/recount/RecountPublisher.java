@@ -82,6 +82,7 @@ final class RecountPublisher implements AutoCloseable {
   private final Need[] needs;
 
   private RecountBacklog backlog;
+  private StragglerNotices notices;
   private String recountsId;
   private long recountsEndAtClaim;
 
@@ -103,7 +104,11 @@ final class RecountPublisher implements AutoCloseable {
     Map<String, Object> settings = new HashMap<>(PRODUCER);
     var written =
         TransactionalId.partitionsOf(
-            shards, topics.recountLedger(), topics.recounts(), topics.paneRecounts());
+            shards,
+            topics.recountLedger(),
+            topics.recounts(),
+            topics.corrections(),
+            topics.paneRecounts());
     var id = new TransactionalId(context.admin(), topics.recountTransactionalId(), written);
     settings.put("transactional.id", id.current());
     producer = context.kafka().producer(settings);
@@ -153,6 +158,8 @@ final class RecountPublisher implements AutoCloseable {
           return true;
         });
     settleWhatIsPublished(reader);
+    notices = new StragglerNotices(context, reader);
+    notices.unansweredMs().forEach(this::reopenWindowBefore);
     followed = results;
     follower.assign(followedAndLedger());
     follower.seek(ledger, claim);
@@ -196,23 +203,15 @@ final class RecountPublisher implements AutoCloseable {
   private void settleWhatIsPublished(JobTopicRangeReader reader) {
     TopicPartition recounts = new TopicPartition(topics.recounts(), 0);
     recountsEndAtClaim = reader.end(recounts);
-    List<Long> afterStragglers = new ArrayList<>();
     reader.read(
         recounts,
         backlog.recountsOffset(),
         recountsEndAtClaim,
         record -> {
           PublishedWindowSummary.of(record, context.history().covering(record))
-              .ifPresent(
-                  window -> {
-                    backlog.settle(window.windowMs(), record.offset());
-                    if (window.followsStragglers()) {
-                      afterStragglers.add(window.windowMs());
-                    }
-                  });
+              .ifPresent(window -> backlog.settle(window.windowMs(), record.offset()));
           return true;
         });
-    afterStragglers.forEach(this::reopenWindowBefore);
   }
 
   /**
@@ -221,13 +220,6 @@ final class RecountPublisher implements AutoCloseable {
    */
   private void reopenWindowBefore(long windowMs) {
     backlog.reopen(context.history().get().windowBefore(windowMs));
-  }
-
-  /** Outside the transaction, since it is true whatever becomes of that. */
-  private void announce(StragglerNotice notice) {
-    byte[] key = key("stragglers " + notice.boundaryMs());
-    var record = context.record(topics.inputEnds(), TopicNames.INPUT_LOSSES, key, notice.toBytes());
-    KafkaFutures.await(context.bulkProducer().send(record));
   }
 
   /** Waits a moment for news. It gives results to the backlog, and returns readers' reports. */
@@ -297,15 +289,16 @@ final class RecountPublisher implements AutoCloseable {
 
   /**
    * Writes every shard's recount of a window, and the backlog without it, all or nothing. Of a
-   * reopened window it writes no pane, and no second recount.
+   * reopened window it writes no pane, and a correction in the place of a second recount.
    */
   void publish(long windowMs, List<ShardRecount> ofShards, JobTopicRangeReader reader) {
     boolean isReopened = backlog.wasSettled(windowMs);
     boolean isRecounted = isReopened && reader.isRecounted(context.history().get(), windowMs);
+    String topic = isRecounted ? topics.corrections() : topics.recounts();
     producer.beginTransaction();
     int version = context.history().get().at(windowMs).jobVersion();
     if (ofShards.get(0).stragglersBefore() > 0) {
-      announce(new StragglerNotice(windowMs, ofShards.get(0).stragglersBefore()));
+      notices.announce(new StragglerNotice(windowMs, ofShards.get(0).stragglersBefore()));
       reopenWindowBefore(windowMs);
     }
     Future<RecordMetadata> first = null;
@@ -313,18 +306,17 @@ final class RecountPublisher implements AutoCloseable {
       if (!isReopened) {
         sendAll(ofShards.get(shard).pane(), topics.paneRecounts(), shard, version);
       }
-      if (!isRecounted) {
-        var sent = sendAll(ofShards.get(shard).recounts(), topics.recounts(), shard, version);
-        first = first == null ? sent : first;
-      }
+      var sent = sendAll(ofShards.get(shard).recounts(), topic, shard, version);
+      first = first == null ? sent : first;
     }
     backlog.settle(
         windowMs,
-        first == null
+        first == null || isRecounted
             ? Math.max(recountsEndAtClaim, backlog.recountsOffset())
             : KafkaFutures.await(first).offset());
     send(BACKLOG, backlog.toBytes());
     Transactions.commit(producer);
+    notices.answer(windowMs + jobAt(windowMs).windowLengthMs());
   }
 
   /** Gives the first record's fate, or null if there is none. */

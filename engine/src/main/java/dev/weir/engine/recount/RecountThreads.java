@@ -22,6 +22,9 @@ public final class RecountThreads implements AutoCloseable {
   private final RecountCpuThrottle throttle;
   private final Supplier<LivePipelineState> live;
 
+  private boolean hasCoordinator;
+  private boolean hasStarted;
+
   /** The same threads serve every version of the job. */
   public RecountThreads(
       NodeContext context,
@@ -42,18 +45,25 @@ public final class RecountThreads implements AutoCloseable {
     return new LeadInReader(context, throttle);
   }
 
-  /** Starts them, unless they are running. */
-  public synchronized void start() {
-    if (!workers.isEmpty()) {
-      return;
-    }
-    FunctionCounter.builder("weir.recount.cpu.seconds", cpu, ReaderCpuBudget::backgroundSeconds)
-        .description("CPU time spent on recounts")
-        .register(context.meters());
-    if (merges) {
+  /** Starts the coordinator, unless it is running. It looks for stragglers without readers. */
+  public synchronized void startCoordinator() {
+    if (merges && !hasCoordinator) {
+      hasCoordinator = true;
       var coordinator = new RecountCoordinator(context, throttle, live);
       workers.add(context.start("recount-coordinator", coordinator));
     }
+  }
+
+  /** Starts them all, unless they are running. */
+  public synchronized void start() {
+    if (hasStarted) {
+      return;
+    }
+    hasStarted = true;
+    FunctionCounter.builder("weir.recount.cpu.seconds", cpu, ReaderCpuBudget::backgroundSeconds)
+        .description("CPU time spent on recounts")
+        .register(context.meters());
+    startCoordinator();
     if (reads) {
       Counter events =
           Counter.builder("weir.recount.events")

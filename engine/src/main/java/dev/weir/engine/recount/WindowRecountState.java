@@ -10,6 +10,7 @@ import dev.weir.core.merge.PartialSelection;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Stragglers;
+import dev.weir.core.recount.LaterEdgeFinder;
 import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.RecountAssembler;
@@ -31,6 +32,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -70,6 +72,9 @@ final class WindowRecountState {
   /** The partials that were last read, without their sums. */
   private PartialSelection selection;
 
+  /** A later window whose result it needs, and that has none yet. */
+  private OptionalLong awaitedMs = OptionalLong.empty();
+
   private long giveUpMs;
   private boolean anyTooLarge;
   private long stragglersBefore;
@@ -79,6 +84,7 @@ final class WindowRecountState {
       RecountCpuThrottle throttle,
       Supplier<LivePipelineState> live,
       JobTopicRangeReader reader,
+      LaterEdgeFinder laterEdges,
       long windowMs) {
     this.context = context;
     this.throttle = throttle;
@@ -93,16 +99,34 @@ final class WindowRecountState {
             .mapToLong(shard -> reader.end(partials(shard)))
             .toArray();
 
-    known = reader.extents(context.history().get(), windowMs, windowMs + job.windowLengthMs());
+    known = reader.extents(context.history().get(), windowMs);
     reader.losses(context.topics()).forEach(known::add);
     if (!known.has(windowMs)) {
       obstacle = Optional.of(UnrecountableReason.NO_DECISION);
     } else if (!known.lostWindows().isEmpty()) {
       obstacle = Optional.of(UnrecountableReason.INPUT_LOST);
-    } else {
+    } else if (!isOnlySearched()) {
+      // Cuts leave no stragglers.
+      awaitedMs = version.byArrival() ? awaitedMs : laterEdges.complete(known);
       IntStream.range(0, known.input().partitions())
           .forEach(p -> wanted.put(p, known.of(windowMs, p)));
+    } else if (!version.byArrival()) {
+      laterEdges.complete(known);
+      stragglersBefore = new StragglerSearch(context.admin(), job.topic()).before(windowMs, known);
     }
+  }
+
+  /** Whether its job wants no recounts, so that nothing is read and no record is written. */
+  boolean isOnlySearched() {
+    return compiled.job().recounts() == Job.Recounts.OFF;
+  }
+
+  /**
+   * A window whose result must come before this one is read. Its own result did not know where it
+   * ends, so nothing else could show stragglers that came between the two.
+   */
+  OptionalLong awaitedMs() {
+    return awaitedMs;
   }
 
   private TopicPartition partials(int shard) {
@@ -156,6 +180,10 @@ final class WindowRecountState {
   }
 
   private Optional<ShardRecount> records(int shard, RecordSpool spool) {
+    if (isOnlySearched()) {
+      Records none = Records.of(List.of());
+      return Optional.of(new ShardRecount(none, none, stragglersBefore));
+    }
     if (obstacle.isPresent()) {
       return Optional.of(unrecountable(shard, obstacle.get(), spool));
     }

@@ -1,9 +1,9 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.sample.EventBatch;
+import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
-import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.FetchedBatch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Returns the results in one stretch of the results or recounts topic, each once its own
+ * Returns the results in one stretch of a topic of results or recounts, each once its own
  * transaction's commit marker has been seen. Mergers write only in transactions, so a record
  * outside one is not a result, whatever it says. For one thread.
  */
@@ -28,7 +28,7 @@ final class CommittedResultReader {
   private static final long WARN_EVERY_MS = 60_000;
 
   private final ResultReaderFactory readers;
-  private final boolean recounts;
+  private final ResultTopic topic;
 
   private final Consumer<List<ShardResult>> onCommit;
 
@@ -39,15 +39,16 @@ final class CommittedResultReader {
 
   CommittedResultReader(
       ResultReaderFactory readers,
-      boolean recounts,
+      ResultTopic topic,
       long[] starts,
       Consumer<List<ShardResult>> onCommit) {
     this.readers = readers;
-    this.recounts = recounts;
+    this.topic = topic;
 
     this.onCommit = onCommit;
     this.starts = starts.clone();
-    Arrays.stream(starts).forEach(start -> shards.add(new PartitionTransactions(!recounts)));
+    Arrays.stream(starts)
+        .forEach(start -> shards.add(new PartitionTransactions(topic == ResultTopic.RESULTS)));
   }
 
   void take(FetchedBatch batch, int shard) {
@@ -75,7 +76,7 @@ final class CommittedResultReader {
             .parserOf(
                 batch.producerId(),
                 batch.baseOffset(),
-                () -> readers.parserFor(batch, recounts, shard))
+                () -> readers.parserFor(batch, topic, shard))
             .orElse(null);
     if (parser == null) {
       warn(batch.baseOffset(), shard, "names no version of the job");
@@ -96,11 +97,10 @@ final class CommittedResultReader {
   private void warn(long offset, int shard, String trouble) {
     if (TopicTailer.nowMs() >= warnAtMs) {
       warnAtMs = TopicTailer.nowMs() + WARN_EVERY_MS;
-      TopicNames topics = readers.topics();
       LOG.warn(
           "Skipping offset {} of {}-{}, which {}. Let only Weir's nodes write to that topic.",
           offset,
-          recounts ? topics.recounts() : topics.results(),
+          readers.nameOf(topic),
           shard,
           trouble);
     }

@@ -1,6 +1,7 @@
 package dev.weir.gateway.log;
 
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultTopic;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.FetchedBatch;
@@ -75,7 +76,8 @@ final class HistoryBackfill implements RetryingThread.Work {
         long reachMs = summed ? store.resultHorizonMs() : store.horizonMs();
         boolean last = fromMs < startMs - reachMs || Arrays.equals(from, earliest);
         System.arraycopy(from, 0, positions, 0, from.length);
-        resultReader = readers.open(false, from, results -> results.forEach(store::add));
+        resultReader =
+            readers.open(ResultTopic.RESULTS, from, results -> results.forEach(store::add));
         while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
           RetryingThread.stopIfClosed();
           tail.poll(this::unfinished, TopicTailer.WAIT_MS);

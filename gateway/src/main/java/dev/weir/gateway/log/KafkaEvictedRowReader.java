@@ -2,9 +2,9 @@ package dev.weir.gateway.log;
 
 import dev.weir.gateway.store.EvictedRowReader;
 import dev.weir.gateway.store.ResultLocation;
+import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.FetchedBatch;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,11 +24,10 @@ record KafkaEvictedRowReader(KafkaSettings kafka, int shards, ResultReaderFactor
 
   @Override
   public void read(List<ResultLocation> wanted, Consumer<ShardResult> found) {
-    for (boolean recounts : List.of(false, true)) {
-      List<ResultLocation> here =
-          wanted.stream().filter(each -> each.recount() == recounts).toList();
+    for (ResultTopic topic : ResultTopic.values()) {
+      List<ResultLocation> here = wanted.stream().filter(each -> each.topic() == topic).toList();
       if (!here.isEmpty()) {
-        new Pass(recounts, here, found).run();
+        new Pass(topic, here, found).run();
       }
     }
   }
@@ -36,7 +35,7 @@ record KafkaEvictedRowReader(KafkaSettings kafka, int shards, ResultReaderFactor
   /** One pass through one topic, which parses only the records that are wanted. */
   private final class Pass {
 
-    private final boolean recounts;
+    private final String topic;
     private final long[] positions = new long[shards];
     private final CommittedResultReader resultReader;
 
@@ -45,16 +44,14 @@ record KafkaEvictedRowReader(KafkaSettings kafka, int shards, ResultReaderFactor
 
     private long progressMs = TopicTailer.nowMs();
 
-    Pass(boolean recounts, List<ResultLocation> locations, Consumer<ShardResult> found) {
-      this.recounts = recounts;
+    Pass(ResultTopic source, List<ResultLocation> locations, Consumer<ShardResult> found) {
+      topic = readers.nameOf(source);
       IntStream.range(0, shards).forEach(shard -> wanted.add(new TreeMap<>()));
       locations.forEach(each -> wanted.get(each.shard()).put(each.lastOffset(), each));
-      resultReader = readers.open(recounts, positions, results -> results.forEach(found));
+      resultReader = readers.open(source, positions, results -> results.forEach(found));
     }
 
     void run() {
-      TopicNames topics = readers.topics();
-      String topic = recounts ? topics.recounts() : topics.results();
       try (TopicTailer tail = new TopicTailer(kafka, topic, positions, this::take)) {
         while (IntStream.range(0, shards).anyMatch(this::unfinished)) {
           if (TopicTailer.nowMs() - progressMs > PATIENCE_MS) {

@@ -54,4 +54,9 @@ record OffsetsByTime(Admin admin, String topic, int partitions) {
     var answers = await(admin.listOffsets(specs, committed).all());
     return all.stream().map(answers::get).mapToLong(part).toArray();
   }
+
+  /** Where to read from, to get all that was written in so long before the newest record. */
+  long[] last(long lengthMs) {
+    return at(newestMs() - lengthMs);
+  }
 }

@@ -1,11 +1,11 @@
 package dev.weir.gateway.log;
 
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.UnanswerableException;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.TopicNames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,7 +64,7 @@ final class RecountFollower implements RetryingThread.Work {
     this.store = store;
     this.readers = readers;
     this.resultsCompleteAsOfMs = resultsCompleteAsOfMs;
-    this.topic = new TopicNames(store.job().namespace()).recounts();
+    this.topic = readers.nameOf(ResultTopic.RECOUNTS);
     IntStream.range(0, store.shards()).forEach(shard -> waiting.add(new ArrayDeque<>()));
   }
 
@@ -85,10 +85,11 @@ final class RecountFollower implements RetryingThread.Work {
   private void follow() throws InterruptedException {
     if (resultReader == null) {
       positions = start();
-      resultReader = readers.open(true, positions, all -> all.forEach(this::queue));
+      resultReader = readers.open(ResultTopic.RECOUNTS, positions, all -> all.forEach(this::queue));
     }
     try (TopicTailer tail = new TopicTailer(kafka, topic, positions, resultReader::take);
-        StragglerNoticeReader notices = readers.openNotices(kafka)) {
+        StragglerNoticeReader notices = readers.openNotices(kafka);
+        CorrectionReader corrections = new CorrectionReader(kafka, store, readers)) {
       while (true) {
         RetryingThread.stopIfClosed();
         notices.takeNews();
@@ -103,6 +104,8 @@ final class RecountFollower implements RetryingThread.Work {
           reachedEndMs = TopicTailer.nowMs();
         }
         if (hasAddedThePast()) {
+          // Shards may be corrected one at a time, since a window is open until all are.
+          corrections.takeNews(each -> add(new ShardResult[] {each}, TopicTailer.nowMs()));
           store.expectRecounts(false);
           Thread.sleep(Arrays.equals(before, positions) ? IDLE_MS : 0);
         }
@@ -163,8 +166,7 @@ final class RecountFollower implements RetryingThread.Work {
   /** A recount is written after its window, so those before the horizon are of no use. */
   private long[] start() {
     try (Admin admin = kafka.admin()) {
-      OffsetsByTime landmarks = new OffsetsByTime(admin, topic, store.shards());
-      long[] offsets = landmarks.at(landmarks.newestMs() - store.horizonMs());
+      long[] offsets = new OffsetsByTime(admin, topic, store.shards()).last(store.horizonMs());
       ResultsCursor done = store.snapshot().recounts();
       Arrays.setAll(offsets, shard -> Math.max(offsets[shard], done.offset(shard) + 1));
       return offsets;

@@ -5,6 +5,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -135,7 +136,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
         start =
             new Start(new OffsetsByTime(admin, topics.results(), store.shards()), store, restored);
         positions = start.offsets.clone();
-        resultReader = readers.open(false, positions, this::add);
+        resultReader = readers.open(ResultTopic.RESULTS, positions, this::add);
       }
       long sinceMs = System.currentTimeMillis() - ClusterState.TIMELINE_MS;
       statusPosition = new OffsetsByTime(admin, topics.status(), 1).at(sinceMs);

@@ -4,6 +4,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -30,12 +31,12 @@ final class ResultReaderFactory {
   }
 
   CommittedResultReader open(
-      boolean recounts, long[] starts, Consumer<List<ShardResult>> onCommit) {
-    return new CommittedResultReader(this, recounts, starts, onCommit);
+      ResultTopic topic, long[] starts, Consumer<List<ShardResult>> onCommit) {
+    return new CommittedResultReader(this, topic, starts, onCommit);
   }
 
   /** For the transaction that begins with a batch; empty if it names no version of the job. */
-  Optional<ShardResultParser> parserFor(FetchedBatch batch, boolean recounts, int shard) {
+  Optional<ShardResultParser> parserFor(FetchedBatch batch, ResultTopic topic, int shard) {
     int version = batch.jobVersion();
     if (version > store.jobVersions()) {
       history.covering(version);
@@ -43,14 +44,12 @@ final class ResultReaderFactory {
     }
     // Mergers limit a result's rows, but a recount can have any number.
     long mostBytes =
-        recounts
+        topic != ResultTopic.RESULTS
             ? Math.max(LEAST_RECOUNT_BYTES, store.budgetBytes() / store.shards())
             : Long.MAX_VALUE;
     return store
         .job(version)
-        .map(
-            job ->
-                new ShardResultParser(job, version, recounts, shard, groups).limitedTo(mostBytes));
+        .map(job -> new ShardResultParser(job, version, topic, shard, groups).limitedTo(mostBytes));
   }
 
   StragglerNoticeReader openNotices(KafkaSettings kafka) {
@@ -70,7 +69,12 @@ final class ResultReaderFactory {
     return groups;
   }
 
-  TopicNames topics() {
-    return new TopicNames(store.job().namespace());
+  String nameOf(ResultTopic topic) {
+    TopicNames names = new TopicNames(store.job().namespace());
+    return switch (topic) {
+      case RESULTS -> names.results();
+      case RECOUNTS -> names.recounts();
+      case CORRECTIONS -> names.corrections();
+    };
   }
 }

@@ -9,6 +9,7 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.ResultLocation;
+import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.ShardRows;
@@ -79,7 +80,7 @@ public final class ShardResultParser {
 
   private final Job job;
   private final int jobVersion;
-  private final boolean recounts;
+  private final ResultTopic topic;
   private final int shard;
   private final GroupInterner groups;
   private final Map<String, Shape> queries = new HashMap<>();
@@ -106,9 +107,15 @@ public final class ShardResultParser {
   /** The same for any version of a job. */
   public ShardResultParser(
       Job job, int jobVersion, boolean recounts, int shard, GroupInterner groups) {
+    this(job, jobVersion, recounts ? ResultTopic.RECOUNTS : ResultTopic.RESULTS, shard, groups);
+  }
+
+  /** The same for any topic. */
+  public ShardResultParser(
+      Job job, int jobVersion, ResultTopic topic, int shard, GroupInterner groups) {
     this.jobVersion = jobVersion;
     this.job = job;
-    this.recounts = recounts;
+    this.topic = topic;
     this.shard = shard;
     this.groups = groups;
     List<String> names =
@@ -265,7 +272,7 @@ public final class ShardResultParser {
           new Uncommitted(
               summary,
               rows,
-              new ResultLocation(recounts, shard, positionMs, begun.firstOffset, offset)));
+              new ResultLocation(topic, shard, positionMs, begun.firstOffset, offset)));
     } else if (begun.rows.bytes() > mostBytes) {
       LOG.warn(
           "Totals cannot use the {} rows of {} at {}. Raise --history-mb.",

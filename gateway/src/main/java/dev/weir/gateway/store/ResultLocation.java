@@ -3,7 +3,6 @@ package dev.weir.gateway.store;
 /**
  * Where the records of one shard's result or recount of a window are, in that shard's partition.
  *
- * @param recount whether they are in the recounts topic, and not the results topic
  * @param positionMs the window's end less its query's slide. That is its start unless windows
  *     overlap, and it tells apart cumulative windows, which share a start. The store files windows
  *     by it, and other rows at the same offsets cannot pass for these.
@@ -11,4 +10,10 @@ package dev.weir.gateway.store;
  * @param lastOffset that of the {@code window} record
  */
 public record ResultLocation(
-    boolean recount, int shard, long positionMs, long firstOffset, long lastOffset) {}
+    ResultTopic topic, int shard, long positionMs, long firstOffset, long lastOffset) {
+
+  /** Whether they are of a recount, be it the window's first or a correction. */
+  public boolean recount() {
+    return topic != ResultTopic.RESULTS;
+  }
+}

@@ -206,6 +206,11 @@ public final class ResultStore {
     }
   }
 
+  /** Whether it has heard of any stragglers lately. */
+  public synchronized boolean knowsOfStragglers() {
+    return !catalog.shortWindows().isEmpty();
+  }
+
   public synchronized boolean hasResultOf(ShardResult recount) {
     return catalog
         .history(recount)
@@ -217,7 +222,8 @@ public final class ResultStore {
   /**
    * Compares one query's results for a window with their recounts, and uses the recounts in totals
    * from then on. It takes all shards at once, so that no total has half of a recount. A recount is
-   * ignored if the window already has one or has no result, or if it lacks input itself.
+   * ignored if the window already has one or has no result, or if it lacks input itself. A
+   * correction is taken in the same way, if it has more stragglers.
    *
    * @throws UnanswerableException if old rows must be read first
    */
@@ -253,12 +259,14 @@ public final class ResultStore {
     }
     changes.values().forEach(this::put);
     changes.keySet().forEach(cache::put);
-    if (all[0].summary().query().equals(job().mostFrequentQuery().name())) {
-      recountRate.add(all[0].committedMs());
+    if (!all[0].isCorrection()) {
+      Stream.of(all).forEach(progress::addedRecount);
+      if (all[0].summary().query().equals(job().mostFrequentQuery().name())) {
+        recountRate.add(all[0].committedMs());
+      }
     }
     version += changes.size();
     recounts += changes.size();
-    Stream.of(all).forEach(progress::addedRecount);
     catalog.shrinkTo(budgetBytes);
     return true;
   }

@@ -71,7 +71,7 @@ public final class ShardQuarterHourSums {
   }
 
   public Edition edition() {
-    int recounts = (int) entries.stream().filter(WindowIndexEntry::isRecounted).count();
+    int recounts = entries.stream().mapToInt(WindowIndexEntry::recounts).sum();
     return new Edition(entries.size(), recounts, hasSums());
   }
 
@@ -122,11 +122,11 @@ public final class ShardQuarterHourSums {
   }
 
   boolean canUse(ShardResult recount) {
-    return entry(recount.positionMs()).filter(entry -> !entry.isRecounted()).isPresent()
+    return entry(recount.positionMs()).filter(entry -> entry.isImprovedBy(recount)).isPresent()
         && !recount.summary().hasUnseen();
   }
 
-  /** The rows that {@link #recounted} needs: the result, and those in the same rollup. */
+  /** The rows that {@link #recounted} needs: the window's own, and those in the same rollup. */
   List<ResultLocation> neededFor(ShardResult recount) {
     WindowIndexEntry old = entry(recount.positionMs()).orElseThrow();
     return entries.stream()
@@ -146,15 +146,15 @@ public final class ShardQuarterHourSums {
     int index = indexOf(recount.positionMs());
     WindowIndexEntry old = entries.get(index);
     Certainty certainty = totalling.certainty(recount);
-    BoundMissCounts checks = BoundMissCounts.of(totalling.query(), rows.get(old.result()), recount);
+    BoundMissCounts checks =
+        old.isRecounted()
+            ? old.checks()
+            : BoundMissCounts.of(totalling.query(), rows.get(old.result()), recount);
     List<WindowIndexEntry> changed = new ArrayList<>(entries);
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
     if (hasSums()) {
       List<ShardResult> others =
-          neededFor(recount).stream()
-              .filter(at -> !at.equals(old.result()))
-              .map(rows::get)
-              .toList();
+          neededFor(recount).stream().filter(at -> !at.equals(old.best())).map(rows::get).toList();
       sums.put(old.certainty(), new Rollup(totalling, old.certainty()).plus(others));
       sums.put(certainty, sums.get(certainty).plus(List.of(recount)));
     }
@@ -168,7 +168,8 @@ public final class ShardQuarterHourSums {
             recount.location(),
             checks,
             old.stragglers().max(recount.summary().stragglers()),
-            WindowEvents.of(recount.summary())));
+            WindowEvents.of(recount.summary()),
+            recount.isCorrection() ? old.recounts() + 1 : 0));
     return new ShardQuarterHourSums(totalling, key, changed, sums);
   }
 

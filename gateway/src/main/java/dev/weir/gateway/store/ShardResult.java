@@ -30,6 +30,10 @@ public record ShardResult(
     return summary.hasUnseen() || rows.anyExtrapolated();
   }
 
+  boolean isCorrection() {
+    return location.topic() == ResultTopic.CORRECTIONS;
+  }
+
   /** The offset of its {@code window} record. */
   public long offset() {
     return location.lastOffset();

@@ -28,6 +28,10 @@ final class ShortWindows {
     return isNews;
   }
 
+  boolean isEmpty() {
+    return foundBefore.isEmpty();
+  }
+
   void forgetBefore(long timeMs) {
     foundBefore.headMap(timeMs).clear();
   }

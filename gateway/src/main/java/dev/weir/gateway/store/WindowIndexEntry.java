@@ -10,7 +10,8 @@ import java.util.List;
  * rows again in Kafka.
  *
  * @param certainty that of the rows at {@link #best}
- * @param best the recount if there is one, and else the result
+ * @param best the latest recount or correction if there is one, and else the result
+ * @param corrections 0 unless {@code best} is one, and then how many recounts of any kind were used
  */
 record WindowIndexEntry(
     long positionMs,
@@ -20,7 +21,8 @@ record WindowIndexEntry(
     ResultLocation best,
     BoundMissCounts checks,
     Stragglers stragglers,
-    WindowEvents events) {
+    WindowEvents events,
+    int corrections) {
 
   static final int BYTES = 128;
 
@@ -28,6 +30,8 @@ record WindowIndexEntry(
 
   /** Written where a certainty is expected, so that older gateways reject only these few sums. */
   private static final int STRAGGLERS_FOLLOW = 100;
+
+  private static final int CORRECTIONS_FOLLOW = 101;
 
   WindowIndexEntry(
       long positionMs,
@@ -43,12 +47,13 @@ record WindowIndexEntry(
         result,
         BoundMissCounts.NONE,
         stragglers,
-        WindowEvents.UNKNOWN);
+        WindowEvents.UNKNOWN,
+        0);
   }
 
   WindowIndexEntry with(WindowEvents counted) {
     return new WindowIndexEntry(
-        positionMs, late, result, certainty, best, checks, stragglers, counted);
+        positionMs, late, result, certainty, best, checks, stragglers, counted, corrections);
   }
 
   /** Whether it lacks input, and not even the number of those events is known. */
@@ -60,8 +65,23 @@ record WindowIndexEntry(
     return best.recount();
   }
 
+  /** How many recounts and corrections have been used. */
+  int recounts() {
+    return Math.max(corrections, isRecounted() ? 1 : 0);
+  }
+
+  /** A recount counts only once, and a correction only if it has more stragglers. */
+  boolean isImprovedBy(ShardResult recount) {
+    return recount.isCorrection()
+        ? recount.summary().stragglersIncluded() > stragglers.included()
+        : !isRecounted();
+  }
+
   void write(WireWriter out) {
     out.number(positionMs).flag(late);
+    if (corrections > 0) {
+      out.number(CORRECTIONS_FOLLOW).number(corrections);
+    }
     if (!stragglers.equals(Stragglers.NONE)) {
       out.number(STRAGGLERS_FOLLOW).number(stragglers.before()).number(stragglers.included());
     }
@@ -81,27 +101,34 @@ record WindowIndexEntry(
     long positionMs = in.number();
     boolean late = in.flag();
     int code = in.integer();
+    int corrections = code == CORRECTIONS_FOLLOW ? in.integer() : 0;
+    code = corrections > 0 ? in.integer() : code;
     boolean hasStragglers = code == STRAGGLERS_FOLLOW;
     Stragglers stragglers =
         hasStragglers ? new Stragglers(in.number(), in.number()) : Stragglers.NONE;
     Certainty certainty = CERTAINTIES.get(hasStragglers ? in.integer() : code);
     boolean recounted = in.flag();
-    ResultLocation result = read(in, false, shard, positionMs);
+    ResultLocation result = read(in, ResultTopic.RESULTS, shard, positionMs);
     return recounted
         ? new WindowIndexEntry(
             positionMs,
             late,
             result,
             certainty,
-            read(in, true, shard, positionMs),
+            read(
+                in,
+                corrections > 0 ? ResultTopic.CORRECTIONS : ResultTopic.RECOUNTS,
+                shard,
+                positionMs),
             BoundMissCounts.read(in),
             stragglers,
-            WindowEvents.UNKNOWN)
+            WindowEvents.UNKNOWN,
+            corrections)
         : new WindowIndexEntry(positionMs, late, result, certainty, stragglers);
   }
 
-  private static ResultLocation read(WireReader in, boolean recount, int shard, long positionMs) {
+  private static ResultLocation read(WireReader in, ResultTopic topic, int shard, long positionMs) {
     long firstOffset = in.number();
-    return new ResultLocation(recount, shard, positionMs, firstOffset, firstOffset + in.number());
+    return new ResultLocation(topic, shard, positionMs, firstOffset, firstOffset + in.number());
   }
 }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows 0 and 1 had exact results of 100 each, and then stragglers came. */
 class ShortWindowsTest {
@@ -63,14 +62,30 @@ class ShortWindowsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-5, stragglers that come after their window's one recount",
-      withExceptions = AssertionError.class)
   void aTotalIsExactInTheEndThoughStragglersCameAfterTheRecount() {
     store.addRecount(window(1, 100).recount());
     store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());
-    store.addRecount(window(1, 105).with(INCLUDED, 5).recount());
+    ShardResult first = window(1, 105).with(INCLUDED, 5).correction();
+    store.addRecount(first);
+    assertExact(2, 205);
 
+    store.add(new StragglerNotice(START + 2 * WINDOW, 7));
+    assertOpen(2, 205);
+    store.addRecount(window(1, 107).with(INCLUDED, 7).correction());
+    store.addRecount(first);
+    assertExact(2, 207);
+  }
+
+  @Test
+  void savedSumsKeepACorrectionAndItMovesNoCursor() {
+    store.addRecount(window(1, 100).recount());
+    ResultsCursor recounted = store.snapshot().recounts();
+    store.add(new StragglerNotice(START + 2 * WINDOW, 5));
+    store.addRecount(window(1, 105).with(INCLUDED, 5).correction());
+    assertThat(store.snapshot().recounts()).isEqualTo(recounted);
+
+    restartFromSavedSums();
+    store.add(new StragglerNotice(START + 2 * WINDOW, 5));
     assertExact(2, 205);
   }
 
@@ -96,6 +111,12 @@ class ShortWindowsTest {
   void savedSumsRememberIt() {
     store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());
     store.addRecount(window(2, 100).with(BEFORE, 5).recount());
+    restartFromSavedSums();
+
+    assertOpen(3, 300);
+  }
+
+  private void restartFromSavedSums() {
     DaySumsSnapshot taken = store.snapshot();
     List<ShardQuarterHourSums> reread =
         taken.sums().stream()
@@ -107,8 +128,6 @@ class ShortWindowsTest {
             .toList();
     store = log.store(Long.MAX_VALUE);
     store.restore(new DaySumsSnapshot(taken.results(), taken.recounts(), reread));
-
-    assertOpen(3, 300);
   }
 
   private Log.Draft window(int nth, long spend) {

@@ -6,6 +6,13 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PartitionWindowOffsets;
+import dev.weir.core.merge.PastStratumRates;
+import dev.weir.core.merge.PriorWindowEvidence;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.TopicNames;
+import dev.weir.lab.faults.rig.Wait;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -116,6 +123,60 @@ class WindowsByArrivalIT {
       String bill = site.run("recount", "--from", fromMs, "--to", toMs);
 
       assertThat(bill).contains("\"c\",\"eu\",%d,%d,".formatted(windows, windows));
+    }
+  }
+
+  /** The decisions stand for results that used partials whose checkpoints were not committed. */
+  @Test
+  void aMissedBoundaryIsNotCutBeforeOffsetsThatAResultHasUsed() throws Exception {
+    try (Site site = new Site(folder, "2s");
+        var producer = Impressions.producer(Map.of());
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "CreateTime");
+      var node = site.startNode("--exact");
+      List<WindowSummary> before = site.awaitWindowsPast(System.currentTimeMillis());
+      node.kill();
+      long killedMs = System.currentTimeMillis();
+      for (int event = 0; event < 10; event++) {
+        send(producer, site, killedMs + WILD_MS);
+      }
+      producer.flush();
+      var input = admin.describeTopics(List.of(site.input())).allTopicNames().get();
+      long lastMs = before.get(before.size() - 1).windowStart();
+      for (long ms = lastMs + Site.WINDOW_MS; ms <= killedMs; ms += Site.WINDOW_MS) {
+        decide(site, ms, input.get(site.input()).topicId().toString(), 10);
+      }
+      Wait.untilTime(killedMs + 3 * Site.WINDOW_MS);
+      long restartedMs = System.currentTimeMillis();
+      site.startNode("--exact");
+
+      assertThat(site.awaitWindowsPast(restartedMs))
+          .filteredOn(window -> window.events() == 10)
+          .singleElement()
+          .matches(window -> window.windowStart() <= killedMs);
+    }
+  }
+
+  private static void decide(Site site, long windowMs, String inputId, long reached) {
+    var used =
+        new MergeDecision.Used(0, false, new PartitionWindowOffsets(0, reached, false), false);
+    var decision =
+        new MergeDecision(
+            windowMs,
+            0,
+            MergeDecision.METHOD,
+            inputId,
+            List.of(used),
+            List.of(),
+            1,
+            new PriorWindowEvidence(false, List.of(), List.of()),
+            PastStratumRates.NONE,
+            List.of());
+    try (var producer = site.kafka().producer(Map.of("max.in.flight.requests.per.connection", 1))) {
+      KafkaFutures.await(
+          producer.send(
+              new ProducerRecord<>(
+                  site.topics().decisions(), 0, TopicNames.resultKey(), decision.toBytes())));
     }
   }
 

@@ -174,21 +174,30 @@ class LostInputIT {
   }
 
   @Test
-  void aTotalOpensThoughItsStragglersComeAfterTheRecounts() throws IOException {
+  void aTotalIsExactInTheEndThoughItsStragglersComeAfterTheRecounts() throws IOException {
     assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
     start(List.of(0, 1), true, 0);
     long fromMs = windowOf(send(0, 400));
     awaitExactWindowAfter(fromMs + 3 * WINDOW_MS);
     long firstMs = sendStampedAbout(fromMs);
     await().atMost(PATIENCE).until(() -> recounts.containsKey(firstMs));
-    // On a slow machine it was recounted before even these came, and is open already.
-    if (recounts.get(firstMs).has("stragglers_included")) {
-      await().atMost(PATIENCE).until(() -> totalOf(fromMs, firstMs).contains("\"high\":500"));
-    }
+    awaitExactTotal(fromMs, firstMs);
 
-    awaitOpenTotal(fromMs, Math.max(firstMs, sendStampedAbout(fromMs)));
+    awaitExactTotal(fromMs, Math.max(firstMs, sendStampedAbout(fromMs)));
     assertThat(repeats).isEmpty();
     assertThat(billed()).isEqualTo(acknowledged);
+  }
+
+  @Test
+  void aTotalOpensWithRecountsOffThoughItsStragglersAreSomeWindowsBack() throws IOException {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    jobText += "\nrecounts: off\n";
+    start(List.of(0, 1), true, 0);
+    long fromMs = windowOf(send(0, 400));
+    awaitExactWindowAfter(fromMs + 3 * WINDOW_MS);
+
+    awaitOpenTotal(fromMs, sendStampedAbout(fromMs));
+    assertThat(recounts).isEmpty();
   }
 
   /** Puts the leader's clock back to a time for one batch, and gives the window of its stamp. */
@@ -205,6 +214,13 @@ class LostInputIT {
     await()
         .atMost(PATIENCE)
         .untilAsserted(() -> assertThat(totalOf(firstMs, lastMs)).contains("\"high\":null"));
+  }
+
+  private void awaitExactTotal(long firstMs, long lastMs) {
+    String exact = "\"low\":%d,\"high\":%d".formatted(acknowledged, acknowledged);
+    await()
+        .atMost(PATIENCE)
+        .untilAsserted(() -> assertThat(totalOf(firstMs, lastMs)).contains(exact));
   }
 
   /** The gateway's answer for the windows from one start to another, both included. */

@@ -177,6 +177,26 @@ class PowerCutIT {
     assertThatThrownBy(() -> bill(windowMs)).isInstanceOf(TimeRangeRecount.Refusal.class);
   }
 
+  /** As after an unclean election, which flushing does not prevent. */
+  @Test
+  void aFlushedInputThatLosesATailWhichANodeHadHeardOfIsNotBilled() {
+    admin.set(INPUT, Map.of(TopicSpec.FLUSH, "1"));
+    try {
+      awaitANodeThatPublishes();
+      long windowMs = sendAndAwaitItsEnd();
+      node.kill();
+      var decisions = new TopicPartition(TOPICS.decisions(), 0);
+      await().atMost(PATIENCE).until(() -> !hasOpenTransaction(decisions));
+      cluster.brokers().get(0).kill();
+      cluster.brokers().get(0).cutLog(new TopicPartition(INPUT, 0), savedEnd - 1);
+      cluster.startBrokers();
+
+      assertThatThrownBy(() -> bill(windowMs)).isInstanceOf(TimeRangeRecount.Refusal.class);
+    } finally {
+      admin.set(INPUT, Map.of(TopicSpec.FLUSH, Long.toString(Long.MAX_VALUE)));
+    }
+  }
+
   @Test
   void aRestartThatLosesNothingLeavesTheWindowBillable() {
     awaitANodeThatPublishes();

@@ -1,0 +1,48 @@
+package dev.weir.engine.recount;
+
+import static java.util.stream.Collectors.toMap;
+
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PartitionWindowOffsets;
+import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.TimeSearch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+
+/** Finds stragglers for a job with {@code recounts: off}, by asking for offsets alone. */
+record StragglerSearch(Admin admin, String topic) {
+
+  /** How many lie between the previous result's end and the place where a window now begins. */
+  long before(long windowMs, PublishedOffsetRanges known) {
+    List<TopicPartition> partitions =
+        IntStream.range(0, known.input().partitions())
+            .mapToObj(partition -> new TopicPartition(topic, partition))
+            .toList();
+    // In this order, all that is before an end was searched, and none of it deleted meanwhile.
+    var ends = list(partitions, OffsetSpec.latest());
+    var found = new TimeSearch(admin).first(partitions, windowMs);
+    var logStarts = list(partitions, OffsetSpec.earliest());
+    List<MergeDecision.Used> starts = new ArrayList<>();
+    for (TopicPartition each : partitions) {
+      long start = found.containsKey(each) ? found.get(each).offset() : ends.get(each).offset();
+      if (start > logStarts.get(each).offset()) {
+        var extent = new PartitionWindowOffsets(start, start, false);
+        starts.add(new MergeDecision.Used(each.partition(), false, extent, false));
+      }
+    }
+    return known.stragglers(windowMs, starts).before();
+  }
+
+  private Map<TopicPartition, ListOffsetsResultInfo> list(
+      List<TopicPartition> partitions, OffsetSpec spec) {
+    return KafkaFutures.await(
+        admin.listOffsets(partitions.stream().collect(toMap(p -> p, p -> spec))).all());
+  }
+}
