@@ -35,6 +35,11 @@ hidden them. The composer now uses their number of events, rounded up to a power
 limited token may read, keeps the real amounts. The cost is wider bounds and more `uncertain` rows in such windows, and method 18. Windows that an
 older build composed still have the amounts. The test is `GroupsWithoutARowTest.noBoundTellsWhatTheDroppedGroupsOfAWindowHad`.
 
+A merger's overflow stratum had the same flaw in every query: the sizes of strata that did not fit, or whose names were too long, went into `unlisted`
+and every `high` to the unit. That sum is now rounded up to a power of ten, so it widens bounds by up to ten times as much until the recount. Its events are not
+taken at `max`, since one junk name in each window would then make every small campaign's bound useless. Both figures still tell an order of magnitude.
+The test is `GroupsWithoutARowTest.norWhatAStratumHadThatGotNoRow`.
+
 **One total, whoever asks (GATEWAY-21).** Where no plain query could stand in, a limited token still got `high: null` and a token for all groups a bound,
 against P49. The two can agree without a leak only if neither rests on what other groups had. So that now goes by the request: a total that filters by a
 stratum field takes, for what is unlisted, the least of these that applies.

@@ -11,6 +11,8 @@
   and the factor would tell any token the counts, which are for operators.
 - If the events are not counted, or the window is not published, nothing is known. `pace` stays finite (P46), the total says
   `uncounted_windows`, and the bot holds. A job's first composed windows are excused: they lack only what came before the job.
+- `pace` also left out a group that a full table had left without a row, in a window that was not open. It now takes `unlisted` for that,
+  except in a breakdown or in event time, where `unlisted` is mostly the shed events of other groups.
 
 What is still assumed is that in a window of ordinary size no group had more than in its own busiest.
 

@@ -99,6 +99,13 @@ class PaceTest {
   }
 
   @Test
+  void itAllowsForAGroupThatAFullTableLeftWithoutARow() throws Exception {
+    served.add(log.window(0, 0).unlisted(700).commit(), log.window(0, 1).commit());
+
+    assertThat(pace(1)).isEqualTo(700);
+  }
+
+  @Test
   void savedSumsKeepTheCountsOfEvents() throws Exception {
     publish(0, 1000, 100);
     lose(1, 5000, 5000);

@@ -1,14 +1,14 @@
 package dev.weir.core.estimate;
 
-/** Rounds a count up so far that a bound may rest on it without giving it away. */
+/** Rounds a figure up so far that a bound may rest on it without giving it away. */
 public final class PowerOfTen {
 
   private PowerOfTen() {}
 
-  /** The least that is greater than a count, or infinity. */
-  public static double above(double count) {
+  /** The least that is greater than a figure, or infinity. */
+  public static double above(double figure) {
     double power = 1;
-    while (power <= count && Double.isFinite(power)) {
+    while (power <= figure && Double.isFinite(power)) {
       power *= 10;
     }
     return power;

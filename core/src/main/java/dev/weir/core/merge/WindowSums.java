@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
@@ -361,7 +362,9 @@ public final class WindowSums {
   double worstCase(int channel) {
     double missing =
         missing().isPresent() ? coverage.gaps() * compiled.cap(channel) : Double.POSITIVE_INFINITY;
-    return missing + overflow.estimator(channel).most() / unopened().leastKeep();
+    double overflowed = overflow.estimator(channel).most() / unopened().leastKeep();
+    // It is what other groups really had, and tokens that do not cover those will read it.
+    return missing + (overflowed > 0 ? PowerOfTen.above(overflowed) : 0);
   }
 
   /** The share of the decoded events that breakdowns have in their sums and samples. */

@@ -101,6 +101,24 @@ class GroupsWithoutARowTest {
   }
 
   @Test
+  void norWhatAStratumHadThatGotNoRow() {
+    assertThat(besideALongShopName(3)).isEqualTo(besideALongShopName(7));
+  }
+
+  private static List<Result.Answer> besideALongShopName(int itsProfit) {
+    String sql = "SELECT shop, SUM(profit) FROM orders GROUP BY shop, TUMBLE(INTERVAL '2' SECOND)";
+    OrderStream stream = new OrderStream(sql, true, 1, 100, 1);
+    stream.rewrite =
+        any ->
+            stream.orders.size() % 2 == 0
+                ? order("mine", "i", 50)
+                : order("x".repeat(2000), "i", itsProfit);
+    return stream.results(OrderStream.FIRST_PANE_MS, Reading.EXACT).stream()
+        .map(result -> result.answers().get(0))
+        .toList();
+  }
+
+  @Test
   void aRankingOfAllGroupsStillGoesByWhatTheDroppedOnesHad() {
     Result.Answer answer = afterDroppingGroups(3, " ORDER BY gain DESC LIMIT 1");
 

@@ -1,6 +1,7 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.RationalFactor;
 
 /** An estimate and its bound. What JSON writes as null is NaN, or for {@code high} infinity. */
 public record ServedBound(double estimate, double low, double high) {
@@ -12,6 +13,27 @@ public record ServedBound(double estimate, double low, double high) {
     return Double.isNaN(bound.low())
         ? UNDEFINED
         : new ServedBound(bound.estimate(), bound.low(), bound.high());
+  }
+
+  /** The denominator is never negative. */
+  static ServedBound signedRatio(ServedBound top, ServedBound bottom, RationalFactor scale) {
+    if (bottom.high() == 0) {
+      return UNDEFINED;
+    }
+    double estimate = quotient(top.estimate(), bottom.estimate(), scale);
+    double low = quotient(top.low(), top.low() < 0 ? bottom.low() : bottom.high(), scale);
+    double high = quotient(top.high(), top.high() > 0 ? bottom.low() : bottom.high(), scale);
+    boolean rounded = low == high && Math.abs(low) >= 0x1p53;
+    return new ServedBound(
+        bottom.estimate() == 0 ? Double.NaN : estimate,
+        rounded ? Math.nextDown(low) : low,
+        rounded ? Math.nextUp(high) : high);
+  }
+
+  private static double quotient(double top, double bottom, RationalFactor scale) {
+    double size =
+        scale.apply(top == Bound.NO_LOW ? Double.POSITIVE_INFINITY : Math.abs(top), bottom);
+    return top < 0 ? Math.max(Bound.NO_LOW, -size) : size;
   }
 
   Bound inCore() {

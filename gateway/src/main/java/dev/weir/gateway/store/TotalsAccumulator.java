@@ -35,6 +35,9 @@ public final class TotalsAccumulator {
    */
   private UnlistedAllowance unlisted;
 
+  /** The part of that which is for groups that were read, but that a table had no room for. */
+  private UnlistedAllowance crowdedOut;
+
   private final Set<String> reasons = new HashSet<>();
   private final BitSet unboundedSlots = new BitSet();
   private boolean hasUnseen;
@@ -60,6 +63,7 @@ public final class TotalsAccumulator {
     this.filter = filter;
     this.by = by;
     unlisted = rules.noneUnlisted();
+    crowdedOut = unlisted;
     isByGroup =
         IntStream.range(0, rules.query().stated().groupBy().size())
             .allMatch(position -> filter.fixes(position, by));
@@ -76,6 +80,7 @@ public final class TotalsAccumulator {
           same.owed = parts.owed;
         });
     copy.unlisted = unlisted;
+    copy.crowdedOut = crowdedOut;
     copy.reasons.addAll(reasons);
     copy.unboundedSlots.or(unboundedSlots);
     copy.hasUnseen = hasUnseen;
@@ -134,6 +139,9 @@ public final class TotalsAccumulator {
       return;
     }
     unlisted = unlisted.plus(more);
+    if (!hasBreakdown && shards.stream().noneMatch(piece -> piece.certainty() == Certainty.OPEN)) {
+      crowdedOut = crowdedOut.plus(more.finiteCeilings());
+    }
     if (isByGroup) {
       Map<GroupKeyValues, UnlistedAllowance> beside = new HashMap<>();
       for (ShardContribution piece : shards) {
@@ -215,6 +223,7 @@ public final class TotalsAccumulator {
   private double[] toPaceOn(Parts parts, UnlistedAllowance owed) {
     double[] bounded = parts.bounded.clone();
     owed.addAllowancesTo(bounded);
+    crowdedOut.addTo(bounded);
     for (int slot = 0; slot < rules.slots(); slot++) {
       double assumed =
           BoundAccumulator.estimate(parts.open, slot) + counts.open() * parts.peaks[slot];

@@ -1,13 +1,11 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.RationalFactor;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
@@ -354,33 +352,13 @@ public final class TotalsRules {
       return ServedBound.UNDEFINED;
     }
     if (signed[slotOf(measure.numerator())]) {
-      return signedRatio(top, bottom.orElse(new ServedBound(1, 1, 1)), measure.factor());
+      return ServedBound.signedRatio(
+          top, bottom.orElse(new ServedBound(1, 1, 1)), measure.factor());
     }
     return ServedBound.of(
         bottom.isEmpty()
             ? top.inCore().times(measure.factor())
             : top.inCore().over(bottom.get().inCore(), measure.factor()));
-  }
-
-  /** The denominator is never negative. */
-  private static ServedBound signedRatio(
-      ServedBound top, ServedBound bottom, RationalFactor scale) {
-    if (bottom.high() == 0) {
-      return ServedBound.UNDEFINED;
-    }
-    double estimate = quotient(top.estimate(), bottom.estimate(), scale);
-    double low = quotient(top.low(), top.low() < 0 ? bottom.low() : bottom.high(), scale);
-    double high = quotient(top.high(), top.high() > 0 ? bottom.low() : bottom.high(), scale);
-    boolean rounded = low == high && Math.abs(low) >= 0x1p53;
-    return new ServedBound(
-        bottom.estimate() == 0 ? Double.NaN : estimate,
-        rounded ? Math.nextDown(low) : low,
-        rounded ? Math.nextUp(high) : high);
-  }
-
-  private static double quotient(double top, double bottom, RationalFactor scale) {
-    double size = scale.apply(top == Bound.NO_LOW ? NO_LIMIT : Math.abs(top), bottom);
-    return top < 0 ? Math.max(Bound.NO_LOW, -size) : size;
   }
 
   /** Doubles hold whole numbers up to 2^53. Undoing a scale can cost three of those bits. */

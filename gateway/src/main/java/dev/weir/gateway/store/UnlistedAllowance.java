@@ -60,6 +60,11 @@ final class UnlistedAllowance {
     return ofCells(slots(), cell -> cell < slots() ? Double.POSITIVE_INFINITY : cells[cell]);
   }
 
+  UnlistedAllowance finiteCeilings() {
+    return ofCells(
+        slots(), cell -> cell < slots() && Double.isFinite(cells[cell]) ? cells[cell] : 0);
+  }
+
   /** The same, as whoever has a filter may know it. */
   UnlistedAllowance disclosedTo(GroupFilter filter) {
     return filter.hidesUnlisted()
