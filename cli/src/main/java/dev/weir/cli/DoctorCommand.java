@@ -75,6 +75,9 @@ final class DoctorCommand implements Callable<Integer> {
     } else if (manifest.get().job().composes()) {
       own.addAll(TopicSpec.ofComposers(topics, shards));
     }
+    if (manifest.flatMap(running -> running.job().encoding().registry()).isPresent()) {
+      own.add(TopicSpec.ofSchemas(topics));
+    }
     List<String> names = new ArrayList<>(List.of(input, TopicNames.TRANSACTION_LOG));
     own.forEach(spec -> names.add(spec.name()));
     ClusterFacts facts;

@@ -1,5 +1,6 @@
 package dev.weir.cli;
 
+import dev.weir.engine.SchemaArchive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindowBill;
@@ -63,6 +64,7 @@ final class RecountCommand implements Callable<Integer> {
     long askedToMs = TimeArguments.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();
     JobHistory history = RunningJobOptions.history(settings, jobOptions.topics());
+    SchemaArchive.restore(settings, history);
     String name =
         queryName != null ? queryName : history.jobAt(askedToMs - 1).queries().get(0).name();
     if (history.versions().stream().noneMatch(version -> history.outline(version).composes(name))) {

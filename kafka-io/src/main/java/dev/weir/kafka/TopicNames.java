@@ -166,6 +166,11 @@ public record TopicNames(String namespace, int jobVersion) {
     return namespace + ".input-ends";
   }
 
+  /** A copy of each schema that nodes have had from a registry. Only such a job has it. */
+  public String schemas() {
+    return namespace + ".schemas";
+  }
+
   /** The day's sums, which gateways save so that a new one can start from them. */
   public String sums() {
     return namespace + ".sums";
@@ -201,6 +206,7 @@ public record TopicNames(String namespace, int jobVersion) {
     return all().contains(topic)
         || ofComposers().contains(topic)
         || topic.equals(cuts())
+        || topic.equals(schemas())
         || topic.startsWith(clock() + "-");
   }
 

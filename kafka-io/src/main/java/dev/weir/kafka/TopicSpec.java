@@ -76,6 +76,11 @@ public record TopicSpec(
         compacted(topics.composerSnapshots(), 2));
   }
 
+  /** The one that a job with a schema registry needs besides. */
+  public static TopicSpec ofSchemas(TopicNames topics) {
+    return compacted(topics.schemas(), 1).flushed();
+  }
+
   public static List<TopicSpec> all(TopicNames topics, int shards, boolean byArrival) {
     List<TopicSpec> all = new ArrayList<>(unsharded(topics, byArrival));
     all.addAll(sharded(topics, shards));

@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import dev.weir.query.binary.RegistryDecoder;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
@@ -29,6 +30,14 @@ public final class Decoders {
 
   /** A new decoder, which one thread then owns. */
   public static Decoder of(Job job) {
+    Decoder values = ofValues(job);
+    return job.encoding()
+        .registry()
+        .<Decoder>map(address -> new RegistryDecoder(address, values))
+        .orElse(values);
+  }
+
+  private static Decoder ofValues(Job job) {
     if (job.slotFields().isEmpty()) {
       return ofFields(job);
     }

@@ -1,5 +1,6 @@
 package dev.weir.core.job;
 
+import java.util.Set;
 /**
  * Reads a job's fields from an event's bytes, at three levels of cost: the key alone, a peek, or a
  * full decode. One thread owns an instance.
@@ -15,6 +16,9 @@ public interface Decoder {
 
   /** How the reason begins for an event whose schema is not in the registry, at least for now. */
   String NO_SCHEMA = "the registry has no schema ";
+
+  /** What the reason says of a schema that the registry has, and that Weir cannot make sense of. */
+  String UNREADABLE_SCHEMA = " cannot be read: ";
 
   /** How long a schema may take to reach the registry, or the replica of it that Weir asks. */
   long SCHEMA_LAG_MS = 30_000;
@@ -38,6 +42,12 @@ public interface Decoder {
 
   /** Says which pane the next events are in. Only a job in event time needs to know. */
   default void beginBatch(long paneStartMs, KafkaRecord inHand) {}
+
+  /**
+   * From now on, adds the ids that the registry has no schema for to a set, and takes any id in it
+   * to have none. The registry may learn an id at any moment, and replay must not know better.
+   */
+  default void holdUnknownSchemasIn(Set<Integer> ids) {}
 
   /** False if every peek is a decode, so that a reader which is behind can only skip. */
   default boolean gainsByShedding() {

@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import java.util.Optional;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -68,6 +69,7 @@ public final class ExactTotals {
 
   private long events;
   private long invalid;
+  private String unreadableSchema;
   private final NavigableMap<Long, Long> eventsWithoutSchema = new TreeMap<>();
 
   public ExactTotals(CompiledJob compiled, Query query, Decoder decoder) {
@@ -110,6 +112,7 @@ public final class ExactTotals {
       if (problem.startsWith(Decoder.NO_SCHEMA)) {
         eventsWithoutSchema.merge(paneStartMs, 1L, Long::sum);
       }
+      unreadableSchema = problem.contains(Decoder.UNREADABLE_SCHEMA) ? problem : unreadableSchema;
       invalid++;
       event.clear();
     }
@@ -176,6 +179,7 @@ public final class ExactTotals {
   public ExactTotals absorb(ExactTotals other) {
     events += other.events;
     invalid += other.invalid;
+    unreadableSchema = other.unreadableSchema().orElse(unreadableSchema);
     other.eventsWithoutSchema.forEach(
         (paneMs, more) -> eventsWithoutSchema.merge(paneMs, more, Long::sum));
     other.groups.forEach((key, group) -> groups.merge(key, group, Group::absorb));
@@ -232,6 +236,11 @@ public final class ExactTotals {
   /** By the start of their pane, the invalid events whose schema the registry did not have. */
   public NavigableMap<Long, Long> eventsWithoutSchema() {
     return Collections.unmodifiableNavigableMap(eventsWithoutSchema);
+  }
+
+  /** The reason of some event that is invalid only because Weir cannot read its schema. */
+  public Optional<String> unreadableSchema() {
+    return Optional.ofNullable(unreadableSchema);
   }
 
   public long invalid() {

@@ -1,5 +1,7 @@
 package dev.weir.core.sample;
 
+import java.util.Set;
+import java.util.TreeSet;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -43,6 +45,7 @@ public final class BatchScanner {
   // The state of the partial that is being built.
   private final List<SamplingRecord.Step> steps = new ArrayList<>();
   private final List<SampledRange> ranges = new ArrayList<>();
+  private final Set<Integer> unknownSchemas = new TreeSet<>();
   private long windowMs = -1;
   private int room;
   private long eventsRead;
@@ -106,6 +109,7 @@ public final class BatchScanner {
         null,
         new WireReader(samplingRecord.reservoirs()));
     reset(samplingRecord.header().windowMs(), samplingRecord.room());
+    unknownSchemas.addAll(samplingRecord.unknownSchemas());
   }
 
   private void reset(long newWindowMs, int newRoom) {
@@ -123,6 +127,7 @@ public final class BatchScanner {
     openRanges.clear();
     steps.clear();
     ranges.clear();
+    unknownSchemas.clear();
     rows.reset();
     eventsRead = blockBytes = sampler.decoded = sampler.invalid = 0;
     block = 0;
@@ -162,6 +167,7 @@ public final class BatchScanner {
     eventsRead += part.events();
     sampledAny |= !decodesAll;
     EventBatch.Events events = part.open();
+    decoder.holdUnknownSchemasIn(unknownSchemas);
     decoder.beginBatch(windowMs, events);
     sampler.scan(partition, events, decodesAll, range);
   }
@@ -256,7 +262,7 @@ public final class BatchScanner {
     byte[] reservoirs = isNeeded ? strata.record() : new byte[0];
     return new Output(
         new SamplingRecord(
-            header, room, List.copyOf(steps), reservoirs, Partial.checksum(partials)),
+            header, room, List.copyOf(steps), reservoirs, Partial.checksum(partials), List.copyOf(unknownSchemas)),
         partials);
   }
 }

@@ -16,11 +16,12 @@ import java.util.function.Consumer;
  * @param reservoirs each reservoir's state when its stratum first appeared, in that order; empty if
  *     every event was decoded and valid
  * @param checksum of the partials, by which replay knows that the log still holds the same events
+ * @param unknownSchemas the ids that the registry had no schema for, in order
  */
 @SuppressWarnings(
     "ArrayRecordComponent") // Opaque bytes; sampling records are compared in their wire form.
 public record SamplingRecord(
-    Partial.Header header, int room, List<Step> steps, byte[] reservoirs, long checksum) {
+    Partial.Header header, int room, List<Step> steps, byte[] reservoirs, long checksum, List<Integer> unknownSchemas) {
 
   /** The input log, as replay needs it. */
   public interface Log {
@@ -84,11 +85,11 @@ public record SamplingRecord(
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION);
     header.write(out);
-    return out.number(room)
-        .list(steps, SamplingRecord::write)
-        .bytes(reservoirs)
-        .word(checksum)
-        .seal();
+    out.number(room).list(steps, SamplingRecord::write).bytes(reservoirs).word(checksum);
+    if (!unknownSchemas.isEmpty()) { // Otherwise it is as an older build wrote it.
+      out.list(unknownSchemas, (id, to) -> to.number(id));
+    }
+    return out.seal();
   }
 
   private static void write(Step step, WireWriter out) {
@@ -113,7 +114,8 @@ public record SamplingRecord(
         in.integer(),
         in.list(SamplingRecord::readStep),
         in.bytes(),
-        in.word());
+        in.word(),
+        in.remaining() > Integer.BYTES ? in.list(WireReader::integer) : List.of());
   }
 
   private static Step readStep(WireReader in) {

@@ -76,6 +76,9 @@ final class JobTopicMaintainer {
   void ensure(JobManifest version, Job job) {
     TopicNames topics = new TopicNames(job.namespace(), version.jobVersion());
     ensure(topics, TopicSpec.sharded(topics, version.shards()));
+    if (job.encoding().registry().isPresent()) {
+      ensure(topics, List.of(TopicSpec.ofSchemas(topics)));
+    }
     if (job.composes()) {
       ensure(topics, TopicSpec.ofComposers(topics, version.shards()));
     }

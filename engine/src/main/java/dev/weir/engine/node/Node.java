@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import dev.weir.engine.SchemaArchive;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.engine.HeapBudget;
@@ -132,12 +133,23 @@ public final class Node implements AutoCloseable {
         new StartupJobFileHandler(kafka, admin, history, clock::nowMs, jobFile);
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
       bootstrap.requireRecordOfResults(agreed);
+      keepSchemas(kafka, retrier);
       NodeContext context = context(options, admin, producer, meters, retrier);
       work(context, options, bootstrap.sessionTimeoutMs(), request);
       closers.push(
           context.start("topics", new JobTopicRepairLoop(context, bootstrap.ownTopics()))::abandon);
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
+  }
+
+  private void keepSchemas(KafkaSettings kafka, StartupRetrier retrier) {
+    retrier.waitFor(
+        "Kafka to serve the job's schemas",
+        () -> {
+          SchemaArchive.restore(kafka, history.get());
+          return true;
+        });
+    closers.push(new WorkerThread("schemas", new SchemaArchive(kafka, history), failure)::abandon);
   }
 
   /**

@@ -16,7 +16,7 @@ import java.util.TreeSet;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
- * Tells junk from a schema that the registry has lost. The registry's answer is the same for both,
+ * Tells junk from a schema that the registry lost before any node kept a copy. The registry's answer is the same for both,
  * so a bill takes such events for invalid only if nodes could not read as many at the time.
  */
 public final class MissingSchemaCheck {
@@ -29,6 +29,11 @@ public final class MissingSchemaCheck {
   public static void require(KafkaSettings kafka, JobHistory history, List<ExactTotals> bill) {
     NavigableMap<Long, Long> byWindow = new TreeMap<>();
     for (ExactTotals part : bill) {
+      if (part.unreadableSchema().isPresent()) {
+        throw new SetupException(
+            "There is no bill, since " + part.unreadableSchema().get()
+                + ". If its events are junk, give --unknown-schemas-are-invalid.");
+      }
       part.eventsWithoutSchema()
           .forEach(
               (paneMs, events) ->

@@ -1,5 +1,6 @@
 package dev.weir.engine.replay;
 
+import dev.weir.engine.SchemaArchive;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
@@ -68,6 +69,7 @@ public final class Replay implements AutoCloseable {
   /** Replays the published windows that start in [fromMs, toMs), each under its own version. */
   public static void run(
       KafkaSettings kafka, JobHistory history, long fromMs, long toMs, Listener listener) {
+    SchemaArchive.restore(kafka, history);
     ComposedReplay composed = new ComposedReplay(kafka, history, fromMs, toMs, listener);
     for (JobManifest version : history.between(composed.panesFromMs(), composed.panesToMs())) {
       try (Replay replay = new Replay(kafka, history, version, composed)) {

@@ -1,5 +1,7 @@
 package dev.weir.lab.e2e;
 
+import org.apache.kafka.clients.admin.Admin;
+import dev.weir.kafka.KafkaFutures;
 import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -97,12 +99,13 @@ class SchemaRegistryIT {
           .contains(",,500\n", ",\"a\",10\n", ",\"b\",20\n");
 
       node.stop(Duration.ofSeconds(30));
+      registry.forget(1);
       site.run("replay", "--into", site.input() + "_again");
       assertThat(records(site, site.input() + "_again"))
           .isEqualTo(records(site, site.topics().results()));
 
-      registry.forget(1);
-      assertThatNoBillIsGiven(site, fromMs, outageMs);
+      assertThat(site.run("recount", "--from", fromMs, "--to", healedMs)).contains(",,500\n");
+      assertThatNoBillIsGivenWithoutCopies(site, fromMs, outageMs);
     }
   }
 
@@ -114,7 +117,7 @@ class SchemaRegistryIT {
         var producer = new CheckedProducer<>(Map.of(), new ByteArraySerializer())) {
       registry.register(1, "AVRO", FIRST);
       site.createInput(2, "LogAppendTime");
-      site.startNode();
+      ChildProcess node = site.startNode();
       long fromMs = site.awaitWindows(windows -> windows.size() > 6).get(0).windowStart();
       send(site, producer, framed(1, Events.avro(FIRST, "{\"price\":2}")));
       site.awaitWindowsPast(System.currentTimeMillis());
@@ -131,11 +134,58 @@ class SchemaRegistryIT {
           .contains("100 of the 200 events are invalid");
 
       registry.forget(1);
-      assertThatNoBillIsGiven(site, fromMs, toMs);
+      node.stop(Duration.ofSeconds(30));
+      assertThatNoBillIsGivenWithoutCopies(site, fromMs, toMs);
     }
   }
 
-  private static void assertThatNoBillIsGiven(Site site, long fromMs, long toMs) {
+  @Test
+  void aNewQuerysFirstRecountsWaitForALateSchemaAndReadALostOne() throws Exception {
+    try (LocalRegistry registry = new LocalRegistry();
+        Site site = new Site(folder, "2s", JOB.formatted(registry.address()));
+        var producer = new CheckedProducer<>(Map.of(), new ByteArraySerializer())) {
+      registry.register(1, "AVRO", FIRST);
+      site.createInput(2, "LogAppendTime");
+      ChildProcess first = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      send(site, producer, framed(1, Events.avro(FIRST, "{\"price\":1}")));
+      site.awaitWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);
+      first.stop(Duration.ofSeconds(30));
+      registry.forget(1);
+      site.startNode();
+      site.awaitWindowsPast(System.currentTimeMillis());
+
+      long sentMs = System.currentTimeMillis();
+      send(site, producer, framed(3, Events.avro(FIRST, "{\"price\":9}")));
+      String hop =
+          "queries:\n  hop:\n    sql: SELECT SUM(price) AS total FROM %s GROUP BY HOP(INTERVAL '2' SECOND, INTERVAL '2' MINUTE)\n";
+      String changed = site.jobText().replace("queries:\n", hop.formatted(site.input()));
+      site.start("apply", "--job", site.write("changed.yaml", changed));
+      long lastChanceMs = sentMs + Decoder.SCHEMA_LAG_MS - 8000;
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> !hopRecounts(site).isEmpty() || System.currentTimeMillis() > lastChanceMs);
+      registry.register(3, "AVRO", FIRST);
+      boolean cameInTime = System.currentTimeMillis() < sentMs + Decoder.SCHEMA_LAG_MS;
+
+      assertThat(await().atMost(Site.PATIENCE).until(() -> hopRecounts(site), r -> !r.isEmpty()))
+          .first()
+          .asString()
+          .containsPattern(cameInTime ? "\"low\":1000," : "\"low\":1000?,");
+    }
+  }
+
+  /** The rows, oldest first. */
+  private static List<String> hopRecounts(Site site) {
+    return records(site, site.topics().recounts()).stream()
+        .filter(record -> record.startsWith("{\"kind\":\"row\",\"query\":\"hop\""))
+        .toList();
+  }
+
+  private static void assertThatNoBillIsGivenWithoutCopies(Site site, long fromMs, long toMs) {
+    try (Admin admin = site.kafka().admin()) {
+      KafkaFutures.await(admin.deleteTopics(List.of(site.topics().schemas())).all());
+    }
     String namespace = JobFile.parse(site.jobText()).namespace();
     ChildProcess bill =
         site.start("recount", "--namespace", namespace, "--from", fromMs, "--to", toMs);

@@ -153,9 +153,6 @@ class ProtobufTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: Protobuf schemas with editions or groups cannot be read",
-      withExceptions = AssertionError.class)
   void anySchemaThatARegistryAcceptsIsRead() throws Exception {
     try (LocalRegistry registry = new LocalRegistry()) {
       registry.register(1, "PROTOBUF", "edition = '2023'; message Order { int32 cents = 1; }");
@@ -163,6 +160,40 @@ class ProtobufTest {
           new Events("format: protobuf\nregistry: " + registry.address(), "cents: {type: integer}");
 
       assertThat(events.decode(framed(1, bytes("00" + "0805")), new Event(1))).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          edition = '2023'; message O { int32 v = 1; int32 w = 2; } | 1001 | v | null
+          edition = '2023'; option features.field_presence = IMPLICIT; message O { int32 v = 1; } | 1001 | v | 0
+          edition = '2023'; message O { reserved a; int32 v = 1 [features = { field_presence: LEGACY_REQUIRED }]; } | 1001 | v | malformed Protobuf
+          edition = '2024'; export message O { local message I { int32 n = 1; } I v = 1 [features.message_encoding = DELIMITED]; } | 0b08050c | v.n | 5
+          edition = '2023'; option features.message_encoding = DELIMITED; message O { int32 v = 1; map<int32, O> m = 2; } | 120208010805 | v | 5
+          edition = '2023'; option features.(pb.java).legacy_closed_enum = true; message O { int32 v = 1; } | 0805 | v | 5
+          message O { optional group V = 1 { oneof c { group In = 2 { required int32 n = 3; } } } } | 0b131805140c | v.in.n | 5
+          syntax = 'proto3'; import 'confluent/meta.proto'; message O { int32 v = 1 [(confluent.field_meta) = { doc: 'a;]' tags: ['b', 'c'] }]; } | 0805 | v | 5
+          syntax = 'proto3'; import 'google/type/money.proto'; message O { int32 v = 1; google.type.Money m = 2; } | 080512021001 | v | 5
+          syntax = 'proto3'; import 'google/type/money.proto'; message O { google.type.Money m = 2; } | 12021001 | m.units | the type of O.m cannot be read: no file defines it
+          /* a */ package a . b; service S { rpc F (O) returns (O) { option x = 1; } } message O { extensions 9 to max; optional .a.b.O o = 2; optional int32 v = 0x1 [default = -1]; }; extend O { optional int32 e = 9; } // z | 0805 | v | 5
+          """)
+  void editionsGroupsAndARegistrysOwnImportsAreRead(
+      String schema, String hex, String path, String expected) throws Exception {
+    try (LocalRegistry registry = new LocalRegistry()) {
+      registry.register(1, "PROTOBUF", schema);
+      Events events =
+          new Events(
+              "format: protobuf\nregistry: " + registry.address(),
+              "v: {type: integer, optional: true, path: " + path + "}");
+      Event event = new Event(1);
+
+      String problem = events.decode(framed(1, bytes("00" + hex)), event);
+
+      assertThat(problem == null ? "" + event.text(0) : problem).isEqualTo(expected);
     }
   }
 

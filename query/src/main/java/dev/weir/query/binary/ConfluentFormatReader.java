@@ -63,14 +63,6 @@ final class ConfluentFormatReader implements RecordReader {
     return reader.read(buffer, start + HEADER_BYTES, length - HEADER_BYTES, into);
   }
 
-  @Override
-  public void awaitSchema(byte[] buffer, int start, int length) {
-    int id = idOf(buffer, start, length);
-    if (id >= 0 && !byId.containsKey(id)) {
-      registry.find(id);
-    }
-  }
-
   private RecordReader readerOf(int id, SchemaRegistry.Registered schema) {
     if (!schema.kind().equals(kind.name())) {
       return refusing("schema " + id + " is " + schema.kind() + ", and not " + kind);
@@ -84,8 +76,7 @@ final class ConfluentFormatReader implements RecordReader {
       return (buffer, start, length, into) ->
           readMessage(file, scanner, buffer, start, length, into);
     } catch (RuntimeException e) {
-      return refusing(
-          "schema " + id + " cannot be read: " + InvalidEventMessages.value("" + e.getMessage()));
+      return refusing("schema " + id + Decoder.UNREADABLE_SCHEMA + InvalidEventMessages.value("" + e.getMessage()));
     }
   }
 

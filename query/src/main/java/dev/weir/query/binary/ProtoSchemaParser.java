@@ -1,36 +1,54 @@
 package dev.weir.query.binary;
 
+import com.google.protobuf.ApiProto;
+import com.google.protobuf.DescriptorProtos;
+import com.google.protobuf.SourceContextProto;
+import com.google.protobuf.TypeProto;
+import static java.util.stream.Collectors.toMap;
+
+import com.google.protobuf.AnyProto;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
-import com.google.protobuf.InvalidProtocolBufferException;
-import com.squareup.wire.schema.CoreLoader;
-import com.squareup.wire.schema.ErrorCollector;
-import com.squareup.wire.schema.Linker;
-import com.squareup.wire.schema.Loader;
-import com.squareup.wire.schema.Location;
-import com.squareup.wire.schema.ProtoFile;
-import com.squareup.wire.schema.Schema;
-import com.squareup.wire.schema.internal.SchemaEncoder;
-import com.squareup.wire.schema.internal.parser.ProtoParser;
+import com.google.protobuf.DurationProto;
+import com.google.protobuf.EmptyProto;
+import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.StructProto;
+import com.google.protobuf.TimestampProto;
+import com.google.protobuf.WrappersProto;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
-/**
- * Turns the text of a .proto file into a descriptor. Google's library has no parser, so Wire's is
- * used. Wire also brings the well-known types, such as google/protobuf/timestamp.proto.
- */
-final class ProtoSchemaParser implements Loader {
+/** Turns the texts of a .proto file and of its imports into a descriptor. */
+final class ProtoSchemaParser {
 
-  private static final String MAIN = "weir-event.proto";
+  private static final Map<String, FileDescriptor> WELL_KNOWN =
+      Stream.of(
+              AnyProto.getDescriptor(),
+              ApiProto.getDescriptor(),DescriptorProtos.getDescriptor(),SourceContextProto.getDescriptor(),TypeProto.getDescriptor(),
+              DurationProto.getDescriptor(),
+              EmptyProto.getDescriptor(),
+              FieldMaskProto.getDescriptor(),
+              StructProto.getDescriptor(),
+              TimestampProto.getDescriptor(),
+              WrappersProto.getDescriptor())
+          .collect(toMap(FileDescriptor::getName, file -> file));
 
-  private final Map<String, String> texts;
-  private final Map<String, FileDescriptor> built = new HashMap<>();
+  /**
+   * A registry has these built in, and so gives no text for them. Most hold only options. Their
+   * types become placeholders, which can be passed over and not read.
+   */
+  private static final List<String> BUILT_IN = List.of("google/", "confluent/", "wire/");
 
-  private ProtoSchemaParser(Map<String, String> texts) {
-    this.texts = texts;
+  private final Map<String, String> unread;
+  private final Map<String, FileDescriptor> built = new HashMap<>(WELL_KNOWN);
+
+  private ProtoSchemaParser(Map<String, String> imports) {
+    unread = new HashMap<>(imports);
+    unread.keySet().removeAll(WELL_KNOWN.keySet());
   }
 
   /**
@@ -39,46 +57,28 @@ final class ProtoSchemaParser implements Loader {
    * @param imports the files that it imports, directly or not, by the paths that it uses for them
    */
   static FileDescriptor parse(Map<String, String> imports, String text) {
-    Map<String, String> texts = new HashMap<>(imports);
-    texts.put(MAIN, text);
-    ProtoSchemaParser files = new ProtoSchemaParser(texts);
-    Schema linked =
-        new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN)));
+    return new ProtoSchemaParser(imports).build("weir-event.proto", text);
+  }
+
+  private FileDescriptor build(String path, String text) {
+    FileDescriptorProto.Builder file = ProtoFileParser.parse(text).setName(path);
+    List<FileDescriptor> imports = new ArrayList<>();
+    for (String imported : file.getDependencyList()) {
+      if (unread.containsKey(imported)) {
+        built.put(imported, build(imported, unread.remove(imported)));
+      }
+      if (built.containsKey(imported)) {
+        imports.add(built.get(imported));
+      } else if (BUILT_IN.stream().noneMatch(imported::startsWith)) {
+        throw new IllegalArgumentException("it imports " + imported + ", which is not at hand");
+      }
+    }
+    boolean lacksImports = imports.size() < file.getDependencyCount();
     try {
-      return files.build(linked, MAIN);
-    } catch (DescriptorValidationException | InvalidProtocolBufferException e) {
+      return FileDescriptor.buildFrom(
+          file.build(), imports.toArray(FileDescriptor[]::new), lacksImports);
+    } catch (DescriptorValidationException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
-  }
-
-  private FileDescriptor build(Schema linked, String path)
-      throws DescriptorValidationException, InvalidProtocolBufferException {
-    if (!built.containsKey(path)) {
-      byte[] encoded = new SchemaEncoder(linked).encode(linked.protoFile(path)).toByteArray();
-      FileDescriptorProto file = FileDescriptorProto.parseFrom(encoded);
-      List<FileDescriptor> imports = new ArrayList<>();
-      for (String imported : file.getDependencyList()) {
-        imports.add(build(linked, imported));
-      }
-      built.put(path, FileDescriptor.buildFrom(file, imports.toArray(FileDescriptor[]::new)));
-    }
-    return built.get(path);
-  }
-
-  @Override
-  public ProtoFile load(String path) {
-    if (texts.containsKey(path)) {
-      return ProtoFile.Companion.get(
-          ProtoParser.Companion.parse(Location.get(path), texts.get(path)));
-    }
-    if (!path.startsWith("google/protobuf/") && !path.startsWith("wire/")) {
-      throw new IllegalArgumentException("it imports " + path + ", which is not at hand");
-    }
-    return CoreLoader.INSTANCE.load(path);
-  }
-
-  @Override
-  public Loader withErrors(ErrorCollector errors) {
-    return this;
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.query.binary;
 
+import dev.weir.core.job.Decoder;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -30,7 +31,7 @@ final class ProtobufReader implements RecordReader {
 
   static boolean has(Descriptor type, List<String> path) {
     FieldDescriptor field = type.findFieldByName(path.get(0));
-    return field != null
+    return field != null && !isOfUnknownType(field)
         && (path.size() == 1
             || (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
                 && has(field.getMessageType(), path.subList(1, path.size()))));
@@ -39,24 +40,33 @@ final class ProtobufReader implements RecordReader {
   @Override
   public String read(byte[] buffer, int start, int length, Object[] into) {
     try {
-      visit(
+      return visit(
           scanner.scan(CodedInputStream.newInstance(buffer, start, length), type, top), top, into);
-      return null;
     } catch (IOException e) {
       return "malformed Protobuf";
     }
   }
 
-  private static void visit(Members message, FieldPathNode parent, Object[] into) {
+  /** Null unless a wanted member is of a type that no file at hand defines. */
+  private static String visit(Members message, FieldPathNode parent, Object[] into) {
     for (var wanted : parent.inner.entrySet()) {
       FieldDescriptor field = message.type().findFieldByName(wanted.getKey());
+      if (field != null && isOfUnknownType(field)) {
+        return "the type of " + field.getFullName() + Decoder.UNREADABLE_SCHEMA + "no file defines it";
+      }
       if (field != null && (!field.hasPresence() || message.values().containsKey(field))) {
         wanted.getValue().set(valueOf(message, field), into);
-        if (message.values().get(field) instanceof Members inner) {
-          visit(inner, wanted.getValue(), into);
+        String problem = message.values().get(field) instanceof Members inner ? visit(inner, wanted.getValue(), into) : null;
+        if (problem != null) {
+          return problem;
         }
       }
     }
+    return null;
+  }
+
+  private static boolean isOfUnknownType(FieldDescriptor field) {
+    return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE && field.getMessageType().isPlaceholder();
   }
 
   private static Object valueOf(Members message, FieldDescriptor field) {

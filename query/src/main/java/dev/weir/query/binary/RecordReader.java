@@ -19,7 +19,4 @@ public interface RecordReader {
    * @return null if the event is well formed, and otherwise why not
    */
   String read(byte[] buffer, int start, int length, Object[] into);
-
-  /** Does any waiting that reading this event would. */
-  default void awaitSchema(byte[] buffer, int start, int length) {}
 }

@@ -1,5 +1,6 @@
 package dev.weir.query.binary;
 
+import java.util.TreeMap;
 import dev.weir.core.job.Decoder;
 import dev.weir.query.binary.SchemaRegistry.Registered;
 import java.io.IOException;
@@ -28,12 +29,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SchemaCache {
 
-  /**
-   * The registry's latest word on an id, which is empty if it has no such schema.
-   *
-   * @param firstNanos when it first gave any
-   */
-  private record Answer(Optional<Registered> schema, long firstNanos, long atNanos) {}
+  /** When the registry first said that it has no schema with an id, and when it last did. */
+  private record Denial(long firstNanos, long atNanos) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(SchemaCache.class);
   private static final Map<String, SchemaCache> BY_ADDRESS = new ConcurrentHashMap<>();
@@ -62,14 +59,19 @@ final class SchemaCache {
 
   private final SchemaRegistry registry;
   private final LongSupplier nanos;
-  private final Map<Integer, Answer> answers =
+  private final Map<Integer, Denial> denials =
       Collections.synchronizedMap(
           new LinkedHashMap<>(16, 0.75f, true) {
             @Override
-            protected boolean removeEldestEntry(Map.Entry<Integer, Answer> eldest) {
+            protected boolean removeEldestEntry(Map.Entry<Integer, Denial> eldest) {
               return size() > MOST_IDS;
             }
           });
+
+  /** Only the registry can add to these, so no flood of junk ids can push one out. */
+  private final Map<Integer, Registered> known = new ConcurrentHashMap<>();
+
+  private final Map<Integer, Registered> saved = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Boolean>> pending = new ConcurrentHashMap<>();
   private final ExecutorService asker = Executors.newSingleThreadExecutor(SchemaCache::daemon);
 
@@ -96,7 +98,21 @@ final class SchemaCache {
 
   /** Whether an id has a schema that is known already. That never ceases to be true. */
   boolean hasSchema(int id) {
-    return answer(id, Duration.ZERO).isPresent();
+    return known.containsKey(id);
+  }
+
+  /** Takes note of a copy that is kept elsewhere, for when the registry has lost the schema. */
+  void noteSaved(int id, Registered schema) {
+    saved.put(id, schema);
+    if (denials.containsKey(id)) {
+      known.putIfAbsent(id, schema);
+    }
+  }
+
+  Map<Integer, Registered> unsaved() {
+    Map<Integer, Registered> unsaved = new TreeMap<>(known);
+    unsaved.keySet().removeAll(saved.keySet());
+    return unsaved;
   }
 
   /**
@@ -104,21 +120,17 @@ final class SchemaCache {
    * for long. The registry is asked in the background as needed.
    */
   boolean isSettled(int id) {
-    if (answer(id, ASK_AGAIN_AFTER).isEmpty() && pending.size() < MOST_PENDING) {
+    if (!isAnswered(id, ASK_AGAIN_AFTER) && pending.size() < MOST_PENDING) {
       boolean waits =
-          !failing && nanos.getAsLong() - waitsFromNanos >= 0 && answer(id, PASSED_FOR).isEmpty();
+          !failing && nanos.getAsLong() - waitsFromNanos >= 0 && !isAnswered(id, PASSED_FOR);
       CompletableFuture<Boolean> asked = pending.computeIfAbsent(id, this::askSoon);
       if (waits) {
         await(id, asked);
       }
     }
-    return answer(id, PASSED_FOR)
-        .filter(
-            answer ->
-                answer.schema.isPresent()
-                    || answer.atNanos - answer.firstNanos
-                        >= TimeUnit.MILLISECONDS.toNanos(Decoder.SCHEMA_LAG_MS))
-        .isPresent();
+    long lagNanos = TimeUnit.MILLISECONDS.toNanos(Decoder.SCHEMA_LAG_MS);
+    return hasSchema(id)
+        || denial(id, PASSED_FOR).filter(no -> no.atNanos - no.firstNanos >= lagNanos).isPresent();
   }
 
   private void await(int id, CompletableFuture<Boolean> asked) {
@@ -151,33 +163,35 @@ final class SchemaCache {
    * @throws CancellationException if the thread is interrupted while it waits
    */
   Optional<Registered> find(int id) {
-    Optional<Answer> found = answer(id, TRUSTED_FOR);
-    while (found.isEmpty()) {
+    while (!isAnswered(id, TRUSTED_FOR)) {
       if (!ask(id)) {
         pause();
       }
-      found = answer(id, TRUSTED_FOR);
     }
-    return found.get().schema();
+    return Optional.ofNullable(known.get(id));
   }
 
   /** A schema never changes, but an id that is not in use may be given out later. */
-  private Optional<Answer> answer(int id, Duration age) {
-    return Optional.ofNullable(answers.get(id))
-        .filter(
-            answer ->
-                answer.schema.isPresent() || nanos.getAsLong() - answer.atNanos < age.toNanos());
+  private boolean isAnswered(int id, Duration age) {
+    return hasSchema(id) || denial(id, age).isPresent();
+  }
+
+  private Optional<Denial> denial(int id, Duration age) {
+    return Optional.ofNullable(denials.get(id))
+        .filter(no -> nanos.getAsLong() - no.atNanos < age.toNanos());
   }
 
   /** Asks once, and says whether there was an answer. */
   private boolean ask(int id) {
     try {
-      Optional<Registered> schema = registry.schema(id);
+      Optional<Registered> schema =
+          registry.schema(id).or(() -> Optional.ofNullable(saved.get(id)));
       long now = nanos.getAsLong();
-      answers.merge(
-          id,
-          new Answer(schema, now, now),
-          (old, latest) -> old.schema.isPresent() ? old : new Answer(schema, old.firstNanos, now));
+      if (schema.isPresent()) {
+        known.putIfAbsent(id, schema.get());
+      } else {
+        denials.merge(id, new Denial(now, now), (old, latest) -> new Denial(old.firstNanos, now));
+      }
       failing = false;
       return true;
     } catch (IOException e) {

@@ -44,11 +44,7 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
     if (length <= 0) {
       return "no value";
     }
-    if (!LargeEvents.isLarge(length)) {
-      return read(buffer, start, length, into);
-    }
-    records.awaitSchema(buffer, start, length);
-    return LargeEvents.inTurn(() -> read(buffer, start, length, into));
+    return LargeEvents.isLarge(length) ? LargeEvents.inTurn(() -> read(buffer, start, length, into)) : read(buffer, start, length, into);
   }
 
   private String read(byte[] buffer, int start, int length, Event into) {

@@ -20,7 +20,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class JunkSchemaIdsTest {
 
   private static final int IDS = 50;
-  private static final int FRAME_BYTES = 5;
 
   private final AtomicInteger questions = new AtomicInteger();
   private final HttpServer registry;
@@ -50,7 +49,7 @@ class JunkSchemaIdsTest {
   void aReaderAsksAboutOneIdOfABatchAndGoesOn() {
     SchemaCache.at(address).find(0); // The client's first question is slower than a reader waits.
 
-    assertThat(new SchemaReadyBatchGate(address).test(new Junk(1, IDS + 1, 0, IDS))).isFalse();
+    assertThat(new SchemaReadyBatchGate(address).test(new BatchOfIds(1, IDS + 1, 0, IDS))).isFalse();
     assertThat(questions.get()).isLessThanOrEqualTo(2);
   }
 
@@ -62,52 +61,5 @@ class JunkSchemaIdsTest {
     IntStream.range(0, IDS).forEach(SchemaCache.at(address)::find);
 
     assertThat(questions.get()).isLessThan(IDS);
-  }
-
-  /** Each event has nothing but its offset, as a schema's id. */
-  private record Junk(long baseOffset, long nextOffset, long timestampMs, int events)
-      implements EventBatch {
-
-    @Override
-    public Events open() {
-      return new Events() {
-        private long offset = baseOffset - 1;
-
-        @Override
-        public boolean next() {
-          return ++offset < nextOffset;
-        }
-
-        @Override
-        public long offset() {
-          return offset;
-        }
-
-        @Override
-        public byte[] buffer() {
-          return ByteBuffer.allocate(FRAME_BYTES).putInt(1, (int) offset).array();
-        }
-
-        @Override
-        public int valueStart() {
-          return 0;
-        }
-
-        @Override
-        public int valueLength() {
-          return FRAME_BYTES;
-        }
-
-        @Override
-        public int keyStart() {
-          return 0;
-        }
-
-        @Override
-        public int keyLength() {
-          return 0;
-        }
-      };
-    }
   }
 }

@@ -1,5 +1,21 @@
 package dev.weir.query.binary;
 
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.SamplingRecord;
+import dev.weir.query.format.LargeEvents;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.query.Decoders;
+import dev.weir.query.JobFile;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Event;
+import java.util.List;
+import java.util.UUID;
+import java.nio.ByteBuffer;
+import java.util.concurrent.CompletableFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,10 +32,16 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SchemaCacheTest {
 
+  private static final String NONE = "{\"error_code\":40403}";
+  private static final String EMPTY_RECORD =
+      """
+      {"schema":"{\\"type\\":\\"record\\",\\"name\\":\\"R\\",\\"fields\\":[]}"}""";
+
   private final AtomicLong nanos = new AtomicLong();
   private final HttpServer registry;
+  private final String address;
   private final SchemaCache schemas;
-  private volatile String answer = "{\"error_code\":40403}";
+  private volatile String answer = NONE;
 
   SchemaCacheTest() throws IOException {
     registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -32,7 +54,9 @@ class SchemaCacheTest {
           exchange.close();
         });
     registry.start();
-    schemas = new SchemaCache("http://127.0.0.1:" + registry.getAddress().getPort(), nanos::get);
+    // A process remembers answers by address, and a port may be used again.
+    address = "http://127.0.0.1:" + registry.getAddress().getPort() + "/" + UUID.randomUUID();
+    schemas = new SchemaCache(address, nanos::get);
   }
 
   @AfterEach
@@ -59,15 +83,95 @@ class SchemaCacheTest {
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: KNOWN-26, a schema that is over 30 s late",
+      value = "Known issue: KNOWN-26, results lack the events of a schema that is over 30 s late",
       withExceptions = AssertionError.class)
-  void aReaderNeverCallsInvalidWhatReplayWillRead() {
+  void aReaderNeverCallsInvalidWhatABillWillRead() {
     isSettledAt(0);
     boolean calledInvalid = isSettledAt(Decoder.SCHEMA_LAG_MS);
     answer = "{\"schema\":\"\\\"int\\\"\"}";
     isSettledAt(2 * Decoder.SCHEMA_LAG_MS);
 
     assertThat(calledInvalid && schemas.hasSchema(1)).isFalse();
+  }
+
+  @Test
+  void replayGoesByWhatTheReaderFoundOfASchemaThatCameLater() {
+    EventBatch batch = new BatchOfIds(1, 2, 0, 1);
+    BatchScanner live = scanner(address);
+    live.begin(0, 10, new LatestSamplePlans(new CompiledJob(job(address)), 1));
+    live.read(0, batch, true);
+    BatchScanner.Output published = live.finish(new Partial.Header(1, 1, 0, List.of()));
+    byte[] recorded = published.samplingRecord().toBytes();
+    answer = EMPTY_RECORD;
+
+    BatchScanner.Output replayed =
+        SamplingRecord.parse(recorded)
+            .orElseThrow()
+            .replay(scanner(address + "/later"), (p, from, to, each) -> each.accept(batch));
+
+    assertThat(published.partials().get(0).counts().invalid()).isOne();
+    assertThat(replayed.samplingRecord().toBytes()).isEqualTo(recorded);
+    assertThat(decode(address + "/later", 5)).isNull();
+  }
+
+  @Test
+  void aSchemaThatTheRegistryHasLostIsReadByItsCopy() {
+    answer = EMPTY_RECORD;
+    byte[] copy = new SavedSchema(address, 1, schemas.find(1).orElseThrow()).toBytes();
+    answer = NONE;
+    assertThat(decode(address, 5)).startsWith(Decoder.NO_SCHEMA);
+
+    SavedSchema.parse(copy).orElseThrow().restore();
+
+    assertThat(decode(address, 5)).isNull();
+    assertThat(SavedSchema.unsavedAt(address)).isEmpty();
+  }
+
+  /** It might otherwise ask the registry in its turn, and wait there while that is down. */
+  @Test
+  void aLargeEventWithNoSchemaTakesNoTurn() {
+    String problem =
+        LargeEvents.inTurn(
+            () ->
+                CompletableFuture.supplyAsync(() -> decode(address, 2 << 20))
+                    .completeOnTimeout("it waits for a turn", 1, TimeUnit.MINUTES)
+                    .join());
+
+    assertThat(problem).startsWith(Decoder.NO_SCHEMA);
+  }
+
+  @Test
+  void aBillIsRefusedIfWeirCannotReadASchemaThatTheRegistryHas() {
+    answer = "{\"schema\":\"of a later Avro\"}";
+    Job job = job(address);
+    var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
+
+    totals.add(0, new BatchOfIds(1, 2, 0, 1));
+
+    assertThat(totals.unreadableSchema().orElse("")).startsWith("schema 1 cannot be read");
+  }
+
+  private static String decode(String address, int length) {
+    byte[] event = ByteBuffer.allocate(length + Decoder.PADDING).putInt(1, 1).array();
+    return Decoders.of(job(address)).decode(event, 0, length, new Event(1));
+  }
+
+  private static BatchScanner scanner(String address) {
+    Job job = job(address);
+    return new BatchScanner(
+        new BatchScanner.Setup(new CompiledJob(job), Decoders.of(job), 1, 1, (p, at, why) -> {}));
+  }
+
+  private static Job job(String address) {
+    return JobFile.parse(
+        """
+        topic: t
+        format: avro
+        registry: %s
+        fields: {n: {type: integer, optional: true}}
+        queries: {q: {sql: "SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '1' SECOND)"}}
+        """
+            .formatted(address));
   }
 
   /** It asks first, so that the verdict does not depend on how quick the answer is. */

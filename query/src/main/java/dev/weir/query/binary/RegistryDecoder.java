@@ -1,0 +1,101 @@
+package dev.weir.query.binary;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * Finds out whether an event has a schema before another decoder reads it. So that one never waits
+ * for the registry, as it must not while it has its turn at a large event. One thread owns an
+ * instance.
+ */
+public final class RegistryDecoder implements Decoder {
+
+  private static final int MOST_IDS = 10_000;
+
+  private final SchemaCache schemas;
+  private final Decoder values;
+  private final Set<Integer> known = new HashSet<>();
+
+  /** Null if no verdicts are held. */
+  private Set<Integer> unknown;
+
+  /** Most batches have a single id. */
+  private int lastKnownId = ConfluentFormatReader.NO_ID;
+
+  public RegistryDecoder(String registryAddress, Decoder values) {
+    schemas = SchemaCache.at(registryAddress);
+    this.values = values;
+  }
+
+  @Override
+  public void holdUnknownSchemasIn(Set<Integer> ids) {
+    unknown = ids;
+  }
+
+  /** An event with no schema is passed on with no bytes, which makes it invalid. */
+  private int readableLength(byte[] buffer, int start, int length) {
+    int id = ConfluentFormatReader.idOf(buffer, start, length);
+    return id < 0 || hasSchema(id) ? length : 0;
+  }
+
+  private boolean hasSchema(int id) {
+    if (unknown != null && !unknown.isEmpty() && unknown.contains(id)) {
+      return false;
+    }
+    if (id == lastKnownId || known.contains(id)) {
+      return true;
+    }
+    if (schemas.find(id).isEmpty()) {
+      if (unknown != null && unknown.size() < MOST_IDS) {
+        unknown.add(id);
+      }
+      return false;
+    }
+    if (known.size() < MOST_IDS) {
+      known.add(id);
+    }
+    lastKnownId = id;
+    return true;
+  }
+
+  @Override
+  public void beginBatch(long paneStartMs, KafkaRecord inHand) {
+    values.beginBatch(paneStartMs, inHand);
+  }
+
+  @Override
+  public boolean gainsByShedding() {
+    return values.gainsByShedding();
+  }
+
+  @Override
+  public boolean readKey(byte[] buffer, int start, int length, Event into) {
+    return values.readKey(buffer, start, length, into);
+  }
+
+  @Override
+  public void peekSizes(byte[] buffer, int start, int length, Event into) {
+    values.peekSizes(buffer, start, readableLength(buffer, start, length), into);
+  }
+
+  @Override
+  public boolean peek(byte[] buffer, int start, int length, Event into) {
+    return values.peek(buffer, start, readableLength(buffer, start, length), into);
+  }
+
+  @Override
+  public String decode(byte[] buffer, int start, int length, Event into) {
+    int readable = readableLength(buffer, start, length);
+    String problem = values.decode(buffer, start, readable, into);
+    return readable == length
+        ? problem
+        : NO_SCHEMA + ConfluentFormatReader.idOf(buffer, start, length);
+  }
+
+  @Override
+  public String illegalValue() {
+    return values.illegalValue();
+  }
+}

@@ -1,0 +1,74 @@
+package dev.weir.query.binary;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import dev.weir.query.binary.SchemaRegistry.Registered;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A copy of a registry's schema, for keeping beyond this process. A registry that has lost a schema
+ * says the same of it as of junk, so without a copy its events would be taken for invalid.
+ */
+public final class SavedSchema {
+
+  private static final int VERSION = 1;
+
+  private final String address;
+  private final int id;
+  private final Registered schema;
+
+  SavedSchema(String address, int id, Registered schema) {
+    this.address = address;
+    this.id = id;
+    this.schema = schema;
+  }
+
+  /** The schemas that this process has had from a registry, and that it has not seen saved. */
+  public static List<SavedSchema> unsavedAt(String address) {
+    return SchemaCache.at(address).unsaved().entrySet().stream()
+        .map(each -> new SavedSchema(address, each.getKey(), each.getValue()))
+        .toList();
+  }
+
+  /** From now on this process reads by the copy, if the registry has no schema with its id. */
+  public void restore() {
+    SchemaCache.at(address).noteSaved(id, schema);
+  }
+
+  public String name() {
+    return id + "@" + address;
+  }
+
+  public byte[] toBytes() {
+    return new WireWriter()
+        .number(VERSION)
+        .text(address)
+        .number(id)
+        .text(schema.kind())
+        .text(schema.text())
+        .list(
+            List.copyOf(schema.references().entrySet()),
+            (reference, out) -> out.text(reference.getKey()).text(reference.getValue()))
+        .seal();
+  }
+
+  public static Optional<SavedSchema> parse(byte[] bytes) {
+    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in) : null);
+  }
+
+  private static SavedSchema read(WireReader in) {
+    return new SavedSchema(
+        in.text(), in.integer(), new Registered(in.text(), in.text(), readReferences(in)));
+  }
+
+  private static Map<String, String> readReferences(WireReader in) {
+    Map<String, String> references = new LinkedHashMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      references.put(in.text(), in.text());
+    }
+    return references;
+  }
+}
