@@ -60,6 +60,16 @@ final class RecountCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
+    try {
+      return bill();
+    } catch (OutOfMemoryError e) {
+      throw new SetupException(
+          "The groups and their names do not fit the heap. Bill a shorter time, or give it a larger"
+              + " one, such as WEIR_JAVA_OPTS=-Xmx4g.");
+    }
+  }
+
+  private int bill() {
     long askedFromMs = TimeArguments.parseMs("--from", from);
     long askedToMs = TimeArguments.parseMs("--to", to);
     KafkaSettings settings = kafka.connect();

@@ -88,9 +88,13 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
     if (problem != null) {
       return problem;
     }
-    return LargeEvents.isLarge(length)
-        ? LargeEvents.inTurn(() -> computeAndForget(into))
-        : computeAll(into);
+    if (!LargeEvents.isLarge(length)) {
+      return computeAll(into);
+    }
+    for (int field = first; field < values.length; field++) {
+      into.setNull(field); // Every thread may be waiting here with its last event's texts.
+    }
+    return LargeEvents.inTurn(() -> computeAndForget(into));
   }
 
   private String computeAndForget(Event into) {

@@ -1,5 +1,11 @@
 package dev.weir.query;
 
+import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.job.CompiledJob;
+import java.math.BigDecimal;
+import dev.weir.core.control.LatestSamplePlans;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,20 +70,77 @@ class LargeEventTest {
     assertThat(decoders).allMatch(decoder -> isValid || decoder.illegalValue().contains("xxx"));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-9, an expression can make a text many times its event's size",
-      withExceptions = AssertionError.class)
-  void noComputedTextIsFarLongerThanItsEvent() {
-    Job job =
-        JobFile.parse(JOB.formatted("", "COUNT(REPLACE(url, 'x', '" + "y".repeat(64) + "'))"));
-    byte[] json = ("{\"url\":\"" + "x".repeat(LETTERS / 16) + "\"}").getBytes(UTF_8);
+  @ParameterizedTest
+  @CsvSource({
+    "REPLACE, 64, false",
+    "REPLACE, 10, false",
+    "REPLACE, 9, true",
+    "REGEXP_REPLACE, 10, false",
+    "REGEXP_REPLACE, 9, true"
+  })
+  void noComputedTextIsFarLongerThanItsEvent(String function, int letters, boolean isValid) {
+    String measure = "COUNT(%s(url, 'x', '%s'))".formatted(function, "y".repeat(letters));
+    Job job = JobFile.parse(JOB.formatted("", measure));
+    byte[] json = json(LETTERS / 16);
     Event event = new Event(job.fields().size());
 
-    Decoders.of(job)
-        .decode(Arrays.copyOf(json, json.length + Decoder.PADDING), 0, json.length, event);
+    String problem =
+        Decoders.of(job)
+            .decode(Arrays.copyOf(json, json.length + Decoder.PADDING), 0, json.length, event);
 
     assertThat(event.textLength(1)).isLessThan(2 * LETTERS);
+    assertThat(problem == null).isEqualTo(isValid);
+  }
+
+  @Test
+  void aScannerKeepsNoComputedTextAfterItsBatch() {
+    Job job = groupedBy("UPPER(url)");
+    EventBatch batch = batchOf(json(LETTERS));
+    CompiledJob compiled = new CompiledJob(job);
+    List<BatchScanner> scanners =
+        Stream.generate(() -> Decoders.of(job))
+            .limit(DECODERS)
+            .map(decoder -> new BatchScanner.Setup(compiled, decoder, 1, 1, (p, at, why) -> {}))
+            .map(BatchScanner::new)
+            .toList();
+    scanners.forEach(scanner -> scanner.begin(0, 10, new LatestSamplePlans(compiled, 1)));
+    long before = liveBytes();
+
+    scanners.forEach(scanner -> scanner.read(0, batch, true));
+
+    assertThat(liveBytes() - before).isLessThan((long) DECODERS * LETTERS / 2);
+    assertThat(scanners).allMatch(scanner -> scanner.eventsDecoded() == 1);
+  }
+
+  @Test
+  void theThreadsOfABillHoldAHugeNameOnce() {
+    Job job = groupedBy("url");
+    EventBatch batch = batchOf(json(LETTERS));
+    List<ExactTotals> threads =
+        Stream.generate(() -> Decoders.of(job))
+            .limit(DECODERS)
+            .map(decoder -> new ExactTotals(new CompiledJob(job), job.queries().get(0), decoder))
+            .toList();
+    long before = liveBytes();
+
+    threads.forEach(totals -> totals.add(0, batch));
+
+    assertThat(liveBytes() - before).isLessThan((long) DECODERS * LETTERS / 2);
+    var rows = threads.stream().reduce(ExactTotals::absorb).orElseThrow().rows();
+    assertThat(rows.values()).containsExactly(List.of(BigDecimal.valueOf(DECODERS)));
+    assertThat(rows.keySet().iterator().next().get(0).length()).isEqualTo(LETTERS);
+  }
+
+  private static Job groupedBy(String text) {
+    return JobFile.parse(JOB.formatted("", text + " AS name, COUNT(*) AS n").strip() + ", " + text);
+  }
+
+  private static byte[] json(int letters) {
+    return ("{\"url\":\"" + "x".repeat(letters) + "\"}").getBytes(UTF_8);
+  }
+
+  private static EventBatch batchOf(byte[] value) {
+    return new BatchOfValues(0, List.of(value));
   }
 
   private static long liveBytes() {

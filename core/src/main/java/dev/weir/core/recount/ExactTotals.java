@@ -1,5 +1,7 @@
 package dev.weir.core.recount;
 
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Optional;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
@@ -43,6 +45,9 @@ public final class ExactTotals {
   private static final int NULL = -1;
   private static final int NUMBER = -2;
 
+  /** A longer text is held once for all instances, and a group's key has only its digest. */
+  private static final int MOST_SPELLED_BYTES = 1024;
+
   /**
    * A map keeps these in a tree when their hash codes collide, which it does not do for buffers.
    */
@@ -65,7 +70,7 @@ public final class ExactTotals {
   // The event in hand. They are reused, so that a known group allocates nothing.
   private final Event event;
   private final Event keyFields;
-  private ByteBuffer groupKey = ByteBuffer.allocate(64);
+  private final ByteBuffer groupKey;
 
   private long events;
   private long invalid;
@@ -83,6 +88,7 @@ public final class ExactTotals {
     this.decoder = decoder;
     stratumFields = compiled.job().strata().stream().mapToInt(Integer::intValue).toArray();
     groupFields = query.groupBy().stream().mapToInt(Integer::intValue).toArray();
+    groupKey = ByteBuffer.allocate(Long.BYTES + groupFields.length * (Integer.BYTES + MOST_SPELLED_BYTES));
     aggregates =
         query.measures().stream()
             .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
@@ -101,6 +107,7 @@ public final class ExactTotals {
       while (at.next()) {
         addEvent(paneStartMs, at);
       }
+      event.clear(); // Its texts may be huge.
     }
   }
 
@@ -148,25 +155,40 @@ public final class ExactTotals {
     if (group == null) {
       group =
           new Group(
-              eventClass, query.groupBy().stream().map(event::text).toList(), aggregates.size());
+              eventClass, query.groupBy().stream().map(this::textOf).toList(), aggregates.size());
       groups.put(
           new Key(ByteBuffer.wrap(Arrays.copyOf(groupKey.array(), groupKey.limit()))), group);
     }
     return group;
   }
 
-  private void spellGroupKey(long eventClass) {
-    int mostBytes = Long.BYTES;
-    for (int field : groupFields) {
-      mostBytes += Integer.BYTES + Math.max(Long.BYTES, event.textLength(field));
+  private String textOf(int field) {
+    return isLong(field) ? event.text(field).intern() : event.text(field);
+  }
+
+  private boolean isLong(int field) {
+    return event.textLength(field) > MOST_SPELLED_BYTES;
+  }
+
+  private byte[] digestOf(int field) {
+    try {
+      MessageDigest digest = MessageDigest.getInstance("SHA-256");
+      digest.update(event.textBuffer(field), event.textStart(field), event.textLength(field));
+      return digest.digest();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("Every JDK has SHA-256", e);
     }
-    groupKey =
-        mostBytes > groupKey.capacity() ? ByteBuffer.allocate(2 * mostBytes) : groupKey.clear();
+  }
+
+  private void spellGroupKey(long eventClass) {
+    groupKey.clear();
     for (int field : groupFields) {
       if (!event.has(field)) {
         groupKey.putInt(NULL);
       } else if (event.isNumber(field)) {
         groupKey.putInt(NUMBER).putLong(event.number(field));
+      } else if (isLong(field)) {
+        groupKey.putInt(event.textLength(field)).put(digestOf(field));
       } else {
         int length = event.textLength(field);
         groupKey.putInt(length).put(event.textBuffer(field), event.textStart(field), length);

@@ -86,6 +86,7 @@ final class EventSampler {
     } else {
       sample(events);
     }
+    event.clear(); // Its texts may be huge, and the next batch a long way off.
   }
 
   // The two loops are separate methods so that the compiler profiles each by itself.

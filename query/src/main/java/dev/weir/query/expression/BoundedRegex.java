@@ -149,13 +149,20 @@ final class BoundedRegex {
    * Replaces every match with text that is taken literally. Each search is linear, but may read to
    * the end to rule out a longer match, so all of them together have a budget of steps.
    *
-   * @throws IllegalArgumentException if that is used up, which depends only on the text
+   * @throws IllegalArgumentException if that is used up or the text grows too long, which depends
+   *     only on the text
    */
   String replaceAll(String text, String replacement) {
     try {
-      return linear
-          .matcher(new MeteredText(text, false, SPARE_STEPS_TO_REPLACE))
-          .replaceAll(com.google.re2j.Matcher.quoteReplacement(replacement));
+      var matcher = linear.matcher(new MeteredText(text, false, SPARE_STEPS_TO_REPLACE));
+      StringBuilder replaced = new StringBuilder();
+      int copied = 0;
+      while (matcher.find()) {
+        replaced.append(text, copied, matcher.start()).append(replacement);
+        copied = matcher.end();
+        TextFunctions.checkGrowth(replaced.length() - copied);
+      }
+      return replaced.append(text, copied, text.length()).toString();
     } catch (GaveUp e) {
       throw new IllegalArgumentException("replacing would take too long", e);
     }

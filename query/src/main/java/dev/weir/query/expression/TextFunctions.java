@@ -29,7 +29,29 @@ public final class TextFunctions {
 
   private static final Pattern FINAL_SIGMA = Pattern.compile("(?<=[\\p{L}\\p{M}])Σ(?!\\p{L})");
 
+  /** The most characters by which replacing may lengthen a text. */
+  private static final int MOST_GROWTH = 4 << 20;
+
   private TextFunctions() {}
+
+  /** Gives the text back, or throws if replacing would make it too long. */
+  @Strict
+  public static String replaceable(String text, String sought, String replacement) {
+    long growth = (long) replacement.length() - sought.length();
+    if (!sought.isEmpty() && growth * text.length() > MOST_GROWTH) {
+      long found = 0;
+      for (int at = text.indexOf(sought); at >= 0; at = text.indexOf(sought, at + sought.length())) {
+        checkGrowth(++found * growth);
+      }
+    }
+    return text;
+  }
+
+  static void checkGrowth(long characters) {
+    if (characters > MOST_GROWTH) {
+      throw new IllegalArgumentException("replacing would make the text too long");
+    }
+  }
 
   @Strict
   public static String upper(String text) {

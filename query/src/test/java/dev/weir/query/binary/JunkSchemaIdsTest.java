@@ -1,5 +1,6 @@
 package dev.weir.query.binary;
 
+import dev.weir.query.BatchOfValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -49,7 +50,7 @@ class JunkSchemaIdsTest {
   void aReaderAsksAboutOneIdOfABatchAndGoesOn() {
     SchemaCache.at(address).find(0); // The client's first question is slower than a reader waits.
 
-    assertThat(new SchemaReadyBatchGate(address).test(new BatchOfIds(1, IDS + 1, 0, IDS))).isFalse();
+    assertThat(new SchemaReadyBatchGate(address).test(BatchOfValues.ofSchemaIds(1, IDS + 1))).isFalse();
     assertThat(questions.get()).isLessThanOrEqualTo(2);
   }
 

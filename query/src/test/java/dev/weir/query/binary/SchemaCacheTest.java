@@ -1,5 +1,6 @@
 package dev.weir.query.binary;
 
+import dev.weir.query.BatchOfValues;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.control.LatestSamplePlans;
@@ -96,7 +97,7 @@ class SchemaCacheTest {
 
   @Test
   void replayGoesByWhatTheReaderFoundOfASchemaThatCameLater() {
-    EventBatch batch = new BatchOfIds(1, 2, 0, 1);
+    EventBatch batch = BatchOfValues.ofSchemaIds(1, 2);
     BatchScanner live = scanner(address);
     live.begin(0, 10, new LatestSamplePlans(new CompiledJob(job(address)), 1));
     live.read(0, batch, true);
@@ -146,7 +147,7 @@ class SchemaCacheTest {
     Job job = job(address);
     var totals = new ExactTotals(new CompiledJob(job), job.queries().get(0), Decoders.of(job));
 
-    totals.add(0, new BatchOfIds(1, 2, 0, 1));
+    totals.add(0, BatchOfValues.ofSchemaIds(1, 2));
 
     assertThat(totals.unreadableSchema().orElse("")).startsWith("schema 1 cannot be read");
   }
