@@ -28,4 +28,5 @@ each length against the event's. The verifier does use the generic reader, and t
 damaged events.
 
 **Wire parses .proto text,** since Google's library has no parser and registries serve text. Asking
-users for compiled descriptors would have saved that dependency, and cost each of them a step.
+users for compiled descriptors would have saved that dependency, and cost each of them a step. Nodes have since got
+[a parser of their own](bug-protobuf-editions.md), and only the verifier uses Wire.

@@ -11,8 +11,15 @@ A job with three expressions over one such text still ran out of memory, since e
 some until its next event. So did an Avro job with no expression. A process now computes the fields of one event of over 1 MiB at a
 time, or decodes it if it is binary (`LargeEvents`), and no decoder keeps its strings.
 
-**Cost.** One allocation for each escaped or computed text of over 64 KiB. Such large events are then limited to one core. A job that
-groups by many texts computed from one huge field, or that lengthens it with `REPLACE`, can still fill a small heap, and so can a bill
-whose groups have names of megabytes.
+**Cost.** One allocation for each escaped or computed text of over 64 KiB. Such large events are then limited to one core.
+
+Three ways were left.
+
+- **`REPLACE` and `REGEXP_REPLACE` could multiply a text.** Each now fails, before it takes the memory, if it would add more than 4 Mi characters. The rule is in the
+  function, so results, replay, recounts, bills and the verifier share it. Such an event is invalid, where a large heap once answered it. `CONCAT` has no limit, since
+  its operands can be counted in the SQL.
+- **Each thread kept its last event's computed texts,** while idle and while waiting for its turn. It now lets go of them before the turn and after each batch.
+- **Each thread of a bill held a huge name four times.** A name of over 1 KiB is now held once in the process, and keyed by its SHA-256. A bill whose names really
+  do not fit says so, and exits 1.
 
 **Tests.** `JsonDecoderTest.roomForAHugeEscapedTextIsNotKept`, `LargeEventTest`.

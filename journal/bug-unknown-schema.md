@@ -12,8 +12,7 @@ and by its own results.
 - A reader leaves a batch unread at its first id that has been unknown for less than 30 s. After a wait that found no schema,
   none waits for a second.
 - A recount or a bill that meets an unknown id within 30 s of the window's end reads the window again after that.
-  So does the recount of a pane from before a query began, which otherwise gave an exact 100 for a truth of 1000. That was seen
-  on real processes, with and without the fix, and has no test.
+  So does the recount of a pane from before a query began, which otherwise gave an exact 100 for a truth of 1000.
 - A bill refuses a window with more such events than its result or recount had invalid or unread (`MissingSchemaCheck`).
   For a job of composed queries alone it goes by the panes. Without that, one junk record refused such a job's bill.
 - A schema whose reference is not found counts as unknown, and is asked for again.
@@ -23,5 +22,23 @@ Never believing the registry would be simpler, but one junk record would then ke
 **Cost.** A new junk id flags `missing_input` for 30 s, where it flagged `invalid_input`, and delays that recount as long. A
 bill needs a flag for junk ids in a window that was sampled and not yet recounted, or never will be. A
 recount or a bill still asks about each junk id in turn. A schema that is more than 30 s late still leaves a short total, flagged `invalid_input`.
+
+## What was left, and what became of it
+
+**A lost schema gave a short bill that exited 0.** If the registry lost a schema after a sampled result and the node restarted, the recount took its
+events for invalid, and the bill believed the recount. Nodes now keep each schema in the compacted topic `schemas` (`SchemaArchive`), within about half
+a second of first using it. Nodes, bills and replay read by the copy when the registry says that it has none. Keeping only the ids would have told lost from junk too,
+but then a recount could only wait or give up. The registry's word goes first, so that one which is reset can give an id out again. The cost is a topic,
+a thread and a consumer on each node. A schema that came and went while no node read any of its events still looks like junk.
+
+**A window did not replay once its schema had come.** A sampling record now ends with the ids that had no schema, if there were any, and a scanner holds to that
+verdict until its partial ends (`RegistryDecoder`). An older build cannot parse such a record.
+
+**A large event could wait for the registry while it held the process's one turn,** if the answer that it had just waited for expired. The
+schema is now settled before the turn, and an event without one takes none. Schemas are also kept apart from junk ids, a flood of which could push them out.
+
+**Totals still lack the events of a schema that is over 30 s late.** Until it comes it is junk, by every question that can be asked. So any limit leaves
+some total short, and no limit lets one junk record keep a total open for ever. Reopening the window when the schema comes would
+take asking about every junk id for as long as the input is kept. The result is flagged, and the bill is right.
 
 **Tests.** `SchemaCacheTest`, `JunkSchemaIdsTest`, `SchemaRegistryIT`, `AvroTest.aReferenceThatIsNotFoundIsAskedForAgain`.

@@ -1,5 +1,6 @@
 package dev.weir.cli;
 
+import dev.weir.core.job.SetupException;
 import dev.weir.engine.SchemaArchive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 

@@ -146,7 +146,8 @@ class SchemaRegistryIT {
         var producer = new CheckedProducer<>(Map.of(), new ByteArraySerializer())) {
       registry.register(1, "AVRO", FIRST);
       site.createInput(2, "LogAppendTime");
-      ChildProcess first = site.startNode();
+      // The new query's first windows must open after the job began.
+      ChildProcess first = site.startNode("--start", System.currentTimeMillis() - 130_000);
       site.awaitWindows(windows -> !windows.isEmpty());
       send(site, producer, framed(1, Events.avro(FIRST, "{\"price\":1}")));
       site.awaitWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);

@@ -84,6 +84,11 @@ public final class Events {
     return values.toString();
   }
 
+  /** Whether the verifier finds it valid. */
+  boolean verifies(byte[] value) {
+    return parser.parse(null, value).valid();
+  }
+
   /** By the decoder alone, from the middle of a buffer. */
   String decode(byte[] value, Event into) {
     byte[] buffer = new byte[3 + value.length + Decoder.PADDING];

@@ -197,6 +197,16 @@ class ProtobufTest {
     }
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-26, verify cannot read editions or groups",
+      withExceptions = AssertionError.class)
+  void theVerifierReadsAnEditionToo() {
+    String schema = "edition = '2023'; message Order { int32 v = 1; }";
+
+    assertThat(new Events("format: protobuf\nschema: " + schema, "v: {type: integer}").verifies(bytes("0805"))).isTrue();
+  }
+
   /** The limit only ends a test that would otherwise run for hours. */
   @ParameterizedTest
   @CsvSource({"4b4b4b4c4c4c", "22024801", "1200"})
