@@ -20,3 +20,5 @@ as the SQL page says, where Flink counts characters.
 
 **Tests.** `FlinkValuesTest` has about a hundred operands with the values that Flink 2.2.1 gives, as `FlinkDialectTest` checks. `DuckDbTest` draws the new
 operands too. `SqlQueryTest.aSubquerysColumnHidesTheFieldOfItsName`.
+
+`REPLACE` with an empty text to find was left for later. It gave the text back, and now puts the replacement at every place, as Flink does.

@@ -58,7 +58,7 @@ final class FlinkCallRewriter extends RexShuttle {
               operands.get(1),
               operandOr(call, 2, 1),
               operandOr(call, 3, 1));
-      case "REPLACE" -> replace(call);
+      case "REPLACE" -> text(call, "replace", operands.toArray(RexNode[]::new));
       case "UPPER" -> text(call, "upper", operands.get(0));
       case "LOWER" -> text(call, "lower", operands.get(0));
       case "TRIM" -> operands.get(1) instanceof RexLiteral ? call : trim(call);
@@ -97,12 +97,6 @@ final class FlinkCallRewriter extends RexShuttle {
   private static boolean isTextLiteral(RexNode node) {
     return RexUtil.removeCast(node) instanceof RexLiteral literal
         && literal.getTypeName() == SqlTypeName.CHAR;
-  }
-
-  private RexNode replace(RexCall call) {
-    List<RexNode> operands = call.getOperands();
-    RexNode checked = text(call, "replaceable", operands.toArray(RexNode[]::new));
-    return call.clone(call.getType(), List.of(checked, operands.get(1), operands.get(2)));
   }
 
   private RexNode trim(RexCall call) {

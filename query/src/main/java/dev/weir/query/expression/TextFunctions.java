@@ -34,17 +34,19 @@ public final class TextFunctions {
 
   private TextFunctions() {}
 
-  /** Gives the text back, or throws if replacing would make it too long. */
+  /** Throws if that would make the text too long. An empty text is found at every place. */
   @Strict
-  public static String replaceable(String text, String sought, String replacement) {
+  public static String replace(String text, String sought, String replacement) {
     long growth = (long) replacement.length() - sought.length();
-    if (!sought.isEmpty() && growth * text.length() > MOST_GROWTH) {
+    if (sought.isEmpty()) {
+      checkGrowth(growth * (text.length() + 1));
+    } else if (growth * text.length() > MOST_GROWTH) {
       long found = 0;
       for (int at = text.indexOf(sought); at >= 0; at = text.indexOf(sought, at + sought.length())) {
         checkGrowth(++found * growth);
       }
     }
-    return text;
+    return text.replace(sought, replacement);
   }
 
   static void checkGrowth(long characters) {
