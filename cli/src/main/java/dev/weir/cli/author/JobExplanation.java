@@ -1,5 +1,6 @@
 package dev.weir.cli.author;
 
+import dev.weir.core.compose.Composer;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
@@ -82,6 +83,13 @@ public final class JobExplanation {
                 duration(composition.closeMs(0) + job.deadlineMs())));
     if (query.composition().isPresent()) {
       CompositionExplanation.of(job, composition).forEach(line -> lines.add("  " + line));
+      if (!stated.groupBy().isEmpty()) {
+        lines.add(
+            "  About %d groups can have events in any %s. With more, windows are flagged and never exact."
+                .formatted(
+                    new Composer(compiled, 1, 0).roomInGroups(query.name()),
+                    duration(composition.windows().sliceMs())));
+      }
     }
     if (output.breakdown()) {
       List<Integer> outside = new ArrayList<>(query.groupBy());

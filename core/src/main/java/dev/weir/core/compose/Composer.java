@@ -165,6 +165,15 @@ public final class Composer {
     queries.values().forEach(QueryComposer::prepare);
   }
 
+  /** About how many groups can have events in one slice of a query, and all be kept. */
+  public long roomInGroups(String query) {
+    return queries.get(query).roomInGroups();
+  }
+
+  boolean holdsPackedSlices() {
+    return queries.values().stream().anyMatch(QueryComposer::holdsPackedSlices);
+  }
+
   /** The estimated size of its slices, which is also enough room for a snapshot of them. */
   int bytes() {
     return queries.values().stream().mapToInt(QueryComposer::bytes).sum();

@@ -22,14 +22,23 @@ import java.util.function.Predicate;
  */
 final class QueryComposer {
 
+  /** A window of fewer slices has room enough for each. */
+  private static final int FEWEST_SLICES_PACKED = 8;
+
+  /** Exact totals with usual names pack about so many times smaller. */
+  private static final int MOST_STRETCH = 7;
+
+  /** A slice is unpacked beside all the others, and at each pane. */
+  private static final long MOST_UNPACKED_BYTES = 16 << 20;
+
   private final PaneColumns columns;
   private final ComposedQuery composition;
   private final WindowSpec windows;
   private final int shards;
   private final long mostBytes;
-  private final long bytesPerSlice;
+  private final HeldSlice.Room room;
   private final ComposedWindowBuilder builder;
-  private final NavigableMap<Long, SliceTotals> slices = new TreeMap<>();
+  private final NavigableMap<Long, HeldSlice> slices = new TreeMap<>();
   private final PaneInputHistory history;
 
   /** The start of the first pane that it was given. */
@@ -67,10 +76,30 @@ final class QueryComposer {
     long beyondMs = composition.closeMs(0) + windows.startOf(endMs) - composition.openMs(endMs);
     long heldMs =
         windows.kind() == WindowSpec.Kind.CUMULATE ? 2 * windows.sliceMs() : windows.sizeMs();
-    bytesPerSlice = mostBytes / ((heldMs + beyondMs - 1) / windows.sliceMs() + 1);
+    room = roomOfEach((heldMs + beyondMs - 1) / windows.sliceMs() + 1);
     builder = new ComposedWindowBuilder(columns);
     history = new PaneInputHistory(columns);
     nextEndMs = windows.endAfter(sinceMs - composition.closeMs(0));
+  }
+
+  /**
+   * Each close adds up all of a hopping window's slices, so a short slide leaves time for fewer
+   * groups. In event time any pane may change every slice, and so none is packed.
+   */
+  private HeldSlice.Room roomOfEach(long slicesHeld) {
+    long shareBytes = mostBytes / slicesHeld;
+    boolean packs =
+        windows.kind() == WindowSpec.Kind.HOP
+            && composition.eventTime().isEmpty()
+            && slicesHeld >= FEWEST_SLICES_PACKED;
+    long stretch = packs ? Math.min(MOST_STRETCH, 4 + windows.slideMs() / 1000) : 1;
+    return new HeldSlice.Room(
+        shareBytes, Math.max(shareBytes, Math.min(MOST_UNPACKED_BYTES, stretch * shareBytes)));
+  }
+
+  /** About how many groups can have events in one slice. */
+  long roomInGroups() {
+    return new SliceTotals(columns, shards, room.filledBytes()).roomInGroups();
   }
 
   /**
@@ -84,13 +113,16 @@ final class QueryComposer {
       before.slices.clear();
       long firstPaneMs = sinceMs;
       read(new WireReader(state.toBytes()));
-      slices.values().forEach(SliceTotals::forgetShards);
       double widening = columns.confidence.widthOver(before.columns.confidence);
-      if (widening > 1) {
-        slices.values().forEach(slice -> slice.widen(widening));
-      }
-      if (bytesPerSlice < before.bytesPerSlice) {
-        slices.replaceAll((startMs, slice) -> slice.withinLimit());
+      for (HeldSlice slice : slices.values()) {
+        slice.open().forgetShards();
+        if (widening > 1) {
+          slice.open().widen(widening);
+        }
+        if (room.filledBytes() < before.room.filledBytes()) {
+          slice.shrinkToRoom();
+        }
+        slice.pack();
       }
       skipTo(firstPaneMs);
     } else {
@@ -153,6 +185,7 @@ final class QueryComposer {
           .ifPresent(
               answer -> add(paneMs, new ShardPaneAnswer(columns, pane.result(), answer), counts));
     }
+    Optional.ofNullable(slices.get(windows.sliceOf(paneMs))).ifPresent(HeldSlice::pack);
     history.add(paneMs, counts);
   }
 
@@ -236,7 +269,7 @@ final class QueryComposer {
     if (startMs < nextEndMs - windows.slideMs()) {
       olderPart = null;
     }
-    return slices.computeIfAbsent(startMs, ms -> new SliceTotals(columns, shards, bytesPerSlice));
+    return slices.computeIfAbsent(startMs, ms -> new HeldSlice(columns, shards, room)).open();
   }
 
   /** Does as much of the next close as it can in advance. That does not change the result. */
@@ -251,8 +284,12 @@ final class QueryComposer {
     olderPart = null;
   }
 
+  boolean holdsPackedSlices() {
+    return slices.values().stream().anyMatch(HeldSlice::isPacked);
+  }
+
   int bytes() {
-    return Math.toIntExact(slices.values().stream().mapToLong(SliceTotals::bytes).sum());
+    return Math.toIntExact(slices.values().stream().mapToLong(HeldSlice::bytes).sum());
   }
 
   /** The totals of the next window. Unless it hops, they are all in its first slice by now. */
@@ -261,7 +298,7 @@ final class QueryComposer {
       return slice(windows.startOf(nextEndMs));
     }
     prepare();
-    slices.subMap(nextEndMs - windows.slideMs(), nextEndMs).values().forEach(olderPart::add);
+    slices.subMap(nextEndMs - windows.slideMs(), nextEndMs).values().forEach(slice -> olderPart.add(slice.view()));
     return olderPart;
   }
 
@@ -298,8 +335,8 @@ final class QueryComposer {
     long startMs = windows.startOf(endMs);
     if (isCumulative()) {
       SliceTotals first = slice(startMs);
-      Map<Long, SliceTotals> others = slices.subMap(startMs, false, endMs, false);
-      others.values().forEach(first::add);
+      Map<Long, HeldSlice> others = slices.subMap(startMs, false, endMs, false);
+      others.values().forEach(slice -> first.add(slice.view()));
       others.clear();
     }
     Optional<ComposedWindow> window =
@@ -342,7 +379,9 @@ final class QueryComposer {
     startedMs = in.number();
     nextEndMs = in.number();
     for (int left = in.count(); left > 0; left--) {
-      slice(in.number()).read(in);
+      long startMs = in.number();
+      slice(startMs).read(in);
+      slices.get(startMs).pack();
     }
     history.read(in);
   }

@@ -40,6 +40,8 @@ final class SliceTotals {
   /** The most that a character takes, which is in a snapshot's UTF-8. */
   private static final int BYTES_PER_CHAR = 3;
 
+  private static final long USUAL_CHARS = 12;
+
   private final PaneColumns columns;
   private final long mostBytes;
   private final int bytesPerTotal;
@@ -65,6 +67,12 @@ final class SliceTotals {
     dropped = new double[columns.measures()];
   }
 
+  /** About how many groups it has room for, if their values are as long as a usual id. */
+  long roomInGroups() {
+    int values = columns.composition.stated().groupBy().size();
+    return mostBytes / (bytesPerTotal + values * (BYTES_PER_VALUE + BYTES_PER_CHAR * USUAL_CHARS));
+  }
+
   /** Adds some of an answer's rows. */
   void addRows(ShardPaneAnswer answer, List<Result.Row> rows) {
     for (Result.Row row : rows) {
@@ -81,7 +89,7 @@ final class SliceTotals {
   /** Null if the group is new and there is no room for it. */
   private GroupTotalOverPanes admit(List<String> group, int shard) {
     GroupTotalOverPanes total = groups.get(group);
-    if (total == null && makeRoom(group)) {
+    if (total == null && !hasDropped() && makeRoom(group)) {
       total = withDropped(unmet(wholeOf(group), shard));
       groups.put(group, total);
     }
@@ -180,12 +188,12 @@ final class SliceTotals {
     Arrays.setAll(dropped, measure -> factor * dropped[measure]);
   }
 
-  /** This slice, or a copy with as many groups as fit if it was saved under a higher limit. */
-  SliceTotals withinLimit() {
-    if (bytes <= mostBytes) {
+  /** This slice, or a copy with as many groups as fit in so many bytes. */
+  SliceTotals within(long limitBytes) {
+    if (bytes <= limitBytes) {
       return this;
     }
-    SliceTotals smaller = new SliceTotals(columns, anyShard, mostBytes);
+    SliceTotals smaller = new SliceTotals(columns, anyShard, limitBytes);
     smaller.add(this);
     return smaller;
   }
@@ -232,11 +240,10 @@ final class SliceTotals {
    * The totals of some slices, which it leaves as they are. It sums each half and then adds the
    * two, which is quicker because every addition visits all the groups of both sides.
    */
-  static SliceTotals sum(PaneColumns columns, int shards, List<SliceTotals> slices) {
-
+  static SliceTotals sum(PaneColumns columns, int shards, List<HeldSlice> slices) {
     if (slices.size() <= 8) {
       SliceTotals sum = new SliceTotals(columns, shards, LARGEST_BYTES);
-      slices.forEach(sum::add);
+      slices.forEach(slice -> sum.add(slice.view()));
       return sum;
     }
     SliceTotals sum = sum(columns, shards, slices.subList(0, slices.size() / 2));

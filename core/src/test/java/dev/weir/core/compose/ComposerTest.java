@@ -1,5 +1,8 @@
 package dev.weir.core.compose;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import dev.weir.core.wire.WireReader;
 import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -94,9 +97,6 @@ class ComposerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: COMPOSE-13, a long hopping window holds few groups",
-      withExceptions = AssertionError.class)
   void aHoppingWindowOfThreeHundredSlidesHoldsTwoThousandGroups() {
     CountingJob job = new CountingJob(WindowSpec.hop(1000, 300_000));
     Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
@@ -107,6 +107,44 @@ class ComposerTest {
     List<String> names = IntStream.range(0, 2000).mapToObj(i -> "g" + i).toList();
 
     assertThat(add(job, composer, names).get(0).answer().rows().size()).isEqualTo(2000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: COMPOSE-13, a long hopping window holds few groups",
+      withExceptions = AssertionError.class)
+  void aHoppingWindowOfThreeHundredSlidesHoldsAsManyGroupsAsThePacingJobHas() {
+    CountingJob job = new CountingJob(WindowSpec.hop(1000, 300_000));
+
+    assertThat(new Composer(job.compiled, 1, FIRST_PANE_MS).roomInGroups(job.compiled.job().queries().get(0).name()))
+        .isGreaterThan(6560);
+  }
+
+  /** The longer names pack so little that some groups are dropped all the same. */
+  @ParameterizedTest
+  @CsvSource({"1, true", "200, false"})
+  void packedSlicesKeepToTheirShareAndToTheTruthThroughASnapshot(int letters, boolean allFit) {
+    CountingJob job = new CountingJob(WindowSpec.hop(1000, 10_000));
+    JobVersions versions = JobVersions.of(job.compiled, FIRST_PANE_MS);
+    Composer composer = new Composer(versions, 1, 100_000);
+    List<String> names = IntStream.range(0, 50).mapToObj(i -> "€".repeat(letters) + i).toList();
+    for (int pane = 0; pane < 12; pane++) {
+      add(job, composer, names);
+    }
+    WireWriter state = new WireWriter();
+    composer.write(state);
+    Composer restored = new Composer(versions, 1, 100_000).read(new WireReader(state.toBytes()));
+
+    Result.Answer answer = add(job, composer, names).get(0).answer();
+
+    assertThat(restored.holdsPackedSlices()).isTrue();
+    assertThat(composer.bytes()).isLessThanOrEqualTo(100_000);
+    assertThat(add(job, restored, names).get(0).answer()).isEqualTo(answer);
+    assertThat(answer.rows().size() == names.size() && answer.reasons().isEmpty()).isEqualTo(allFit);
+    assertThat(answer.rows().stream().map(row -> row.measures().get(0)))
+        .allMatch(count -> count.low() <= 10 && count.high() >= 10);
+    assertThat(answer.unlisted().get("n").together())
+        .isGreaterThanOrEqualTo(10.0 * (names.size() - answer.rows().size()));
   }
 
   /** Each name takes three times as much room in a snapshot as it has characters. */

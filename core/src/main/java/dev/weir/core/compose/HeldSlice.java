@@ -1,0 +1,92 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+
+/**
+ * One slice's totals while it waits for its windows. Totals that outgrow their share of the memory
+ * are held in their wire form, which is several times smaller. What is held depends only on the
+ * slice's own panes, so a replay that begins anywhere keeps the same groups.
+ */
+final class HeldSlice {
+
+  /**
+   * How much memory a slice gets.
+   *
+   * @param heldBytes while it waits
+   * @param filledBytes while a pane is added; if that is no more, it is never packed
+   */
+  record Room(long heldBytes, long filledBytes) {}
+
+  /** Groups differ in size, so it aims a little lower than it must. */
+  private static final double SHRINK_MARGIN = 0.95;
+
+  private final PaneColumns columns;
+  private final int shards;
+  private final Room room;
+
+  // One of these is null.
+  private SliceTotals totals;
+  private byte[] packed;
+
+  HeldSlice(PaneColumns columns, int shards, Room room) {
+    this.columns = columns;
+    this.shards = shards;
+    this.room = room;
+    totals = empty();
+  }
+
+  private SliceTotals empty() {
+    return new SliceTotals(columns, shards, room.filledBytes());
+  }
+
+  /** Its totals, which the caller must not change. */
+  SliceTotals view() {
+    return isPacked() ? empty().read(new WireReader(packed)) : totals;
+  }
+
+  /** Its totals, to be changed. Call {@link #pack} afterwards. */
+  SliceTotals open() {
+    totals = view();
+    packed = null;
+    return totals;
+  }
+
+  /** Drops the groups that it has no room for, if it was saved under a higher limit. */
+  void shrinkToRoom() {
+    totals = open().within(room.filledBytes());
+    pack();
+  }
+
+  /** Brings it within its share, and drops groups if packing is not enough. */
+  void pack() {
+    while (!isPacked() && room.filledBytes() > room.heldBytes() && bytes() > room.heldBytes()) {
+      WireWriter out = new WireWriter();
+      totals.write(out);
+      long fittingBytes = (long) (SHRINK_MARGIN * (double) bytes() * (double) room.heldBytes() / out.size());
+      SliceTotals fewer = out.size() <= room.heldBytes() ? totals : totals.within(fittingBytes);
+      if (fewer.bytes() < totals.bytes()) {
+        totals = fewer;
+      } else {
+        packed = out.toBytes();
+        totals = null;
+      }
+    }
+  }
+
+  boolean isPacked() {
+    return packed != null;
+  }
+
+  long bytes() {
+    return isPacked() ? packed.length : totals.bytes();
+  }
+
+  void write(WireWriter out) {
+    if (isPacked()) {
+      out.copy(packed, 0, packed.length);
+    } else {
+      totals.write(out);
+    }
+  }
+}
