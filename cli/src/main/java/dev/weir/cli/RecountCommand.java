@@ -1,15 +1,15 @@
 package dev.weir.cli;
 
-import dev.weir.core.job.SetupException;
-import dev.weir.engine.SchemaArchive;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.compose.ComposedWindowBill.Period;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
+import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.compose.CompiledJobVersions;
 import dev.weir.engine.recount.ComposedRangeRecount;
 import dev.weir.engine.recount.MissingSchemaCheck;

@@ -1,10 +1,10 @@
 package dev.weir.query;
 
-import dev.weir.query.binary.RegistryDecoder;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.query.binary.RegistryDecoder;
 import dev.weir.query.binary.SchemaReadyBatchGate;
 import dev.weir.query.binary.ValidatingBinaryEventReader;
 import dev.weir.query.json.NestedJsonReader;

@@ -1,18 +1,18 @@
 package dev.weir.query;
 
-import dev.weir.core.sample.EventBatch;
-import dev.weir.core.sample.BatchScanner;
-import dev.weir.core.recount.ExactTotals;
-import dev.weir.core.job.CompiledJob;
-import java.math.BigDecimal;
-import dev.weir.core.control.LatestSamplePlans;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
 import java.lang.management.ManagementFactory;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +20,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every reader thread has a decoder, and each can be sent a huge event. */
 class LargeEventTest {

@@ -63,7 +63,8 @@ final class HeldSlice {
     while (!isPacked() && room.filledBytes() > room.heldBytes() && bytes() > room.heldBytes()) {
       WireWriter out = new WireWriter();
       totals.write(out);
-      long fittingBytes = (long) (SHRINK_MARGIN * (double) bytes() * (double) room.heldBytes() / out.size());
+      long fittingBytes =
+          (long) (SHRINK_MARGIN * (double) bytes() * (double) room.heldBytes() / out.size());
       SliceTotals fewer = out.size() <= room.heldBytes() ? totals : totals.within(fittingBytes);
       if (fewer.bytes() < totals.bytes()) {
         totals = fewer;

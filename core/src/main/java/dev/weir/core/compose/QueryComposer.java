@@ -298,7 +298,10 @@ final class QueryComposer {
       return slice(windows.startOf(nextEndMs));
     }
     prepare();
-    slices.subMap(nextEndMs - windows.slideMs(), nextEndMs).values().forEach(slice -> olderPart.add(slice.view()));
+    slices
+        .subMap(nextEndMs - windows.slideMs(), nextEndMs)
+        .values()
+        .forEach(slice -> olderPart.add(slice.view()));
     return olderPart;
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.core.job;
 
 import java.util.Set;
+
 /**
  * Reads a job's fields from an event's bytes, at three levels of cost: the key alone, a peek, or a
  * full decode. One thread owns an instance.

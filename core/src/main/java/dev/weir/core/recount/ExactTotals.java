@@ -1,8 +1,5 @@
 package dev.weir.core.recount;
 
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.Optional;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -14,6 +11,8 @@ import dev.weir.core.sample.EventBatch;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -21,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
@@ -88,7 +88,8 @@ public final class ExactTotals {
     this.decoder = decoder;
     stratumFields = compiled.job().strata().stream().mapToInt(Integer::intValue).toArray();
     groupFields = query.groupBy().stream().mapToInt(Integer::intValue).toArray();
-    groupKey = ByteBuffer.allocate(Long.BYTES + groupFields.length * (Integer.BYTES + MOST_SPELLED_BYTES));
+    groupKey =
+        ByteBuffer.allocate(Long.BYTES + groupFields.length * (Integer.BYTES + MOST_SPELLED_BYTES));
     aggregates =
         query.measures().stream()
             .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))

@@ -1,7 +1,5 @@
 package dev.weir.core.sample;
 
-import java.util.Set;
-import java.util.TreeSet;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -10,6 +8,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Turns batches of any number of partitions, all in one window, into partials. The partitions share
@@ -262,7 +262,12 @@ public final class BatchScanner {
     byte[] reservoirs = isNeeded ? strata.record() : new byte[0];
     return new Output(
         new SamplingRecord(
-            header, room, List.copyOf(steps), reservoirs, Partial.checksum(partials), List.copyOf(unknownSchemas)),
+            header,
+            room,
+            List.copyOf(steps),
+            reservoirs,
+            Partial.checksum(partials),
+            List.copyOf(unknownSchemas)),
         partials);
   }
 }

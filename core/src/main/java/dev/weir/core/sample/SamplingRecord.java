@@ -21,7 +21,12 @@ import java.util.function.Consumer;
 @SuppressWarnings(
     "ArrayRecordComponent") // Opaque bytes; sampling records are compared in their wire form.
 public record SamplingRecord(
-    Partial.Header header, int room, List<Step> steps, byte[] reservoirs, long checksum, List<Integer> unknownSchemas) {
+    Partial.Header header,
+    int room,
+    List<Step> steps,
+    byte[] reservoirs,
+    long checksum,
+    List<Integer> unknownSchemas) {
 
   /** The input log, as replay needs it. */
   public interface Log {

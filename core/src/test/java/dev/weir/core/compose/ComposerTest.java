@@ -1,8 +1,5 @@
 package dev.weir.core.compose;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import dev.weir.core.wire.WireReader;
 import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,12 +7,15 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Stragglers;
+import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComposerTest {
@@ -116,7 +116,9 @@ class ComposerTest {
   void aHoppingWindowOfThreeHundredSlidesHoldsAsManyGroupsAsThePacingJobHas() {
     CountingJob job = new CountingJob(WindowSpec.hop(1000, 300_000));
 
-    assertThat(new Composer(job.compiled, 1, FIRST_PANE_MS).roomInGroups(job.compiled.job().queries().get(0).name()))
+    assertThat(
+            new Composer(job.compiled, 1, FIRST_PANE_MS)
+                .roomInGroups(job.compiled.job().queries().get(0).name()))
         .isGreaterThan(6560);
   }
 
@@ -140,7 +142,8 @@ class ComposerTest {
     assertThat(restored.holdsPackedSlices()).isTrue();
     assertThat(composer.bytes()).isLessThanOrEqualTo(100_000);
     assertThat(add(job, restored, names).get(0).answer()).isEqualTo(answer);
-    assertThat(answer.rows().size() == names.size() && answer.reasons().isEmpty()).isEqualTo(allFit);
+    assertThat(answer.rows().size() == names.size() && answer.reasons().isEmpty())
+        .isEqualTo(allFit);
     assertThat(answer.rows().stream().map(row -> row.measures().get(0)))
         .allMatch(count -> count.low() <= 10 && count.high() >= 10);
     assertThat(answer.unlisted().get("n").together())

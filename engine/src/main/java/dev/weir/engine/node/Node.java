@@ -1,6 +1,5 @@
 package dev.weir.engine.node;
 
-import dev.weir.engine.SchemaArchive;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.engine.HeapBudget;
@@ -14,6 +13,7 @@ import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.ReaderCpuBudget;
+import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.group.GroupMembership;

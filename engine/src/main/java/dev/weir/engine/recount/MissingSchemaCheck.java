@@ -16,8 +16,9 @@ import java.util.TreeSet;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
- * Tells junk from a schema that the registry lost before any node kept a copy. The registry's answer is the same for both,
- * so a bill takes such events for invalid only if nodes could not read as many at the time.
+ * Tells junk from a schema that the registry lost before any node kept a copy. The registry's
+ * answer is the same for both, so a bill takes such events for invalid only if nodes could not read
+ * as many at the time.
  */
 public final class MissingSchemaCheck {
 
@@ -31,7 +32,8 @@ public final class MissingSchemaCheck {
     for (ExactTotals part : bill) {
       if (part.unreadableSchema().isPresent()) {
         throw new SetupException(
-            "There is no bill, since " + part.unreadableSchema().get()
+            "There is no bill, since "
+                + part.unreadableSchema().get()
                 + ". If its events are junk, give --unknown-schemas-are-invalid.");
       }
       part.eventsWithoutSchema()

@@ -1,6 +1,5 @@
 package dev.weir.engine.replay;
 
-import dev.weir.engine.SchemaArchive;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
@@ -13,6 +12,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.SamplingRecord;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.LedgerReader;
 import dev.weir.engine.merge.ResultJson;

@@ -1,7 +1,5 @@
 package dev.weir.lab.e2e;
 
-import org.apache.kafka.clients.admin.Admin;
-import dev.weir.kafka.KafkaFutures;
 import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -10,6 +8,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.Decoder;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.lab.formats.Events;
 import dev.weir.lab.formats.LocalRegistry;
 import dev.weir.query.JobFile;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;

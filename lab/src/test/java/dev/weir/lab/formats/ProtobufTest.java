@@ -204,7 +204,10 @@ class ProtobufTest {
   void theVerifierReadsAnEditionToo() {
     String schema = "edition = '2023'; message Order { int32 v = 1; }";
 
-    assertThat(new Events("format: protobuf\nschema: " + schema, "v: {type: integer}").verifies(bytes("0805"))).isTrue();
+    assertThat(
+            new Events("format: protobuf\nschema: " + schema, "v: {type: integer}")
+                .verifies(bytes("0805")))
+        .isTrue();
   }
 
   /** The limit only ends a test that would otherwise run for hours. */

@@ -76,7 +76,11 @@ final class ConfluentFormatReader implements RecordReader {
       return (buffer, start, length, into) ->
           readMessage(file, scanner, buffer, start, length, into);
     } catch (RuntimeException e) {
-      return refusing("schema " + id + Decoder.UNREADABLE_SCHEMA + InvalidEventMessages.value("" + e.getMessage()));
+      return refusing(
+          "schema "
+              + id
+              + Decoder.UNREADABLE_SCHEMA
+              + InvalidEventMessages.value("" + e.getMessage()));
     }
   }
 

@@ -6,7 +6,6 @@ import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FeatureSet;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Label;
-import com.google.protobuf.DescriptorProtos.FieldDescriptorProto.Type;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.TextFormat;
 import java.util.ArrayList;
@@ -221,7 +220,10 @@ final class ProtoFileParser {
       DescriptorProto.Builder group = DescriptorProto.newBuilder().setName(name);
       readMessage(group);
       implied.add(group);
-      return field.setType(Type.TYPE_GROUP).setTypeName(name).setName(lowerCase(name));
+      return field
+          .setType(FieldDescriptorProto.Type.TYPE_GROUP)
+          .setTypeName(name)
+          .setName(lowerCase(name));
     }
     in.expect(";");
     return field;
@@ -243,7 +245,7 @@ final class ProtoFileParser {
 
   private static void setType(FieldDescriptorProto.Builder field, String name) {
     if (SCALARS.contains(name)) {
-      field.setType(Type.valueOf("TYPE_" + name.toUpperCase(Locale.ROOT)));
+      field.setType(FieldDescriptorProto.Type.valueOf("TYPE_" + name.toUpperCase(Locale.ROOT)));
     } else {
       field.setTypeName(name);
     }

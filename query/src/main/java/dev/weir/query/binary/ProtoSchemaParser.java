@@ -1,20 +1,20 @@
 package dev.weir.query.binary;
 
-import com.google.protobuf.ApiProto;
-import com.google.protobuf.DescriptorProtos;
-import com.google.protobuf.SourceContextProto;
-import com.google.protobuf.TypeProto;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.protobuf.AnyProto;
+import com.google.protobuf.ApiProto;
+import com.google.protobuf.DescriptorProtos;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DurationProto;
 import com.google.protobuf.EmptyProto;
 import com.google.protobuf.FieldMaskProto;
+import com.google.protobuf.SourceContextProto;
 import com.google.protobuf.StructProto;
 import com.google.protobuf.TimestampProto;
+import com.google.protobuf.TypeProto;
 import com.google.protobuf.WrappersProto;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +28,10 @@ final class ProtoSchemaParser {
   private static final Map<String, FileDescriptor> WELL_KNOWN =
       Stream.of(
               AnyProto.getDescriptor(),
-              ApiProto.getDescriptor(),DescriptorProtos.getDescriptor(),SourceContextProto.getDescriptor(),TypeProto.getDescriptor(),
+              ApiProto.getDescriptor(),
+              DescriptorProtos.getDescriptor(),
+              SourceContextProto.getDescriptor(),
+              TypeProto.getDescriptor(),
               DurationProto.getDescriptor(),
               EmptyProto.getDescriptor(),
               FieldMaskProto.getDescriptor(),

@@ -1,10 +1,10 @@
 package dev.weir.query.binary;
 
-import dev.weir.core.job.Decoder;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
+import dev.weir.core.job.Decoder;
 import dev.weir.query.binary.ProtobufScanner.Members;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -31,7 +31,8 @@ final class ProtobufReader implements RecordReader {
 
   static boolean has(Descriptor type, List<String> path) {
     FieldDescriptor field = type.findFieldByName(path.get(0));
-    return field != null && !isOfUnknownType(field)
+    return field != null
+        && !isOfUnknownType(field)
         && (path.size() == 1
             || (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
                 && has(field.getMessageType(), path.subList(1, path.size()))));
@@ -52,11 +53,17 @@ final class ProtobufReader implements RecordReader {
     for (var wanted : parent.inner.entrySet()) {
       FieldDescriptor field = message.type().findFieldByName(wanted.getKey());
       if (field != null && isOfUnknownType(field)) {
-        return "the type of " + field.getFullName() + Decoder.UNREADABLE_SCHEMA + "no file defines it";
+        return "the type of "
+            + field.getFullName()
+            + Decoder.UNREADABLE_SCHEMA
+            + "no file defines it";
       }
       if (field != null && (!field.hasPresence() || message.values().containsKey(field))) {
         wanted.getValue().set(valueOf(message, field), into);
-        String problem = message.values().get(field) instanceof Members inner ? visit(inner, wanted.getValue(), into) : null;
+        String problem =
+            message.values().get(field) instanceof Members inner
+                ? visit(inner, wanted.getValue(), into)
+                : null;
         if (problem != null) {
           return problem;
         }
@@ -66,7 +73,8 @@ final class ProtobufReader implements RecordReader {
   }
 
   private static boolean isOfUnknownType(FieldDescriptor field) {
-    return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE && field.getMessageType().isPlaceholder();
+    return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+        && field.getMessageType().isPlaceholder();
   }
 
   private static Object valueOf(Members message, FieldDescriptor field) {

@@ -1,6 +1,5 @@
 package dev.weir.query.binary;
 
-import java.util.TreeMap;
 import dev.weir.core.job.Decoder;
 import dev.weir.query.binary.SchemaRegistry.Registered;
 import java.io.IOException;
@@ -9,6 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -44,7 +44,9 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
     if (length <= 0) {
       return "no value";
     }
-    return LargeEvents.isLarge(length) ? LargeEvents.inTurn(() -> read(buffer, start, length, into)) : read(buffer, start, length, into);
+    return LargeEvents.isLarge(length)
+        ? LargeEvents.inTurn(() -> read(buffer, start, length, into))
+        : read(buffer, start, length, into);
   }
 
   private String read(byte[] buffer, int start, int length, Event into) {

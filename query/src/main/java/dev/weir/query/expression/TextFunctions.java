@@ -42,7 +42,9 @@ public final class TextFunctions {
       checkGrowth(growth * (text.length() + 1));
     } else if (growth * text.length() > MOST_GROWTH) {
       long found = 0;
-      for (int at = text.indexOf(sought); at >= 0; at = text.indexOf(sought, at + sought.length())) {
+      for (int at = text.indexOf(sought);
+          at >= 0;
+          at = text.indexOf(sought, at + sought.length())) {
         checkGrowth(++found * growth);
       }
     }

@@ -1,15 +1,13 @@
 package dev.weir.query.binary;
 
-import dev.weir.query.BatchOfValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
-import dev.weir.core.sample.EventBatch;
+import dev.weir.query.BatchOfValues;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -50,7 +48,8 @@ class JunkSchemaIdsTest {
   void aReaderAsksAboutOneIdOfABatchAndGoesOn() {
     SchemaCache.at(address).find(0); // The client's first question is slower than a reader waits.
 
-    assertThat(new SchemaReadyBatchGate(address).test(BatchOfValues.ofSchemaIds(1, IDS + 1))).isFalse();
+    assertThat(new SchemaReadyBatchGate(address).test(BatchOfValues.ofSchemaIds(1, IDS + 1)))
+        .isFalse();
     assertThat(questions.get()).isLessThanOrEqualTo(2);
   }
 
