@@ -20,8 +20,7 @@ and by its own results.
 Never believing the registry would be simpler, but one junk record would then keep a window's totals open for good.
 
 **Cost.** A new junk id flags `missing_input` for 30 s, where it flagged `invalid_input`, and delays that recount as long. A
-bill needs a flag for junk ids in a window that was sampled and not yet recounted, or never will be. A
-recount or a bill still asks about each junk id in turn. A schema that is more than 30 s late still leaves a short total, flagged `invalid_input`.
+bill needs a flag for junk ids in a window that was sampled and not yet recounted, or never will be. A schema that is more than 30 s late still leaves a short total, flagged `invalid_input`.
 
 ## What was left, and what became of it
 
@@ -36,6 +35,10 @@ verdict until its partial ends (`RegistryDecoder`). An older build cannot parse 
 
 **A large event could wait for the registry while it held the process's one turn,** if the answer that it had just waited for expired. The
 schema is now settled before the turn, and an event without one takes none. Schemas are also kept apart from junk ids, a flood of which could push them out.
+
+**A recount or a bill waited a round trip for each junk id.** It now notes the ids of all that it has fetched, and asks about 17 at a time. That costs a job with a
+registry one more decompression of each recounted batch. The wait still grows with the flood. Listing the registry's schemas would end it, but a list can be cut short by paging, contexts
+and permissions, and an id that it lacked would be taken for junk.
 
 **Totals still lack the events of a schema that is over 30 s late.** Until it comes it is junk, by every question that can be asked. So any limit leaves
 some total short, and no limit lets one junk record keep a total open for ever. Reopening the window when the schema comes would

@@ -8,6 +8,7 @@ import dev.weir.query.binary.RegistryDecoder;
 import dev.weir.query.binary.SchemaReadyBatchGate;
 import dev.weir.query.binary.ValidatingBinaryEventReader;
 import dev.weir.query.json.NestedJsonReader;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -62,6 +63,14 @@ public final class Decoders {
         .registry()
         .<Predicate<EventBatch>>map(SchemaReadyBatchGate::new)
         .orElse(batch -> true);
+  }
+
+  /** Hears of batches that a decoder will read, and may wait for. One thread then owns it. */
+  public static Consumer<EventBatch> forewarning(Job job) {
+    return job.encoding()
+        .registry()
+        .<Consumer<EventBatch>>map(address -> new SchemaReadyBatchGate(address)::expect)
+        .orElse(batch -> {});
   }
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */

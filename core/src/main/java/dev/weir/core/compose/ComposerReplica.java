@@ -218,7 +218,9 @@ public final class ComposerReplica {
   private byte[] snapshot() {
     composer.unprepare();
     int bytes = composer.bytes() + leadIn.map(begun -> begun.query().bytes()).orElse(0);
-    WireWriter out = new WireWriter(bytes).number(composer.holdsPackedSlices() ? PACKED_SNAPSHOT_VERSION : SNAPSHOT_VERSION);
+    WireWriter out =
+        new WireWriter(bytes)
+            .number(composer.holdsPackedSlices() ? PACKED_SNAPSHOT_VERSION : SNAPSHOT_VERSION);
     composer.write(out.list(assembler.resumeOffsets(), (offset, to) -> to.number(offset)));
     leadIn.ifPresent(begun -> begun.write(out));
     return out.seal();

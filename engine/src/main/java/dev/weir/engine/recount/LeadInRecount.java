@@ -184,7 +184,7 @@ final class LeadInRecount {
     var scanning =
         new BatchScanner.Setup(
             under, Decoders.of(under.job()), first.seed(), first.shards(), this::noteInvalid);
-    try (var input = new RecountInputReader(context.source(), job.topic(), PATIENCE_MS)) {
+    try (var input = new RecountInputReader(context.source(), job, PATIENCE_MS)) {
       for (CompletenessCheckedRead.Range range : ranges) {
         var scans = new LeadInPaneScans(scanning, range.partition(), fromMs, toMs, sink);
         var read = new CompletenessCheckedRead(range, scans);

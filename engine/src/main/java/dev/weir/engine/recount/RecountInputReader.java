@@ -7,11 +7,13 @@ import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.fetch.SearchedStart;
+import dev.weir.core.job.Job;
 import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.InputSource;
+import dev.weir.query.Decoders;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -36,6 +38,7 @@ final class RecountInputReader implements AutoCloseable {
   private final InputConnection input;
   private final InputLog log;
   private final String topic;
+  private final Consumer<EventBatch> forewarning;
   private final long patienceMs;
   private final ArrayDeque<EventBatch> fetched = new ArrayDeque<>();
 
@@ -47,10 +50,11 @@ final class RecountInputReader implements AutoCloseable {
   private long stuckNs;
 
   /** It gives up on a read when it has tried for {@code patienceMs} without getting anywhere. */
-  RecountInputReader(InputSource source, String topic, long patienceMs) {
+  RecountInputReader(InputSource source, Job job, long patienceMs) {
     input = source.connect();
     log = input.log();
-    this.topic = topic;
+    topic = job.topic();
+    forewarning = Decoders.forewarning(job);
     this.patienceMs = patienceMs;
   }
 
@@ -180,6 +184,7 @@ final class RecountInputReader implements AutoCloseable {
           return true;
         }
         fetched.addAll(answer.get().batches());
+        fetched.forEach(forewarning);
         if (answer.get().nextOffset(want.offset()) == want.offset()) {
           deliver(); // A batch of no offsets may end the read, and is no progress otherwise.
         }

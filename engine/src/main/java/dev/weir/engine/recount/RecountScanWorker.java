@@ -140,7 +140,7 @@ final class RecountScanWorker implements WorkerThread.Task {
     }
     if (input == null) {
       producer = context.kafka().producer(RecountPublisher.PRODUCER);
-      input = new RecountInputReader(context.source(), job.topic(), PATIENCE_MS);
+      input = new RecountInputReader(context.source(), job, PATIENCE_MS);
     }
     lacksSchema = false;
     begunMs = context.clock().nowMs();

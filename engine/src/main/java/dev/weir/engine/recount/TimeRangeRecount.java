@@ -251,7 +251,7 @@ public final class TimeRangeRecount {
     ExactTotals totals =
         new ExactTotals(new CompiledJob(readingJob), query, Decoders.of(readingJob), classifier);
     int partitions = known.input().partitions();
-    try (var input = new RecountInputReader(source, job.topic(), PATIENCE_MS)) {
+    try (var input = new RecountInputReader(source, job, PATIENCE_MS)) {
       for (int p = nextPartition.getAndIncrement();
           p < partitions;
           p = nextPartition.getAndIncrement()) {

@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -56,6 +59,7 @@ final class SchemaCache {
   private static final long REMINDER_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int MOST_IDS = 10_000;
   private static final int MOST_PENDING = 16;
+  private static final int MOST_EXPECTED = 250_000;
 
   private final SchemaRegistry registry;
   private final LongSupplier nanos;
@@ -74,6 +78,11 @@ final class SchemaCache {
   private final Map<Integer, Registered> saved = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<Boolean>> pending = new ConcurrentHashMap<>();
   private final ExecutorService asker = Executors.newSingleThreadExecutor(SchemaCache::daemon);
+
+  /** Ids that {@link #find} will be asked about, in that order. */
+  private final Set<Integer> expected = new LinkedHashSet<>();
+
+  private final ExecutorService askersAhead = Executors.newCachedThreadPool(SchemaCache::daemon);
 
   private volatile boolean failing;
   private volatile long waitsFromNanos;
@@ -164,11 +173,35 @@ final class SchemaCache {
    */
   Optional<Registered> find(int id) {
     while (!isAnswered(id, TRUSTED_FOR)) {
-      if (!ask(id)) {
+      CompletableFuture<?>[] ahead = askAhead(id);
+      if (ask(id)) {
+        CompletableFuture.allOf(ahead).join();
+      } else {
         pause();
       }
     }
     return Optional.ofNullable(known.get(id));
+  }
+
+  /** Notes that {@link #find} will be asked about an id, so that many can share a round trip. */
+  void expect(int id) {
+    synchronized (expected) {
+      if (expected.size() < MOST_EXPECTED && !isAnswered(id, TRUSTED_FOR)) {
+        expected.add(id);
+      }
+    }
+  }
+
+  /** Only a few at a time, since an answer that is not used soon is no longer trusted. */
+  private CompletableFuture<?>[] askAhead(int id) {
+    synchronized (expected) {
+      expected.remove(id);
+      List<Integer> next = expected.stream().limit(failing ? 0 : MOST_PENDING).toList();
+      next.forEach(expected::remove);
+      return next.stream()
+          .map(other -> CompletableFuture.runAsync(() -> ask(other), askersAhead))
+          .toArray(CompletableFuture<?>[]::new);
+    }
   }
 
   /** A schema never changes, but an id that is not in use may be given out later. */

@@ -1,6 +1,7 @@
 package dev.weir.query.binary;
 
 import dev.weir.core.sample.EventBatch;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -20,13 +21,27 @@ public final class SchemaReadyBatchGate implements Predicate<EventBatch> {
 
   @Override
   public boolean test(EventBatch batch) {
+    return allIds(batch, schemas::isSettled);
+  }
+
+  /** For one who will wait for this batch's schemas, so that they can be asked for together. */
+  public void expect(EventBatch batch) {
+    allIds(
+        batch,
+        id -> {
+          schemas.expect(id);
+          return true;
+        });
+  }
+
+  private boolean allIds(EventBatch batch, IntPredicate passes) {
     if (batch.events() == 0) {
       return true;
     }
     for (EventBatch.Events at = batch.open(); at.next(); ) {
       int id = ConfluentFormatReader.idOf(at.buffer(), at.valueStart(), at.valueLength());
       if (id >= 0 && id != lastKnownId) {
-        if (!schemas.isSettled(id)) {
+        if (!passes.test(id)) {
           return false;
         }
         lastKnownId = schemas.hasSchema(id) ? id : lastKnownId;

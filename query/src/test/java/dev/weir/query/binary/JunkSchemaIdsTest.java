@@ -8,7 +8,13 @@ import dev.weir.query.BatchOfValues;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -21,6 +27,9 @@ class JunkSchemaIdsTest {
   private static final int IDS = 50;
 
   private final AtomicInteger questions = new AtomicInteger();
+  private final Set<URI> askedFor = ConcurrentHashMap.newKeySet();
+  private final ExecutorService answerers = Executors.newCachedThreadPool();
+  private volatile CountDownLatch together = new CountDownLatch(0);
   private final HttpServer registry;
   private final String address;
 
@@ -30,10 +39,13 @@ class JunkSchemaIdsTest {
         "/",
         exchange -> {
           questions.incrementAndGet();
+          askedFor.add(exchange.getRequestURI());
+          awaitOthers();
           exchange.sendResponseHeaders(404, 0);
           exchange.getResponseBody().write("{\"error_code\":40403}".getBytes(UTF_8));
           exchange.close();
         });
+    registry.setExecutor(answerers);
     registry.start();
     // A process remembers answers by address, and a port may be used again.
     address = "http://127.0.0.1:" + registry.getAddress().getPort() + "/" + UUID.randomUUID();
@@ -42,6 +54,27 @@ class JunkSchemaIdsTest {
   @AfterEach
   void stop() {
     registry.stop(0);
+    answerers.shutdownNow();
+  }
+
+  private void awaitOthers() {
+    together.countDown();
+    try {
+      together.await();
+    } catch (InterruptedException stopped) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** No question is answered until ten have come, and the client gives each up after 2 s. */
+  @Test
+  void aRecountAsksAboutManyIdsOfABatchAtOnce() {
+    together = new CountDownLatch(10);
+    new SchemaReadyBatchGate(address).expect(BatchOfValues.ofSchemaIds(1, IDS + 1));
+
+    SchemaCache.at(address).find(1);
+
+    assertThat(askedFor).hasSizeGreaterThanOrEqualTo(10);
   }
 
   @Test
@@ -55,7 +88,7 @@ class JunkSchemaIdsTest {
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: QUERY-10, a recount or a bill asks about each junk id in turn",
+      value = "Known issue: QUERY-10, a recount or a bill asks about every junk id",
       withExceptions = AssertionError.class)
   void aRecountDoesNotWaitForARoundTripForEachId() {
     IntStream.range(0, IDS).forEach(SchemaCache.at(address)::find);
