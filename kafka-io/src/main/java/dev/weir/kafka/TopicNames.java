@@ -246,6 +246,11 @@ public record TopicNames(String namespace, int jobVersion) {
     return ownedByVersion("nodes");
   }
 
+  /** The consumer group whose offsets say how far results have been checked for lateness. */
+  public String lateMarkGroup() {
+    return namespace + ".late-marks";
+  }
+
   public String changeTransactionalId() {
     return namespace + ".changer";
   }

@@ -65,6 +65,9 @@ public interface ComposerLog {
 
   void commit();
 
+  /** After a commit, writes the receipt of the windows that are not marked late. */
+  default void confirm() {}
+
   void abort();
 
   /** Commits a snapshot in place of the last. Only for the holder of the claim. */

@@ -335,6 +335,7 @@ public final class ComposerReplica {
     log.commit();
     observer.published(inHand, ledger);
     records.published(ledger);
+    log.confirm();
   }
 
   private ComposerLedger ledgerAt(long commitMs) {

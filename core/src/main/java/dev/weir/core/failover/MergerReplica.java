@@ -382,6 +382,7 @@ public final class MergerReplica {
     transaction = null;
     become(LEADER);
     log.announce(merger.plan());
+    log.confirm();
   }
 
   private void settle(PublicationLedger ledger) {

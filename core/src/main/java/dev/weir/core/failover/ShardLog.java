@@ -130,6 +130,12 @@ public interface ShardLog {
   /** It fails rather than ask again for an unmarked result's commit after its deadline. */
   Reply commit();
 
+  /**
+   * After a commit, writes the {@linkplain AwaitedReceipts receipt} of a result that is not marked
+   * late. If that is not readable within a moment, later polls write it.
+   */
+  default void confirm() {}
+
   Reply abort();
 
   /** Forgets the claim and any open transaction. The next request must be a new claim. */

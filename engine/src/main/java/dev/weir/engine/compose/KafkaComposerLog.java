@@ -13,6 +13,7 @@ import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.late.ReceiptWriter;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TransactionalPublisher;
@@ -62,11 +63,13 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private final ComposerConsumer consumer;
   private final TransactionalId id;
   private final RecountsTopicWatch outputWatch;
+  private final ReceiptWriter receipts;
 
   /** It is made before it is needed, so that a takeover waits for no connection. */
   private Producer<byte[], byte[]> producer;
 
   private String producerId;
+  private boolean holdsClaim;
   private final WritePatience patience = new WritePatience(this::nowMs);
 
   private long heardMs;
@@ -85,6 +88,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     this.topics = topics;
 
     consumer = new ComposerConsumer(context.kafka(), topics, context.history());
+    receipts = new ReceiptWriter(context.kafka(), topics.output(), this::nowMs);
     id =
         new TransactionalId(
             context.admin(),
@@ -155,7 +159,11 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     Job job = context.history().get().jobAt(heardMs);
     long paneMs = job.windowLengthMs();
     long dueMs = new DeadlineSchedule(job).abandonMs(job.windowOf(heardMs));
-    if (consumer.poll(Duration.ofMillis(timeoutMs), listener)) {
+    boolean confirms = holdsClaim && receipts.owesAny();
+    if (confirms) {
+      receipts.settle(producer, timeoutMs);
+    }
+    if (consumer.poll(Duration.ofMillis(confirms ? 0 : timeoutMs), listener)) {
       heardMs = nowMs();
     } else if (nowMs() > dueMs + (topics.ofRecounts() ? 30 * paneMs : 0)) {
       reconnect();
@@ -188,6 +196,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       offset = commitClaim(context.kafka().patient());
     }
     isLedgerChecked = false;
+    holdsClaim = true;
     consumer.readLedgerToClaim(offset, listener);
     if (producer != null && consumer.ledgerIsInDoubt()) {
       ComposerLedger recovered = recoverLedger();
@@ -297,13 +306,19 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     }
     unmarkedDueMs =
         windows.stream()
-            .filter(window -> !topics.ofRecounts() && !ledger.marksLate(window))
-            .mapToLong(ComposedWindow::dueMs)
+            .mapToLong(window -> unmarkedDueMs(window, ledger))
             .reduce(Transactions.NO_DEADLINE, Math::min);
     return patience.timing(() -> sendAll(windows, ledger));
   }
 
+  private long unmarkedDueMs(ComposedWindow window, ComposerLedger ledger) {
+    return topics.ofRecounts() || ledger.marksLate(window)
+        ? Transactions.NO_DEADLINE
+        : window.dueMs();
+  }
+
   private long sendAll(List<ComposedWindow> windows, ComposerLedger ledger) {
+    receipts.begin();
     producer.beginTransaction();
     send(topics.decisions(), topics.decisionKey(), ledger.toBytes());
     Future<RecordMetadata> last =
@@ -318,10 +333,12 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       for (int i = 0; i < records.size(); i++) {
         var output =
             new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, records.get(i));
+        long dueMs = Transactions.NO_DEADLINE;
         if (i == records.size() - 1) {
+          dueMs = unmarkedDueMs(window, ledger);
           JobIdHeader.mark(output, version.id()).headers().add(LEDGER_HEADER, ledger.toBytes());
         }
-        last = producer.send(JobVersionHeader.mark(output, version.jobVersion()));
+        last = receipts.send(producer, JobVersionHeader.mark(output, version.jobVersion()), dueMs);
       }
     }
     producer.flush();
@@ -331,7 +348,13 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public void commit() {
+    receipts.committing();
     Transactions.commitBy(producer, unmarkedDueMs, nowMs());
+  }
+
+  @Override
+  public void confirm() {
+    receipts.settle(producer, ReceiptWriter.AFTER_COMMIT_MS);
   }
 
   @Override
@@ -357,6 +380,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   @Override
   public void resign() {
     outputWatch.stop();
+    holdsClaim = false;
+    receipts.close();
     if (producer != null) {
       producer.close(Duration.ZERO);
       producer = null;
@@ -365,6 +390,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public void close() {
+    if (holdsClaim) {
+      receipts.settleBeforeStopping(producer);
+    }
     resign();
     consumer.close();
   }

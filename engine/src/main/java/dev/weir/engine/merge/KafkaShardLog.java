@@ -13,27 +13,33 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.late.ReceiptWriter;
 import dev.weir.engine.loss.InputLossWatcher;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.PrimitiveIterator;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
 
 /** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
 final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   private static final int MOST_CLAIMS_AT_ONCE = 50;
+  private static final long RECEIPT_POLL_MS = 20;
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(
@@ -50,6 +56,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final DecisionLookups decisionLookups;
   private final InputLossWatcher losses;
   private final TransactionalId id;
+  private final ReceiptWriter receipts;
 
   /** Watched since a change of job that Kafka forgot halfway would keep the ledger unreadable. */
   private final TransactionalId changersId;
@@ -78,6 +85,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     consumer = ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest());
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
+    var results = new TopicPartition(context.topics().results(), shard);
+    receipts = new ReceiptWriter(context.kafka(), results, this::nowMs);
     decisionLookups = new DecisionLookups(context, shard);
     id =
         TransactionalId.ofMergers(
@@ -139,7 +148,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public void letGather(long waitMs) {
-    if (!consumer.mayBeBehind()) {
+    if (!consumer.mayBeBehind() && !receipts.owesAny()) {
       WorkerThread.rest(waitMs);
     }
   }
@@ -153,7 +162,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (heartbeatSaved.getAndSet(false)) {
       follow(context.producer().partitionsFor(context.topics().partials()));
     }
-    consumer.poll(timeoutMs, listener);
+    boolean confirms = holdsClaim && receipts.owesAny();
+    if (confirms) {
+      end(() -> receipts.settle(publisher.producer(), Math.min(timeoutMs, RECEIPT_POLL_MS)));
+    }
+    consumer.poll(confirms ? 0 : timeoutMs, listener);
     if (unconfirmedClaim != NONE && consumer.ledgerPosition() > unconfirmedClaim) {
       listener.published(checkedLedger());
       unconfirmedClaim = NONE;
@@ -310,27 +323,50 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         decision
             .withInputId(partitionCount.topicId())
             .withCutByTimestamps(rendered.cutByTimestamps());
-    return Reply.of(publisher.write(rendered.records(), pane, recorded, ledger));
+    PrimitiveIterator.OfLong duesMs = duesMs(decision).iterator();
+    TransactionalPublisher.Sender sender =
+        (producer, record) ->
+            receipts.send(
+                producer,
+                record,
+                RecordKind.WINDOW.isOf(record.value())
+                    ? duesMs.nextLong()
+                    : Transactions.NO_DEADLINE);
+    receipts.begin();
+    long stampMs = publisher.write(rendered.records(), sender, pane, recorded, ledger);
+    if (shard == 0 && context.compiled().job().composes()) {
+      receipts.awaitEarlierTransactions(publisher.producer()); // The composer writes here too.
+    }
+    return Reply.of(stampMs);
   }
 
   @Override
   public Reply commit() {
-    long dueMs = unmarkedDueMs(rendered.decision());
+    long dueMs = duesMs(rendered.decision()).reduce(Transactions.NO_DEADLINE, Math::min);
+    receipts.committing();
     end(() -> publisher.commitBy(dueMs, nowMs()));
     rendered = null;
     return Reply.of(0);
   }
 
-  /** The first deadline among the queries whose records will say that they are on time. */
-  private long unmarkedDueMs(MergeDecision decision) {
+  @Override
+  public void confirm() {
+    if (holdsClaim) {
+      end(() -> receipts.settle(publisher.producer(), ReceiptWriter.AFTER_COMMIT_MS));
+    }
+  }
+
+  /** The deadline of each plain query, in order. One that is marked late has none left to meet. */
+  private LongStream duesMs(MergeDecision decision) {
     Job job = context.compiled().job();
     long endMs = decision.windowMs() + job.windowLengthMs();
     return IntStream.range(0, job.queries().size())
-        .filter(query -> !decision.late().get(query))
-        .mapToObj(job.queries()::get)
-        .filter(query -> query.composition().isEmpty())
-        .mapToLong(query -> endMs + query.deadlineMs())
-        .reduce(Transactions.NO_DEADLINE, Math::min);
+        .filter(query -> job.queries().get(query).composition().isEmpty())
+        .mapToLong(
+            query ->
+                decision.late().get(query)
+                    ? Transactions.NO_DEADLINE
+                    : endMs + job.queries().get(query).deadlineMs());
   }
 
   private void end(Runnable request) {
@@ -351,6 +387,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   public void resign() {
     holdsClaim = false;
     unconfirmedClaim = NONE;
+    receipts.close();
     if (publisher != null) {
       publisher.close();
       publisher = null;
@@ -374,6 +411,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public void close() {
+    if (holdsClaim) {
+      receipts.settleBeforeStopping(publisher.producer());
+    }
     resign();
     plans.close();
     consumer.close();

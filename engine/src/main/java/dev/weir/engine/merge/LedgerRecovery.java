@@ -1,7 +1,5 @@
 package dev.weir.engine.merge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
@@ -10,6 +8,7 @@ import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
 import java.time.Instant;
 import java.util.Arrays;
@@ -39,8 +38,6 @@ final class LedgerRecovery {
   static final String HEADER = "weir.published";
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRecovery.class);
-
-  private static final byte[] WINDOW_RECORD = "{\"kind\":\"window\"".getBytes(UTF_8);
 
   private record WindowRecord(String query, long windowStart) {}
 
@@ -121,10 +118,7 @@ final class LedgerRecovery {
     if (Arrays.equals(record.key(), TopicNames.resultKey())) {
       return MergeDecision.parse(value).map(MergeDecision::windowMs);
     }
-    int length = WINDOW_RECORD.length;
-    if (value == null
-        || value.length < length
-        || !Arrays.equals(value, 0, length, WINDOW_RECORD, 0, length)) {
+    if (value == null || !RecordKind.WINDOW.isOf(value)) {
       return Optional.empty();
     }
     return JsonRecords.parse(value, WindowRecord.class)

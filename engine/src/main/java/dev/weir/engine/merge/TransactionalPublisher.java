@@ -33,6 +33,12 @@ public final class TransactionalPublisher implements AutoCloseable {
 
   private static final int TRANSACTION_TIMEOUT_MS = 15_000;
 
+  /** Sends one record in the publisher's transaction. */
+  interface Sender {
+    Future<RecordMetadata> send(
+        Producer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record);
+  }
+
   private final Producer<byte[], byte[]> producer;
   private final TopicNames topics;
   private final String jobId;
@@ -102,7 +108,11 @@ public final class TransactionalPublisher implements AutoCloseable {
   /** Writes all but the commit, and gives the time at which the log stamped the result. */
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
   long write(
-      List<byte[]> records, List<byte[]> pane, MergeDecision decision, PublicationLedger ledger) {
+      List<byte[]> records,
+      Sender ofRecords,
+      List<byte[]> pane,
+      MergeDecision decision,
+      PublicationLedger ledger) {
     producer.beginTransaction();
     byte[] published = ledger.windowsOnly().toBytes();
     sendAll(
@@ -110,28 +120,35 @@ public final class TransactionalPublisher implements AutoCloseable {
         TopicNames.resultKey(),
         List.of(decision.toBytes()),
         topics.jobVersion(),
-        published);
+        published,
+        Producer::send);
     send(topics.ledger(), LEDGER_KEY.getBytes(UTF_8), ledger.toBytes());
     // A composer must know where a version ends before it takes that version's last pane.
     int newestVersion = topics.jobVersion() + (ledger.isSealed() ? 1 : 0);
-    var lastOfPane = sendAll(topics.panes(), null, pane, newestVersion, published);
-    var lastOfResult = sendAll(topics.results(), null, records, topics.jobVersion(), published);
+    var lastOfPane = sendAll(topics.panes(), null, pane, newestVersion, published, Producer::send);
+    var lastOfResult =
+        sendAll(topics.results(), null, records, topics.jobVersion(), published, ofRecords);
     producer.flush();
     return KafkaFutures.await(records.isEmpty() ? lastOfPane : lastOfResult).timestamp();
   }
 
   /** The last record says whose they are, and what is published. Null if there is none. */
   private Future<RecordMetadata> sendAll(
-      String topic, byte[] key, List<byte[]> values, int version, byte[] published) {
+      String topic, byte[] key, List<byte[]> values, int version, byte[] published, Sender sender) {
     Future<RecordMetadata> last = null;
     for (int i = 0; i < values.size(); i++) {
       var record = new ProducerRecord<>(topic, shard, key, values.get(i));
       if (i == values.size() - 1) {
         JobIdHeader.mark(record, jobId).headers().add(LedgerRecovery.HEADER, published);
       }
-      last = producer.send(JobVersionHeader.mark(record, version));
+      last = sender.send(producer, JobVersionHeader.mark(record, version));
     }
     return last;
+  }
+
+  /** For receipts, which go between its transactions. */
+  Producer<byte[], byte[]> producer() {
+    return producer;
   }
 
   void commitBy(long deadlineMs, long nowMs) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.KafkaException;
 import org.slf4j.Logger;
@@ -117,6 +118,13 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
   /** For any thread. */
   List<JobVersionPipeline> running() {
     return running;
+  }
+
+  /** The shards that it publishes under any version. For any thread. */
+  Set<Integer> publishing() {
+    return running.stream()
+        .flatMap(pipeline -> pipeline.replicas().publishing().stream())
+        .collect(Collectors.toSet());
   }
 
   /** For any thread. */

@@ -17,6 +17,7 @@ import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.group.GroupMembership;
+import dev.weir.engine.late.LateMarkTask;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -204,6 +205,10 @@ public final class Node implements AutoCloseable {
     JobVersionPipelines pipelines = new JobVersionPipelines(context, cpu, offer);
     closers.push(pipelines::close);
     closers.push(context.start("versions", pipelines)::close);
+    if (offer.merges()) {
+      closers.push(
+          context.start("late-marks", new LateMarkTask(context, pipelines::publishing))::abandon);
+    }
     available = pipelines.available();
     List<String> roles =
         options.roles().stream().sorted().map(r -> r.name().toLowerCase(Locale.ROOT)).toList();

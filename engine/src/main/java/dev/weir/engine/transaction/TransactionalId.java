@@ -113,6 +113,14 @@ public final class TransactionalId {
         : name;
   }
 
+  /** The id of those who mark a shard's late results, beside the coordinator of its mergers. */
+  public static TransactionalId ofLateMarkers(Admin admin, TopicNames topics, int shard) {
+    return new TransactionalId(
+        admin,
+        sibling(topics.ofVersion(1).transactionalId(shard), "late"),
+        List.of(new TopicPartition(topics.results(), shard)));
+  }
+
   /** The id of those who change a job from the given version to the next. */
   public static TransactionalId ofChangers(Admin admin, TopicNames topics, int shards) {
     List<TopicPartition> written =

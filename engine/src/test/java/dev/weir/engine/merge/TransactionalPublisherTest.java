@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -48,7 +49,11 @@ class TransactionalPublisherTest {
 
     assertThat(
             publisher.write(
-                List.of(new byte[1]), List.of(), decision, PublicationLedger.startingAt(10_000)))
+                List.of(new byte[1]),
+                Producer::send,
+                List.of(),
+                decision,
+                PublicationLedger.startingAt(10_000)))
         .isEqualTo(RESULTS_CLOCK_MS);
   }
 

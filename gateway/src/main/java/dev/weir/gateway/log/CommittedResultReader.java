@@ -1,9 +1,11 @@
 package dev.weir.gateway.log;
 
+import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
+import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.log.FetchedBatch;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -27,6 +29,12 @@ final class CommittedResultReader {
 
   private static final long WARN_EVERY_MS = 60_000;
 
+  /** Room for a broker's clock that is being corrected. */
+  private static final long SLACK_MS = 200;
+
+  /** A batch's stamp, and the {@link TopicTailer#nowMs} at which it came. */
+  private record Arrival(long stampMs, long atMs) {}
+
   private final ResultReaderFactory readers;
   private final ResultTopic topic;
 
@@ -35,6 +43,8 @@ final class CommittedResultReader {
   private final List<PartitionTransactions> shards = new ArrayList<>();
 
   private final long[] starts;
+  private final Arrival[] lastBatches;
+  private final long[] awaitingSinceMs;
   private long warnAtMs;
 
   CommittedResultReader(
@@ -49,6 +59,9 @@ final class CommittedResultReader {
     this.starts = starts.clone();
     Arrays.stream(starts)
         .forEach(start -> shards.add(new PartitionTransactions(topic == ResultTopic.RESULTS)));
+    lastBatches = new Arrival[starts.length];
+    awaitingSinceMs = new long[starts.length];
+    Arrays.fill(awaitingSinceMs, Long.MAX_VALUE);
   }
 
   void take(FetchedBatch batch, int shard) {
@@ -56,17 +69,52 @@ final class CommittedResultReader {
   }
 
   void take(FetchedBatch batch, int shard, LongPredicate wanted) {
-    if (batch.isMarker()) {
-      PartitionTransactions open = shards.get(shard);
-      onCommit.accept(
-          batch.isAbortMarker()
-              ? open.abort(batch.producerId())
-              : open.commit(batch.producerId(), batch.timestampMs()));
+    PartitionTransactions open = shards.get(shard);
+    open.receipts().logReached(batch.timestampMs());
+    lastBatches[shard] = new Arrival(batch.timestampMs(), TopicTailer.nowMs());
+    if (batch.isAbortMarker()) {
+      open.abort(batch.producerId());
+    } else if (batch.isMarker()) {
+      open.commit(batch.producerId(), batch.timestampMs());
     } else if (!batch.isTransactional()) {
       warn(batch.baseOffset(), shard, "was written outside a transaction, so not by Weir");
     } else if (batch.events() > 0) {
       read(batch, shard, wanted);
     }
+    release(shard);
+  }
+
+  private void release(int shard) {
+    PartitionTransactions open = shards.get(shard);
+    List<ShardResult> free = open.release();
+    if (!open.awaitsReceipts()) {
+      awaitingSinceMs[shard] = Long.MAX_VALUE;
+    } else if (!free.isEmpty() || awaitingSinceMs[shard] == Long.MAX_VALUE) {
+      awaitingSinceMs[shard] = TopicTailer.nowMs();
+    }
+    if (!free.isEmpty()) {
+      onCommit.accept(free);
+    }
+  }
+
+  /**
+   * Gives up on the receipts that can no longer be stamped in time, as when every merger is dead.
+   * Call after each poll. The leader's clock has run at least as long as its log has been silent.
+   */
+  void expireReceipts(TopicTailer tailer) {
+    for (int shard = 0; shard < starts.length; shard++) {
+      Arrival last = lastBatches[shard];
+      if (shards.get(shard).awaitsReceipts() && TopicTailer.nowMs() - last.atMs > SLACK_MS) {
+        long silentMs = tailer.exhaustedAsOfMs(shard) - last.atMs;
+        shards.get(shard).receipts().logReached(last.stampMs + silentMs - SLACK_MS);
+        release(shard);
+      }
+    }
+  }
+
+  /** Since when, by {@link TopicTailer#nowMs}, a result has awaited its receipt; or never. */
+  long awaitingSinceMs() {
+    return Arrays.stream(awaitingSinceMs).min().orElseThrow();
   }
 
   private void read(FetchedBatch batch, int shard, LongPredicate wanted) {
@@ -82,14 +130,18 @@ final class CommittedResultReader {
       warn(batch.baseOffset(), shard, "names no version of the job");
       return;
     }
+    AwaitedReceipts receipts = shards.get(shard).receipts();
     for (EventBatch.Events at = batch.open(); at.next(); ) {
+      long offset = at.offset();
+      batch.numberOf(at, RecordKind.RECEIPT).ifPresent(receipts::wereReadableBefore);
       try {
-        if (wanted.test(at.offset())) {
-          parser.read(at.buffer(), at.valueStart(), at.valueLength(), at.offset());
+        if (wanted.test(offset)) {
+          batch.numberOf(at, RecordKind.WINDOW).ifPresent(dueMs -> receipts.await(offset, dueMs));
+          parser.read(at.buffer(), at.valueStart(), at.valueLength(), offset);
         }
       } catch (IOException e) {
         // The exception is left out because it quotes the record, which may be confidential.
-        warn(at.offset(), shard, "is not a result");
+        warn(offset, shard, "is not a result");
       }
     }
   }

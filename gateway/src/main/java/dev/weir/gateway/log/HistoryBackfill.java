@@ -81,6 +81,7 @@ final class HistoryBackfill implements RetryingThread.Work {
         while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
           RetryingThread.stopIfClosed();
           tail.poll(this::unfinished, TopicTailer.WAIT_MS);
+          resultReader.expireReceipts(tail);
         }
         store.loaded(resultReader.wholeAfter(), last ? 0 : fromMs);
         loadedFrom = from;

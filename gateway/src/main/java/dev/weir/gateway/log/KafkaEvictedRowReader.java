@@ -59,6 +59,7 @@ record KafkaEvictedRowReader(KafkaSettings kafka, int shards, ResultReaderFactor
           }
           Arrays.setAll(positions, this::skipAhead);
           tail.poll(this::unfinished, TopicTailer.WAIT_MS);
+          resultReader.expireReceipts(tail);
         }
       } catch (OffsetOutOfRangeException deleted) {
         // The caller sees what it did not get.
@@ -79,7 +80,9 @@ record KafkaEvictedRowReader(KafkaSettings kafka, int shards, ResultReaderFactor
 
     private void take(FetchedBatch batch, int shard) {
       progressMs = TopicTailer.nowMs();
-      if (batch.isMarker() || overlaps(shard, batch.baseOffset(), batch.nextOffset())) {
+      if (batch.isMarker()
+          || !resultReader.isIdle(shard)
+          || overlaps(shard, batch.baseOffset(), batch.nextOffset())) {
         resultReader.take(batch, shard, offset -> overlaps(shard, offset, offset + 1));
       }
     }

@@ -1,5 +1,6 @@
 package dev.weir.gateway.log;
 
+import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.gateway.store.ShardResult;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -17,6 +18,9 @@ import java.util.stream.LongStream;
  *
  * <p>A stream's cursor is for one query, so a result waits only for an earlier one of its own
  * query. That of saved sums is for all queries, and stops at {@link #firstUnsettledOffset}.
+ *
+ * <p>A result also waits for its {@linkplain AwaitedReceipts receipt}, or until it is known to have
+ * none, so that an answer never has to change from on time to late.
  */
 final class PartitionTransactions {
   private record Open(ShardResultParser parser, long firstOffset) {}
@@ -24,8 +28,10 @@ final class PartitionTransactions {
   private final boolean streamed;
   private final Map<Long, Open> byProducer = new HashMap<>();
 
-  /** Committed, but behind an undecided result of the same query. */
+  /** Committed, but with no receipt yet, or behind an undecided result of the same query. */
   private final List<ShardResult> held = new ArrayList<>();
+
+  private final AwaitedReceipts receipts = new AwaitedReceipts();
 
   private long lastTornOffset = -1;
 
@@ -43,34 +49,52 @@ final class PartitionTransactions {
     return Optional.ofNullable(open).map(Open::parser);
   }
 
-  /** Returns the results that may now be used. */
-  List<ShardResult> commit(long producerId, long committedMs) {
+  AwaitedReceipts receipts() {
+    return receipts;
+  }
+
+  void commit(long producerId, long committedMs) {
     Open ended = byProducer.remove(producerId);
     if (ended != null) {
       lastTornOffset = Math.max(lastTornOffset, ended.parser.lastTornOffset());
       held.addAll(ended.parser.commit(committedMs));
     }
-    return release();
   }
 
-  /** Returns the results that were waiting for it. */
-  List<ShardResult> abort(long producerId) {
+  void abort(long producerId) {
     byProducer.remove(producerId);
-    return release();
   }
 
-  private List<ShardResult> release() {
+  /** Returns the results that may now be used. */
+  List<ShardResult> release() {
     List<ShardResult> free =
         held.stream()
             .filter(result -> !mustWait(result))
             .sorted(Comparator.comparingLong(ShardResult::offset))
             .toList();
-    held.removeIf(result -> !mustWait(result));
-    return free;
+    held.removeIf(result -> free.stream().anyMatch(each -> each.offset() == result.offset()));
+    List<ShardResult> judged =
+        free.stream()
+            .map(result -> receipts.isLate(result.offset()) ? result.withoutReceipt() : result)
+            .toList();
+    receipts.forgetBefore(firstUnsettledOffset());
+    return judged;
   }
 
   private boolean mustWait(ShardResult result) {
-    return streamed && byProducer.values().stream().anyMatch(open -> open.parser.precedes(result));
+    return streamed
+        && (byProducer.values().stream().anyMatch(open -> open.parser.precedes(result))
+            || held.stream()
+                .filter(other -> other.summary().query().equals(result.summary().query()))
+                .anyMatch(other -> other.offset() <= result.offset() && awaitsReceipt(other)));
+  }
+
+  private boolean awaitsReceipt(ShardResult result) {
+    return receipts.isUndecided(result.offset());
+  }
+
+  boolean awaitsReceipts() {
+    return held.stream().anyMatch(this::awaitsReceipt);
   }
 
   boolean holdsAny() {
@@ -79,7 +103,7 @@ final class PartitionTransactions {
 
   /** Whether every record has been given out in a result, or dropped. */
   boolean isIdle() {
-    return byProducer.values().stream().allMatch(open -> open.parser.isIdle());
+    return !awaitsReceipts() && byProducer.values().stream().allMatch(open -> open.parser.isIdle());
   }
 
   /** Where to read from to get all that has yet to be given out, or the largest long. */

@@ -67,6 +67,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   private CommittedResultReader resultReader;
   private long[] positions;
   private long lastWindowAtMs;
+  private long firstAtEndMs;
   private boolean hasCaughtUp;
 
   /** Where following began, the time for which that was found, and whether anything is older. */
@@ -159,16 +160,24 @@ final class ResultAndStatusFollower implements AutoCloseable {
   }
 
   private void noteProgress(TopicTailer results) {
+    resultReader.expireReceipts(results);
     store.resultsSettled(resultReader.settledBefore(positions));
     long completeAsOfMs = results.completeAsOfMs();
-    if (completeAsOfMs > 0 && !hasCaughtUp) {
+    if (firstAtEndMs == 0 && completeAsOfMs > 0) {
+      firstAtEndMs = TopicTailer.nowMs();
+    }
+    long awaitingSinceMs = resultReader.awaitingSinceMs();
+    if (!hasCaughtUp) {
+      if (firstAtEndMs == 0 || awaitingSinceMs <= firstAtEndMs) {
+        return;
+      }
       caughtUp();
       hasCaughtUp = true;
     }
     if (!resultReader.holdsAny()) {
       addedAsOfMs = Math.max(addedAsOfMs, completeAsOfMs);
     }
-    currentAsOfMs = Math.max(currentAsOfMs, results.confirmEnds());
+    currentAsOfMs = Math.max(currentAsOfMs, Math.min(results.confirmEnds(), awaitingSinceMs));
   }
 
   private static void pollStatuses(TopicTailer statuses) {

@@ -203,7 +203,12 @@ public final class ShardResultParser {
             .map(
                 result ->
                     new ShardResult(
-                        result.summary, result.rows, result.location, committedMs, jobVersion))
+                        result.summary,
+                        result.rows,
+                        result.location,
+                        committedMs,
+                        jobVersion,
+                        false))
             .toList();
     uncommitted.clear();
     return results;

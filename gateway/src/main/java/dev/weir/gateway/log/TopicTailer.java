@@ -2,11 +2,13 @@ package dev.weir.gateway.log;
 
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.FetchedBatch;
 import dev.weir.kafka.log.Fetcher;
+import dev.weir.kafka.log.OffsetRequests;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -54,6 +56,9 @@ final class TopicTailer implements AutoCloseable {
   // When each replica was last asked who leads, and when it was asked for its last answer.
   private final Map<Node, Long> consultedMs = new HashMap<>();
   private final Map<Node, Long> heardMs = new HashMap<>();
+
+  private final Set<Integer> askingLogEnds = new HashSet<>();
+  private final Map<Integer, Long> exhaustedMs = new HashMap<>();
 
   private long firstLeaderMs;
   private long retryMs;
@@ -177,6 +182,28 @@ final class TopicTailer implements AutoCloseable {
     if (positions[partition] >= fetched.visibleEnd()) {
       ends[partition].reached(want.leaderEpoch(), askedAtMs);
     }
+  }
+
+  /**
+   * The last time at which a partition's true leader had nothing that has not been handed over, not
+   * even a record that awaits its replicas; 0 at first. Each call asks again.
+   */
+  long exhaustedAsOfMs(int partition) {
+    Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
+    if (leader.isPresent() && askingLogEnds.add(partition)) {
+      long vouchedMs = confirm(leader.get(), nowMs());
+      new OffsetRequests(brokers)
+          .logEnds(
+              leader.get().node(),
+              List.of(new Question(partition, leader.get().epoch(), 0)),
+              logEnds -> {
+                askingLogEnds.remove(partition);
+                if (logEnds.getOrDefault(partition, -1L) == positions[partition]) {
+                  exhaustedMs.put(partition, vouchedMs);
+                }
+              });
+    }
+    return exhaustedMs.getOrDefault(partition, 0L);
   }
 
   /** Everything that was committed before this {@link #nowMs} has been handed over; 0 at first. */

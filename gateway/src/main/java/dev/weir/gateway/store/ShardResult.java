@@ -8,13 +8,20 @@ import dev.weir.core.merge.Result.Basis;
  *
  * @param committedMs the log's time for the commit marker of its transaction
  * @param jobVersion the version of the job under which it was published
+ * @param lacksReceipt whether it was owed a receipt by its deadline and got none. Exactly those
+ *     results are followed by a late mark.
  */
 public record ShardResult(
     ShardWindowRecord summary,
     ShardRows rows,
     ResultLocation location,
     long committedMs,
-    int jobVersion) {
+    int jobVersion,
+    boolean lacksReceipt) {
+
+  public ShardResult withoutReceipt() {
+    return new ShardResult(summary, rows, location, committedMs, jobVersion, true);
+  }
 
   public int shard() {
     return summary.shard();
@@ -51,11 +58,10 @@ public record ShardResult(
   }
 
   /**
-   * Whether it was late. The merger knows only when it asked to commit, so the log's commit time is
-   * checked too.
+   * Whether it was late. Older builds write no receipts, so the log's commit time is checked too.
    */
   boolean late(ResultSchedule schedule) {
-    return summary.late() || committedMs > schedule.dueMs(summary.endMs());
+    return summary.late() || lacksReceipt || committedMs > schedule.dueMs(summary.endMs());
   }
 
   long bytes() {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -30,8 +31,17 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   private double offsetsSeen = 1;
 
   public BlockingBatchFetcher(KafkaSettings kafka, String topic) {
-    brokers = new BrokerClient(kafka, topic);
-    fetcher = new Fetcher(brokers);
+    this(new BrokerClient(kafka, topic), Fetcher::new);
+  }
+
+  private BlockingBatchFetcher(BrokerClient brokers, Function<BrokerClient, Fetcher> fetchers) {
+    this.brokers = brokers;
+    fetcher = fetchers.apply(brokers);
+  }
+
+  /** See {@link Fetcher#ofUncommitted}. */
+  public static BlockingBatchFetcher ofUncommitted(KafkaSettings kafka, String topic) {
+    return new BlockingBatchFetcher(new BrokerClient(kafka, topic), Fetcher::ofUncommitted);
   }
 
   /**
@@ -98,6 +108,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
               partition,
               fetched != null
                   && fetched.outcome() == Outcome.READ
+                  && fetched.batches().isEmpty()
                   && fetched.visibleEnd() <= position);
           for (FetchedBatch batch : fetched == null ? List.<FetchedBatch>of() : fetched.batches()) {
             if (batch.baseOffset() < to) {

@@ -2,11 +2,15 @@ package dev.weir.kafka.log;
 
 import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.JobVersionHeader;
+import dev.weir.kafka.RecordKind;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
@@ -122,6 +126,30 @@ public final class FetchedBatch implements EventBatch {
   public int jobVersion() {
     try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
       return JobVersionHeader.of(List.of(all.next().headers()));
+    }
+  }
+
+  /**
+   * The number in the header of the record that is open, if that is of a kind and has one. Only
+   * then is the batch read a second time.
+   */
+  public OptionalLong numberOf(Events at, RecordKind kind) {
+    if (!kind.isOf(at.buffer(), at.valueStart(), at.valueLength())) {
+      return OptionalLong.empty();
+    }
+    try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
+      while (all.hasNext()) {
+        var record = all.next();
+        if (record.offset() == at.offset()) {
+          return Arrays.stream(record.headers())
+              .filter(each -> each.key().equals(kind.header()) && each.value() != null)
+              .map(each -> new String(each.value(), StandardCharsets.US_ASCII))
+              .filter(digits -> digits.matches("\\d{1,18}"))
+              .mapToLong(Long::parseLong)
+              .findFirst();
+        }
+      }
+      return OptionalLong.empty();
     }
   }
 

@@ -1,0 +1,140 @@
+package dev.weir.engine.late;
+
+import static dev.weir.kafka.KafkaFutures.await;
+
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.log.BlockingBatchFetcher;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.OffsetOutOfRangeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs a {@link ShardLateMarker} for each shard that the node publishes, under any version of the
+ * job. How far each has got is saved as a consumer group's offset, so that a successor takes over
+ * the results of a publisher that died just after its commit. An old offset costs only reading.
+ */
+public final class LateMarkTask implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(LateMarkTask.class);
+  private static final long REST_MS = 1000;
+  private static final int ANSWER_MS = 3000;
+  private static final long SAVE_EVERY_NS = TimeUnit.SECONDS.toNanos(30);
+  private static final long WARN_AFTER_NS = TimeUnit.MINUTES.toNanos(1);
+
+  /** With no saved offset, it begins this long before the partition's newest record. */
+  private static final long LOOK_BACK_MS = 3_600_000;
+
+  private final NodeContext context;
+  private final Supplier<Set<Integer>> publishing;
+  private final Map<TopicPartition, ShardLateMarker> markers = new HashMap<>();
+  private BlockingBatchFetcher log;
+  private long savedNs = System.nanoTime() - SAVE_EVERY_NS;
+  private long workedNs = System.nanoTime();
+
+  public LateMarkTask(NodeContext context, Supplier<Set<Integer>> publishing) {
+    this.context = context;
+    this.publishing = publishing;
+  }
+
+  @Override
+  public void step() {
+    WorkerThread.rest(REST_MS);
+    Set<TopicPartition> partitions =
+        publishing.get().stream()
+            .map(shard -> new TopicPartition(context.topics().results(), shard))
+            .collect(Collectors.toSet());
+    markers.keySet().retainAll(partitions);
+    boolean worked = true;
+    for (TopicPartition partition : partitions) {
+      worked &= catchUp(partition);
+    }
+    workedNs = worked ? System.nanoTime() : workedNs;
+    if (markers.isEmpty()) {
+      finish();
+    } else if (System.nanoTime() - savedNs >= SAVE_EVERY_NS) {
+      save();
+    }
+  }
+
+  private boolean catchUp(TopicPartition partition) {
+    try {
+      if (log == null) {
+        log = BlockingBatchFetcher.ofUncommitted(context.kafka(), partition.topic());
+      }
+      long end = offsetOf(partition, OffsetSpec.latest());
+      ShardLateMarker marker = markers.get(partition);
+      if (marker == null || marker.settledBefore() > end) {
+        marker = new ShardLateMarker(context, partition, start(partition, end));
+        markers.put(partition, marker);
+      }
+      marker.catchUp(log, end);
+      return true;
+    } catch (KafkaException e) {
+      if (e instanceof OffsetOutOfRangeException) {
+        markers.remove(partition);
+      }
+      if (System.nanoTime() - workedNs > WARN_AFTER_NS) {
+        workedNs = System.nanoTime();
+        LOG.warn("Late results in {} cannot be marked: {}", partition, e.toString());
+      }
+      finish(); // An answer may still come for the read that failed.
+      return false;
+    }
+  }
+
+  private long start(TopicPartition partition, long end) {
+    var options = new ListConsumerGroupOffsetsOptions().timeoutMs(ANSWER_MS);
+    var offsets = context.admin().listConsumerGroupOffsets(group(), options);
+    OffsetAndMetadata saved = await(offsets.partitionsToOffsetAndMetadata()).get(partition);
+    long earliest = offsetOf(partition, OffsetSpec.earliest());
+    if (saved != null && saved.offset() <= end) {
+      return Math.max(earliest, saved.offset());
+    }
+    long newestMs = find(partition, OffsetSpec.maxTimestamp()).timestamp();
+    OffsetSpec recent = OffsetSpec.forTimestamp(Math.max(0, newestMs - LOOK_BACK_MS));
+    return Math.max(earliest, offsetOf(partition, recent));
+  }
+
+  private long offsetOf(TopicPartition partition, OffsetSpec spec) {
+    return find(partition, spec).offset();
+  }
+
+  private ListOffsetsResultInfo find(TopicPartition partition, OffsetSpec spec) {
+    var options = new ListOffsetsOptions().timeoutMs(ANSWER_MS);
+    var found = context.admin().listOffsets(Map.of(partition, spec), options);
+    return await(found.partitionResult(partition));
+  }
+
+  private void save() {
+    savedNs = System.nanoTime();
+    Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
+    markers.forEach((each, its) -> offsets.put(each, new OffsetAndMetadata(its.settledBefore())));
+    context.admin().alterConsumerGroupOffsets(group(), offsets);
+  }
+
+  private String group() {
+    return context.topics().lateMarkGroup();
+  }
+
+  @Override
+  public void finish() {
+    if (log != null) {
+      log.close();
+      log = null;
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package dev.weir.engine.late;
+
+import static dev.weir.kafka.KafkaFutures.await;
+
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.late.UnmarkedResults.Unmarked;
+import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.kafka.JobVersionHeader;
+import dev.weir.kafka.RecordKind;
+import dev.weir.kafka.Transactions;
+import dev.weir.kafka.log.BlockingBatchFetcher;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Follows one partition of the results, and marks those that got no receipt in time, whoever wrote
+ * them. It commits marks only after it has fenced every other marker and read the log up to them.
+ * So a result gets one mark at most, and none if its receipt was on its way.
+ */
+final class ShardLateMarker {
+
+  private static final Logger LOG = LoggerFactory.getLogger(ShardLateMarker.class);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** A mark is of no use until the log's own clock has passed the deadline. */
+  private static final long CLOCK_SLACK_MS = 100;
+
+  private final NodeContext context;
+  private final TopicPartition partition;
+  private final TransactionalId id;
+  private final UnmarkedResults results = new UnmarkedResults();
+  private long position;
+  private boolean sawOpenMarks = true;
+
+  ShardLateMarker(NodeContext context, TopicPartition partition, long fromOffset) {
+    this.context = context;
+    this.partition = partition;
+    position = fromOffset;
+    id = TransactionalId.ofLateMarkers(context.admin(), context.topics(), partition.partition());
+  }
+
+  /** Reads up to the partition's end, and writes the marks that are owed. */
+  void catchUp(BlockingBatchFetcher log, long end) {
+    readTo(log, end);
+    List<Unmarked> overdue = results.overdue(context.clock().nowMs() - CLOCK_SLACK_MS);
+    // Its own last marker may not have come yet, but a transaction that stays open is abandoned.
+    boolean isBlocked = sawOpenMarks && results.hasOpenMarks();
+    sawOpenMarks = results.hasOpenMarks();
+    if (isBlocked || (!overdue.isEmpty() && !sawOpenMarks)) {
+      String name = id.current();
+      Producer<byte[], byte[]> producer = producer(name);
+      try {
+        producer.initTransactions();
+        id.requireCurrent(name);
+        mark(overdue, producer, log);
+      } finally {
+        producer.close(Duration.ZERO);
+      }
+    }
+  }
+
+  private Producer<byte[], byte[]> producer(String transactionalId) {
+    return context
+        .kafka()
+        .patient()
+        .producer(
+            Map.of(
+                "transactional.id", transactionalId,
+                "transaction.timeout.ms", 15_000,
+                "delivery.timeout.ms", 10_000,
+                "max.block.ms", 5000,
+                "acks", "all"));
+  }
+
+  private void mark(
+      List<Unmarked> overdue, Producer<byte[], byte[]> producer, BlockingBatchFetcher log) {
+    if (overdue.isEmpty()) {
+      return;
+    }
+    producer.beginTransaction();
+    List<Future<RecordMetadata>> sent =
+        overdue.stream().map(this::record).map(producer::send).toList();
+    producer.flush();
+    readTo(log, await(sent.get(sent.size() - 1)).offset() + 1);
+    if (overdue.stream().allMatch(results::needsMark)) {
+      Transactions.commit(producer);
+      context.meters().counter("weir.results.marked.afterwards").increment(overdue.size());
+      LOG.warn(
+          "Marked {} result(s) of shard {} late, since none was seen to be readable by its deadline",
+          overdue.size(),
+          partition.partition());
+    } else {
+      Transactions.abort(producer);
+    }
+  }
+
+  private ProducerRecord<byte[], byte[]> record(Unmarked result) {
+    var record =
+        new ProducerRecord<byte[], byte[]>(
+            partition.topic(), partition.partition(), null, result.mark().toBytes());
+    return JobVersionHeader.mark(
+        RecordKind.LATE.mark(record, result.offset()), result.jobVersion());
+  }
+
+  private void readTo(BlockingBatchFetcher log, long end) {
+    log.read(
+        partition.partition(),
+        position,
+        end,
+        PATIENCE,
+        batch -> {
+          results.take(batch);
+          position = batch.nextOffset();
+        });
+  }
+
+  /** Every result before this offset has its receipt or its mark. */
+  long settledBefore() {
+    return Math.min(position, results.firstUnsettledOffset());
+  }
+}

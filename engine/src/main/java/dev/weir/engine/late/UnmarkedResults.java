@@ -1,0 +1,103 @@
+package dev.weir.engine.late;
+
+import dev.weir.core.failover.AwaitedReceipts;
+import dev.weir.core.sample.EventBatch;
+import dev.weir.kafka.LateMark;
+import dev.weir.kafka.RecordKind;
+import dev.weir.kafka.log.FetchedBatch;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The results of one partition that say they are on time, and have neither a receipt nor a mark. It
+ * is given every batch in order, with markers and aborted ones. For one thread.
+ */
+final class UnmarkedResults {
+
+  /** A result, by the offset of its {@code window} record, and the mark that it would get. */
+  record Unmarked(long offset, int jobVersion, LateMark mark) {}
+
+  private final AwaitedReceipts receipts = new AwaitedReceipts();
+  private final NavigableMap<Long, Unmarked> results = new TreeMap<>();
+
+  // What each producer's open transaction has written: results, or marks for them.
+  private final Map<Long, Set<Long>> openResults = new HashMap<>();
+  private final Map<Long, Set<Long>> openMarks = new HashMap<>();
+
+  void take(FetchedBatch batch) {
+    receipts.logReached(batch.timestampMs());
+    if (batch.isMarker()) {
+      Set<Long> written = openResults.remove(batch.producerId());
+      Set<Long> marked = openMarks.remove(batch.producerId());
+      Set<Long> settled = batch.isAbortMarker() ? written : marked;
+      if (settled != null) {
+        results.keySet().removeAll(settled);
+      }
+    } else if (batch.isTransactional() && batch.events() > 0) {
+      for (EventBatch.Events at = batch.open(); at.next(); ) {
+        read(batch, at);
+      }
+    }
+    results.keySet().removeIf(offset -> receipts.dueMs(offset).isEmpty());
+    receipts.forgetBefore(firstUnsettledOffset());
+  }
+
+  private void read(FetchedBatch batch, EventBatch.Events at) {
+    batch.numberOf(at, RecordKind.RECEIPT).ifPresent(receipts::wereReadableBefore);
+    batch.numberOf(at, RecordKind.WINDOW).ifPresent(dueMs -> await(batch, at, dueMs));
+    batch.numberOf(at, RecordKind.LATE).ifPresent(offset -> of(batch, openMarks).add(offset));
+  }
+
+  private void await(FetchedBatch batch, EventBatch.Events at, long dueMs) {
+    int start = at.valueStart();
+    LateMark.following(Arrays.copyOfRange(at.buffer(), start, start + at.valueLength()))
+        .ifPresent(
+            mark -> {
+              receipts.await(at.offset(), dueMs);
+              results.put(at.offset(), new Unmarked(at.offset(), batch.jobVersion(), mark));
+              of(batch, openResults).add(at.offset());
+            });
+  }
+
+  private static Set<Long> of(FetchedBatch batch, Map<Long, Set<Long>> open) {
+    return open.computeIfAbsent(batch.producerId(), any -> new HashSet<>());
+  }
+
+  /**
+   * The committed ones that are late, or were due before a time. A receipt for one of the latter
+   * may still be on its way, until the log has stamped something else.
+   */
+  List<Unmarked> overdue(long nowMs) {
+    List<Unmarked> overdue = new ArrayList<>();
+    results.forEach(
+        (offset, result) -> {
+          if (openResults.values().stream().noneMatch(open -> open.contains(offset))
+              && (receipts.isLate(offset) || receipts.dueMs(offset).orElseThrow() < nowMs)) {
+            overdue.add(result);
+          }
+        });
+    return overdue;
+  }
+
+  /** Whether the log shows a result to be late, and has no committed mark for it. */
+  boolean needsMark(Unmarked result) {
+    return results.containsKey(result.offset()) && receipts.isLate(result.offset());
+  }
+
+  /** Whether a transaction of marks is open, and so hides all later results. */
+  boolean hasOpenMarks() {
+    return !openMarks.isEmpty();
+  }
+
+  /** Where to read from to find them all again, or the largest long. */
+  long firstUnsettledOffset() {
+    return results.isEmpty() ? Long.MAX_VALUE : results.firstKey();
+  }
+}

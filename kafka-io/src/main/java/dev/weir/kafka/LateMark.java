@@ -1,0 +1,33 @@
+package dev.weir.kafka;
+
+import java.util.Optional;
+
+/**
+ * The record that follows a shard's unmarked result, if that was not readable by its deadline. It
+ * changes no value.
+ */
+public record LateMark(
+    String kind, String query, long windowStart, long windowEnd, int shard, boolean late) {
+
+  public LateMark(String query, long windowStart, long windowEnd, int shard) {
+    this(RecordKind.LATE.text(), query, windowStart, windowEnd, shard, true);
+  }
+
+  /** The mark for the result that a {@code window} record ends. */
+  public static Optional<LateMark> following(byte[] windowRecord) {
+    return JsonRecords.parse(windowRecord, LateMark.class)
+        .map(it -> new LateMark(it.query, it.windowStart, it.windowEnd, it.shard));
+  }
+
+  /** Empty for any other record. */
+  public static Optional<LateMark> parse(byte[] record) {
+    return Optional.ofNullable(record)
+        .filter(RecordKind.LATE::isOf)
+        .flatMap(json -> JsonRecords.parse(json, LateMark.class))
+        .filter(mark -> mark.late && mark.query != null && mark.shard >= 0);
+  }
+
+  public byte[] toBytes() {
+    return JsonRecords.write(this);
+  }
+}
