@@ -26,13 +26,24 @@ CREATE TABLE pacing_rows (
 -- A B-tree refuses long text, and one such campaign would stop the sink, so only its start is indexed.
 CREATE INDEX ON pacing_rows (left(campaign_id, 100), window_start);
 CREATE INDEX ON pacing_rows (window_start, shard) WHERE kind = 'window';
+CREATE INDEX ON pacing_rows (window_start) WHERE kind = 'late';
 
 -- The best answer for each window that has arrived whole: a shard's recount if there is one, and
--- otherwise its result. A shard's 'window' row arrives after all its other rows.
+-- otherwise its result. A shard's 'window' row arrives after all its other rows. A 'late' row
+-- says that a shard's result could not be read in time, although its own rows do not say so.
 CREATE VIEW pacing AS
-SELECT to_timestamp(r.window_start / 1000.0) AS time, r.*
+SELECT to_timestamp(r.window_start / 1000.0) AS time,
+  id, source, kind, window_start, window_end, shard, shards, rows, campaign_id, region,
+  spend, spend_low, spend_high, impressions, impressions_low, impressions_high,
+  clicks, clicks_low, clicks_high, ctr, ctr_low, ctr_high, basis, confidence, degraded, reasons,
+  r.late OR EXISTS (
+    SELECT FROM pacing_rows m
+    WHERE m.kind = 'late' AND m.window_start = r.window_start AND m.window_end = r.window_end
+      AND m.shard = r.shard AND m.source = r.source) AS late,
+  cut_by
 FROM pacing_rows r
-WHERE r.source = (
+WHERE r.kind <> 'late'
+  AND r.source = (
     SELECT w.source FROM pacing_rows w
     WHERE w.kind = 'window' AND w.window_start = r.window_start AND w.window_end = r.window_end
       AND w.shard = r.shard

@@ -65,7 +65,7 @@ final class TailCommand implements Runnable {
     long fromMs = fromStart ? 0 : System.currentTimeMillis() - slideMs - query.deadlineMs();
     try (CommittedRecordReader<RawResultRecord> feed =
         new CommittedRecordReader<>(
-            kafka, jobOptions.topics().results(), fromMs, RawResultRecord::parse)) {
+            kafka, jobOptions.topics().results(), fromMs, RawResultRecord::parseWithMarks)) {
       follow(feed, query);
     }
   }
@@ -76,7 +76,12 @@ final class TailCommand implements Runnable {
     // An error on standard output is how a closed pipe shows, as in `weir tail | head`.
     while (!System.out.checkError()) {
       for (RawResultRecord result : feed.poll()) {
-        if (result.query().equals(query.name())) {
+        if (!result.query().equals(query.name())) {
+          continue;
+        }
+        if (result.isLateMark()) {
+          out.println(json ? result.text() : result.markLine());
+        } else {
           Optional<WindowSummary> completed = summaries.add(result);
           print(result, completed);
           if (completed.isPresent() && ++seen >= windows) {

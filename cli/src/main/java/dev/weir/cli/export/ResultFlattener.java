@@ -31,7 +31,8 @@ import java.util.function.Function;
  *
  * <p>A shard's {@code window} record becomes a row too, whose bounds are those of the groups that
  * have no row. So it keeps its place after the shard's rows in any sink that keeps a partition's
- * order, and tells a reader of the table both that they have all arrived and what they leave out.
+ * order, and tells a reader of the table both that they have all arrived and what they leave out. A
+ * late mark also becomes a row of its own, so that no row is ever exported twice.
  */
 public final class ResultFlattener {
 
@@ -159,7 +160,7 @@ public final class ResultFlattener {
    * bounds then stand.
    */
   public Optional<Row> flatten(byte[] record, Source source) {
-    return RawResultRecord.parse(record, 0)
+    return RawResultRecord.parseWithMarks(record, 0)
         .filter(result -> result.query().equals(query) && !result.json().has("unrecountable"))
         .map(result -> row(result, source.name().toLowerCase(Locale.ROOT)));
   }
@@ -171,7 +172,9 @@ public final class ResultFlattener {
     }
     // A group's values can be long and hold any character, and a database's keys cannot.
     Object group =
-        result.isRow() ? UUID.nameUUIDFromBytes(JsonRecords.write(record.path("group"))) : "window";
+        result.isRow()
+            ? UUID.nameUUIDFromBytes(JsonRecords.write(record.path("group")))
+            : record.path("kind").asText();
     boolean sharesStart = result.windowStart() < sharesStartsBeforeMs;
     String window = result.windowStart() + (sharesStart ? "-" + result.windowEnd() : "");
     String key = window + "-" + source + "-" + record.path("shard").asInt() + "-" + group;

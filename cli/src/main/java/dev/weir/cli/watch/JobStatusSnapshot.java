@@ -16,9 +16,11 @@ import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.TroubleDetector;
 import dev.weir.gateway.health.WindowHealth;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.LateMark;
 import dev.weir.kafka.TopicNames;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -184,11 +186,20 @@ public record JobStatusSnapshot(
 
   private static List<WindowSummary> windows(KafkaSettings kafka, TopicNames topics, long sinceMs) {
     WindowSummarizer summaries = new WindowSummarizer();
-    return readAll(
-        kafka,
-        topics.results(),
-        sinceMs,
-        (json, ms) -> RawResultRecord.parse(json, ms).flatMap(summaries::add));
+    Set<Map.Entry<String, Long>> marked = new HashSet<>();
+    List<WindowSummary> windows =
+        readAll(
+            kafka,
+            topics.results(),
+            sinceMs,
+            (json, ms) -> {
+              LateMark.parse(json)
+                  .ifPresent(it -> marked.add(Map.entry(it.query(), it.windowEnd())));
+              return RawResultRecord.parse(json, ms).flatMap(summaries::add);
+            });
+    return windows.stream()
+        .map(it -> marked.contains(Map.entry(it.query(), it.windowEnd())) ? it.markedLate() : it)
+        .toList();
   }
 
   private static <T> List<T> readAll(

@@ -2,6 +2,7 @@ package dev.weir.cli.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.RecordKind;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,8 @@ import java.util.Optional;
 import java.util.StringJoiner;
 
 /**
- * One record of the results topic: a row, or the window record that follows a shard's rows.
+ * One record of the results topic: a row, the window record that follows a shard's rows, or a late
+ * mark.
  *
  * @param text the record exactly as it was written
  * @param appendedMs the log's stamp on it
@@ -18,8 +20,13 @@ public record RawResultRecord(String text, JsonNode json, long appendedMs) {
 
   private static final int MOST_SHARDS = 1 << 16;
 
-  /** Empty for anything else that somebody has written to the topic. */
+  /** A row or a window record. Empty for anything else. */
   public static Optional<RawResultRecord> parse(byte[] value, long appendedMs) {
+    return parseWithMarks(value, appendedMs).filter(record -> !record.isLateMark());
+  }
+
+  /** Empty for anything that somebody else has written to the topic. */
+  public static Optional<RawResultRecord> parseWithMarks(byte[] value, long appendedMs) {
     return JsonRecords.parse(value, JsonNode.class)
         .map(
             json ->
@@ -29,7 +36,7 @@ public record RawResultRecord(String text, JsonNode json, long appendedMs) {
 
   private boolean isWellFormed() {
     int shard = json.path("shard").asInt(-1);
-    return (isRow() || json.path("kind").asText().equals("window"))
+    return (isRow() || (isLateMark() && isLate()) || json.path("kind").asText().equals("window"))
         && json.path("query").isTextual()
         && json.path("window_start").isIntegralNumber()
         && shard >= 0
@@ -38,6 +45,17 @@ public record RawResultRecord(String text, JsonNode json, long appendedMs) {
 
   public boolean isRow() {
     return json.path("kind").asText().equals("row");
+  }
+
+  /** Whether it says that an earlier result, which is not marked, could not be read in time. */
+  public boolean isLateMark() {
+    return json.path("kind").asText().equals(RecordKind.LATE.text());
+  }
+
+  /** A late mark, for a person to read. */
+  public String markLine() {
+    return "%s  %s  LATE: shard %d could not be read by its deadline"
+        .formatted(TerminalFormats.clock(windowEnd()), query(), json.path("shard").asInt());
   }
 
   public String query() {

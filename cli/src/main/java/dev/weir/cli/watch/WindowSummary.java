@@ -46,6 +46,25 @@ public record WindowSummary(
           "delay",
           "result");
 
+  WindowSummary markedLate() {
+    return new WindowSummary(
+        query,
+        windowStart,
+        windowEnd,
+        events,
+        eventsDecoded,
+        eventsLate,
+        rows,
+        rowsDegraded,
+        rowsUncertain,
+        medianArm,
+        widestArm,
+        reasons,
+        true,
+        cutByTimestamps,
+        delayMs);
+  }
+
   public String line() {
     return String.format(
         Locale.ROOT,

@@ -7,8 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
 import dev.weir.core.job.Job;
+import dev.weir.kafka.LateMark;
 import dev.weir.query.JobFile;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -58,6 +60,17 @@ class ResultFlattenerTest {
     assertThat(value(rows, WINDOW).toString())
         .contains("\"kind\":\"window\"", "\"shards\":2,\"rows\":7", "\"campaign_id\":null")
         .contains("\"spend\":null,\"spend_low\":0,\"spend_high\":90");
+  }
+
+  @Test
+  void aLateMarkIsARowOfItsOwn() {
+    String mark =
+        new String(new LateMark("pacing", 10_000, 20_000, 1).toBytes(), StandardCharsets.UTF_8);
+
+    assertThat(value(rows, mark).toString())
+        .contains("\"kind\":\"late\"", "\"window_end\":20000,\"shard\":1", "\"late\":true")
+        .contains("\"spend\":null,\"spend_low\":null,\"spend_high\":null");
+    assertThat(key(mark, Source.RESULT)).isNotEqualTo(key(WINDOW, Source.RESULT));
   }
 
   @Test

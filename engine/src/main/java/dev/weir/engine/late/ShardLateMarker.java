@@ -92,7 +92,8 @@ final class ShardLateMarker {
     readTo(log, await(sent.get(sent.size() - 1)).offset() + 1);
     if (overdue.stream().allMatch(results::needsMark)) {
       Transactions.commit(producer);
-      context.meters().counter("weir.results.marked.afterwards").increment(overdue.size());
+      long windows = overdue.stream().map(each -> each.mark().windowEnd()).distinct().count();
+      context.meters().counter("weir.results.late").increment((double) windows);
       LOG.warn(
           "Marked {} result(s) of shard {} late, since none was seen to be readable by its deadline",
           overdue.size(),

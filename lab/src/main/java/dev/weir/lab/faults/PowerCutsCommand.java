@@ -191,8 +191,8 @@ final class PowerCutsCommand implements Callable<Integer> {
 
   private void hear(ConsumerRecord<byte[], byte[]> record) {
     RawResultRecord result =
-        RawResultRecord.parse(record.value(), record.timestamp()).orElseThrow();
-    if (!result.isRow()) {
+        RawResultRecord.parseWithMarks(record.value(), record.timestamp()).orElseThrow();
+    if (!result.isRow() && !result.isLateMark()) {
       long events = result.json().path("events").asLong();
       boolean isExact =
           result.reasons().isEmpty() && result.json().path("events_decoded").asLong() == events;

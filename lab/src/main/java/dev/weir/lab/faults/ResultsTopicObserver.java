@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.LateMark;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.judge.WindowArrival;
 import dev.weir.lab.faults.rig.TopicSubscription;
@@ -40,6 +41,20 @@ final class ResultsTopicObserver implements AutoCloseable {
   }
 
   private synchronized void hear(ConsumerRecord<byte[], byte[]> record) {
+    LateMark.parse(record.value()).ifPresentOrElse(this::markLate, () -> hearResult(record));
+  }
+
+  private void markLate(LateMark mark) {
+    arrivals
+        .computeIfAbsent(mark.windowStart(), w -> new ArrayList<>())
+        .replaceAll(
+            it ->
+                it.query().equals(mark.query()) && it.shard() == mark.shard()
+                    ? it.markedLate()
+                    : it);
+  }
+
+  private void hearResult(ConsumerRecord<byte[], byte[]> record) {
     long nowMs = System.currentTimeMillis();
     JsonNode json = JsonRecords.read(record.value(), JsonNode.class);
     Part part = new Part(json.path("window_start").asLong(), json.path("shard").asInt());

@@ -42,7 +42,7 @@ class ExportIT {
       assertThat(overtaken.output()).contains("has taken over");
       site.awaitWindowsPast(System.currentTimeMillis());
       node.stop(Duration.ofSeconds(30));
-      int records = site.results(site.topics().results()).size();
+      int records = site.resultsAndMarks(site.topics().results()).size();
       List<JsonNode> rows =
           await().atMost(Site.PATIENCE).until(() -> rows(site), all -> all.size() >= records);
       assertThat(rows).extracting(row -> row.get("id")).doesNotHaveDuplicates().hasSize(records);

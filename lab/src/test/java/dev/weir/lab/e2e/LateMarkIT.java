@@ -1,26 +1,42 @@
 package dev.weir.lab.e2e;
 
+import static dev.weir.lab.e2e.GatewayIT.awaitAnswer;
+import static dev.weir.lab.e2e.GatewayIT.transactional;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.gateway.Gateway;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.RecordKind;
+import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.rig.Wait;
+import dev.weir.query.JobFile;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LateMarkIT {
 
   private static final long DEADLINE_MS = 5000;
 
+  private final KafkaSettings kafka = SharedKafka.get().settings();
+
   @TempDir private Path folder;
 
   /** The composer writes to the first shard's partition, in transactions of its own. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: COMPOSE-15 and PUBLISH-2c, a result waits unmarked behind the composer",
-      withExceptions = AssertionError.class)
   void aResultThatAnotherTransactionHeldBackPastItsDeadlineIsFollowedByALateMark()
       throws Exception {
     try (Site site = new Site(folder, DEADLINE_MS + "ms");
@@ -35,11 +51,154 @@ class LateMarkIT {
       composer.send(new ProducerRecord<>(results, 0, null, "{}")).get();
       Wait.millis(DEADLINE_MS + 3 * Site.WINDOW_MS);
       composer.abortTransaction();
-      site.awaitWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);
+      List<WindowSummary> windows =
+          site.awaitWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);
 
-      assertThat(site.results(results))
-          .extracting(record -> record.json().path("kind").asText())
-          .contains("late");
+      assertThat(marks(site)).isNotEmpty().doesNotHaveDuplicates();
+      assertThat(site.run("tail", "--from-start", "--windows", windows.size()))
+          .contains("LATE: shard 0 could not be read by its deadline");
+      site.verify();
     }
+  }
+
+  @Test
+  void aSuccessorMarksTheResultOfAPublisherThatDiedBeforeItWasReadable() throws Exception {
+    try (Site site = new Site(folder, DEADLINE_MS + "ms");
+        var other = transactional(kafka, site.input())) {
+      site.createInput(1, "LogAppendTime");
+      ChildProcess publisher = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      long blockedFrom = block(other, site);
+
+      // A window record says that the one before it was committed.
+      List<RawResultRecord> hidden =
+          awaitWritten(
+              site, blockedFrom, all -> all.size() > 1 && !all.get(all.size() - 2).isLate());
+      publisher.kill();
+      other.abortTransaction();
+      site.startNode();
+
+      long windowMs = hidden.get(hidden.size() - 2).windowStart();
+      await().atMost(Site.PATIENCE).until(() -> marks(site).contains(windowMs));
+      assertThat(marks(site)).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void inAJobWithAComposerAResultThatItWouldHoldBackSaysItselfThatItIsLate() throws Exception {
+    String job =
+        JobFile.defaultText()
+            .replace(
+                "queries:\n",
+                """
+                queries:
+                  busy:
+                    sql: SELECT region, COUNT(*) AS n FROM impressions GROUP BY TUMBLE(INTERVAL '1' HOUR), region HAVING COUNT(*) > 0
+                """);
+    try (Site site = new Site(folder, "2500ms", job);
+        var composer = transactional(kafka, site.input())) {
+      site.createInput(1, "LogAppendTime");
+      site.startNode();
+      site.awaitWindows(windows -> windows.stream().anyMatch(window -> !window.late()));
+      long blockedFrom = block(composer, site);
+
+      awaitWritten(site, blockedFrom, all -> all.stream().anyMatch(RawResultRecord::isLate));
+    }
+  }
+
+  /** Each marker is stamped in time, as when followers stall just after it is appended. */
+  @Test
+  void gatewaysAgreeThatAResultIsOnTimeOnlyIfItsReceiptIs() throws Exception {
+    TopicNames topics = new TopicNames("receipts");
+    SavedSumsIT.createTopics(kafka, topics);
+    // The deadline of the job itself, by which a marker's stamp is judged, is an hour away.
+    long startMs = System.currentTimeMillis() / 10_000 * 10_000 + 3_600_000;
+    try (var writer = transactional(kafka, "receipts");
+        Gateway gateway = follow(topics)) {
+      long offset = publish(writer, topics, startMs, Site.PATIENCE.toMillis());
+      writeReceipt(writer, topics, offset);
+      offset = publish(writer, topics, startMs + 10_000, 500);
+      Wait.millis(600);
+      writeReceipt(writer, topics, offset);
+      publish(writer, topics, startMs + 20_000, 500); // And then every merger dies.
+
+      assertThat(lateness(gateway, startMs)).containsExactly(false, true, true);
+    }
+    try (Gateway next = follow(topics)) {
+      assertThat(lateness(next, startMs)).containsExactly(false, true, true);
+    }
+  }
+
+  private Gateway follow(TopicNames topics) {
+    return GatewayIT.follow(kafka, GatewayIT.jobIn(topics.namespace()), 0, 1);
+  }
+
+  private static List<Boolean> lateness(Gateway gateway, long fromMs) {
+    String question = "history?from=%d&to=%d".formatted(fromMs, fromMs + 30_000);
+    return awaitAnswer(gateway.port(), question, answer -> answer.path("windows").size() == 3)
+        .get("windows")
+        .valueStream()
+        .map(window -> window.get("late").asBoolean())
+        .toList();
+  }
+
+  private static long publish(
+      Producer<byte[], byte[]> writer, TopicNames topics, long startMs, long dueInMs)
+      throws Exception {
+    writer.beginTransaction();
+    writer.send(record(topics, GatewayIT.row(3))).get();
+    var window = record(topics, GatewayIT.window(startMs, 0));
+    long dueMs = System.currentTimeMillis() + dueInMs;
+    long offset = writer.send(RecordKind.WINDOW.mark(window, dueMs)).get().offset();
+    writer.commitTransaction();
+    return offset;
+  }
+
+  private static void writeReceipt(Producer<byte[], byte[]> writer, TopicNames topics, long offset)
+      throws Exception {
+    writer.beginTransaction();
+    writer
+        .send(RecordKind.RECEIPT.mark(record(topics, "{\"kind\":\"receipt\"}"), offset + 1))
+        .get();
+    writer.abortTransaction();
+  }
+
+  private static ProducerRecord<byte[], byte[]> record(TopicNames topics, String json) {
+    return new ProducerRecord<>(topics.results(), 0, null, json.getBytes(UTF_8));
+  }
+
+  /** Leaves a transaction open in the results, and gives its offset. */
+  private static long block(Producer<byte[], byte[]> producer, Site site) throws Exception {
+    producer.beginTransaction();
+    return producer.send(record(site.topics(), "{}")).get().offset();
+  }
+
+  /** Waits until the records from an offset on, committed or not, pass a test. */
+  private List<RawResultRecord> awaitWritten(
+      Site site, long offset, Predicate<List<RawResultRecord>> enough) {
+    var partition = new TopicPartition(site.topics().results(), 0);
+    List<RawResultRecord> written = new ArrayList<>();
+    try (var consumer = kafka.consumer(Map.of("isolation.level", "read_uncommitted"))) {
+      consumer.assign(List.of(partition));
+      consumer.seek(partition, offset);
+      await()
+          .atMost(Site.PATIENCE)
+          .pollInSameThread()
+          .until(
+              () -> {
+                for (var record : consumer.poll(Duration.ofMillis(100))) {
+                  RawResultRecord.parse(record.value(), 0).ifPresent(written::add);
+                }
+                return enough.test(written);
+              });
+    }
+    return written;
+  }
+
+  private static List<Long> marks(Site site) {
+    return site.resultsAndMarks(site.topics().results()).stream()
+        .filter(RawResultRecord::isLateMark)
+        .map(RawResultRecord::windowStart)
+        .toList();
   }
 }

@@ -129,6 +129,21 @@ class PostgresCheck {
     }
   }
 
+  @Test
+  void theViewShowsAShardsRowsAsLateOnceAMarkHasFollowedThem() throws Exception {
+    try (Postgres database = new Postgres(folder)) {
+      database.sql(Files.readString(RECIPE.resolve("schema.sql")));
+      database.sql(
+          """
+          INSERT INTO pacing_rows (id, shards, window_start, window_end, shard, source, kind, late)
+          SELECT gen_random_uuid(), 2, 0, 1000, s, 'result', kind, kind = 'late' FROM (VALUES
+            (0, 'row'), (0, 'window'), (1, 'row'), (1, 'window'), (1, 'late')) AS given (s, kind)""");
+
+      assertThat(database.sql("SELECT shard, kind, late FROM pacing ORDER BY 1, 2"))
+          .containsExactly("0|row|f", "0|window|f", "1|row|t", "1|window|t");
+    }
+  }
+
   /** The panel's columns after its time, with its variables filled in as Grafana would. */
   private static List<String> panel(Postgres database, String campaign, long fromMs, long toMs)
       throws IOException {
@@ -255,7 +270,7 @@ class PostgresCheck {
   private static List<String> published(Site site) {
     List<String> all = new ArrayList<>();
     for (String source : List.of("result", "recount")) {
-      for (RawResultRecord record : site.results(site.topics().namespace() + "." + source + "s")) {
+      for (RawResultRecord record : site.resultsAndMarks(site.topics().namespace() + "." + source + "s")) {
         JsonNode json = record.json();
         if (json.has("unrecountable")) {
           continue;

@@ -173,11 +173,15 @@ final class Site implements AutoCloseable {
         kafka, JobFile.parse(jobText), JobManifest.read(kafka, topics()).orElseThrow());
   }
 
-  /** Every committed record of a topic of results. */
+  /** Every committed row and window record of a topic of results. */
   List<RawResultRecord> results(String topic) {
+    return resultsAndMarks(topic).stream().filter(record -> !record.isLateMark()).toList();
+  }
+
+  List<RawResultRecord> resultsAndMarks(String topic) {
     List<RawResultRecord> results = new ArrayList<>();
     try (CommittedRecordReader<RawResultRecord> feed =
-        new CommittedRecordReader<>(kafka, topic, 0, RawResultRecord::parse)) {
+        new CommittedRecordReader<>(kafka, topic, 0, RawResultRecord::parseWithMarks)) {
       while (!feed.isCaughtUp()) {
         results.addAll(feed.poll());
       }

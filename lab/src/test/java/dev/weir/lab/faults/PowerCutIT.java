@@ -110,9 +110,10 @@ class PowerCutIT {
   }
 
   private void hear(byte[] value) {
-    var record = RawResultRecord.parse(value, 0);
+    var record = RawResultRecord.parseWithMarks(value, 0);
     if (record.isEmpty()
         || (!record.get().isRow()
+            && !record.get().isLateMark()
             && results.put(record.get().windowStart(), record.get().json()) != null)) {
       unwanted.add(new String(value, UTF_8));
     }

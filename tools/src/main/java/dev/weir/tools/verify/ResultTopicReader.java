@@ -28,7 +28,8 @@ import org.apache.kafka.common.TopicPartition;
  *
  * <p>In a job with both plain and composed queries, a merger and the composer share a partition,
  * and nothing shows whose marker a gap is. There a gap ends the transaction of each writer that has
- * just finished a window, so rows that became visible before their window record go unnoticed.
+ * just finished a window, so rows that became visible before their window record go unnoticed. The
+ * same holds for the first gap after a late mark, which has a writer of its own.
  */
 final class ResultTopicReader implements AutoCloseable {
 
@@ -150,16 +151,23 @@ final class ResultTopicReader implements AutoCloseable {
       Consumer<ResultWithCommitTime> sink) {
     List<Appended> plain = new ArrayList<>();
     List<Appended> composed = new ArrayList<>();
+    List<Appended> marks = new ArrayList<>();
     boolean shared = twoWriters && partition.partition() == 0;
+    boolean markIsOpen = false;
     for (int i = 0; i < records.size(); i++) {
       Appended last = records.get(i);
-      (shared && isComposed(last.result()) ? composed : plain).add(last);
+      if (last.result() instanceof ParsedResultRecord.Mark) {
+        markIsOpen = true;
+        marks.add(last);
+      } else {
+        (shared && isComposed(last.result()) ? composed : plain).add(last);
+      }
       long next = i + 1 < records.size() ? records.get(i + 1).offset() : end;
       if (next > last.offset() + 1) {
         long committedMs = commitTime(partition, last);
         for (List<Appended> open : List.of(plain, composed)) {
           if (!open.isEmpty()
-              && !(shared
+              && !((shared || markIsOpen)
                   && open.get(open.size() - 1).result() instanceof ParsedResultRecord.Row)) {
             long transaction = ++transactions;
             open.forEach(
@@ -170,10 +178,12 @@ final class ResultTopicReader implements AutoCloseable {
             open.clear();
           }
         }
+        markIsOpen = false;
       }
     }
     plain.addAll(composed);
-    // No marker follows these, so each became visible by itself.
+    plain.addAll(marks);
+    // No marker follows these, so each became visible by itself. When a mark did is of no account.
     for (Appended record : plain) {
       sink.accept(
           new ResultWithCommitTime(

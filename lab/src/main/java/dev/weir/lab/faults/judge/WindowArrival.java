@@ -9,4 +9,10 @@ import java.util.List;
  * @param open whether its bounds are open, for want of a count of what is missing
  */
 public record WindowArrival(
-    String query, int shard, long delayMs, boolean late, List<String> reasons, boolean open) {}
+    String query, int shard, long delayMs, boolean late, List<String> reasons, boolean open) {
+
+  /** The same, once a late mark has followed it. */
+  public WindowArrival markedLate() {
+    return new WindowArrival(query, shard, delayMs, true, reasons, open);
+  }
+}

@@ -10,7 +10,7 @@ import java.util.Set;
 /** One record of the results topic. */
 public sealed interface ParsedResultRecord {
 
-  /** What both kinds of record carry. */
+  /** What rows and window records carry. */
   record Heading(
       Query query,
       long windowStartMs,
@@ -21,7 +21,7 @@ public sealed interface ParsedResultRecord {
       Set<String> reasons,
       boolean late) {}
 
-  /** A record that follows the format. */
+  /** A row or a window record that follows the format. */
   sealed interface WellFormed extends ParsedResultRecord {
     Heading heading();
   }
@@ -59,6 +59,9 @@ public sealed interface ParsedResultRecord {
       return !eventsMissing.equals(OptionalLong.of(0));
     }
   }
+
+  /** A record of kind {@code late}, which follows an unmarked result that was not read in time. */
+  record Mark(Query query, long windowEndMs, int shard) implements ParsedResultRecord {}
 
   /** A record that does not follow the format. */
   record Malformed(String problem) implements ParsedResultRecord {}

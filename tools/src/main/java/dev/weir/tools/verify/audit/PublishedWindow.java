@@ -20,6 +20,7 @@ final class PublishedWindow {
     final List<Row> rows = new ArrayList<>();
     final List<Closing> closings = new ArrayList<>();
     final List<ResultWithCommitTime> deliveries = new ArrayList<>();
+    int laterMarks;
 
     private Shard(int number) {
       this.number = number;
@@ -30,6 +31,10 @@ final class PublishedWindow {
     }
 
     boolean isMarkedLate() {
+      return saysItIsLate() || laterMarks > 0;
+    }
+
+    boolean saysItIsLate() {
       return closings.stream().anyMatch(closing -> closing.heading().late());
     }
   }
@@ -54,6 +59,13 @@ final class PublishedWindow {
       shard.rows.add(row);
     } else {
       shard.closings.add((Closing) result);
+    }
+  }
+
+  /** A mark may outlive its result, which retention deletes first. */
+  void add(ParsedResultRecord.Mark mark) {
+    if (shards.containsKey(mark.shard())) {
+      shards.get(mark.shard()).laterMarks++;
     }
   }
 

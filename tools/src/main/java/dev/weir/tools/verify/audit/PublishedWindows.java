@@ -35,6 +35,8 @@ final class PublishedWindows {
       long paneMs = lastPaneOf(query, result.heading().windowEndMs());
       byWindow.computeIfAbsent(paneMs, this::unanswered);
       find(query, paneMs).add(result, delivery);
+    } else if (delivery.result() instanceof ParsedResultRecord.Mark mark) {
+      ending(mark.query(), mark.windowEndMs()).add(mark);
     } else {
       malformed.add(((ParsedResultRecord.Malformed) delivery.result()).problem());
     }

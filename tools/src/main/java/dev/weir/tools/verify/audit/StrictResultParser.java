@@ -62,6 +62,7 @@ public final class StrictResultParser {
       return switch (field(json, "kind", JsonNode::isTextual).asText()) {
         case "row" -> row(json, heading(json));
         case "window" -> closing(json, heading(json));
+        case "late" -> mark(json);
         default -> throw new IOException("unknown kind " + json.get("kind"));
       };
     } catch (IOException e) {
@@ -69,13 +70,28 @@ public final class StrictResultParser {
     }
   }
 
-  private Heading heading(JsonNode json) throws IOException {
+  private ParsedResultRecord mark(JsonNode json) throws IOException {
+    field(json, "late", JsonNode::booleanValue);
+    return new ParsedResultRecord.Mark(
+        queryOfWindow(json), count(json, "window_end"), (int) count(json, "shard"));
+  }
+
+  private Query queryOfWindow(JsonNode json) throws IOException {
     String name = field(json, "query", JsonNode::isTextual).asText();
     Query query =
         job.queries().stream()
             .filter(candidate -> candidate.name().equals(name))
             .findAny()
             .orElseThrow(() -> new IOException("the job has no query '" + name + "'"));
+    if (!schedules.get(name).isWindow(count(json, "window_start"), count(json, "window_end"))) {
+      throw new IOException(
+          "no window is " + json.get("window_start") + " to " + json.get("window_end"));
+    }
+    return query;
+  }
+
+  private Heading heading(JsonNode json) throws IOException {
+    Query query = queryOfWindow(json);
     JsonNode reasons = field(json, "reasons", JsonNode::isArray);
     Heading heading =
         new Heading(
@@ -87,10 +103,6 @@ public final class StrictResultParser {
             field(json, "degraded", JsonNode::isBoolean).asBoolean(),
             Set.copyOf(reasons.valueStream().map(JsonNode::asText).toList()),
             field(json, "late", JsonNode::isBoolean).asBoolean());
-    if (!schedules.get(name).isWindow(heading.windowStartMs(), heading.windowEndMs())) {
-      throw new IOException(
-          "no window is " + json.get("window_start") + " to " + json.get("window_end"));
-    }
     if (!heading.equals(lastHeading)) {
       lastHeading = heading;
     }

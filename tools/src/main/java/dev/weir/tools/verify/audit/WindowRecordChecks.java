@@ -104,7 +104,10 @@ final class WindowRecordChecks {
             shard,
             (writtenMs - answer.deadlineMs()) + " ms over");
       }
-      if (shard.isMarkedLate() && anyRecord(shard, heading -> !heading.late())) {
+      if (shard.laterMarks + (shard.saysItIsLate() ? 1 : 0) > 1) {
+        report(ContractBreachKind.REPEATED_RESULT, shard, "it was marked late more than once");
+      }
+      if (shard.saysItIsLate() && anyRecord(shard, heading -> !heading.late())) {
         report(
             ContractBreachKind.UNMARKED_ROW,
             shard,

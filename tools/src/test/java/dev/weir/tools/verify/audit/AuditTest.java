@@ -261,6 +261,10 @@ class AuditTest {
             ContractBreachKind.UNMARKED_LATE,
             run -> run.first().appendedMs = 2_001),
         new Lie(
+            "marked late twice",
+            ContractBreachKind.REPEATED_RESULT,
+            run -> run.markLate(run.first()).markLate(run.first())),
+        new Lie(
             "late with unmarked rows",
             ContractBreachKind.UNMARKED_ROW,
             r -> second(r).put("late", true)));
@@ -295,6 +299,18 @@ class AuditTest {
     assertThat(report.violations()).isEmpty();
     assertThat(report.queries())
         .containsExactly(new AuditReport.Summary("pacing", 6, 3_000, 3_000, 1, 1, 0, 0, 0, 0, 310));
+  }
+
+  @Test
+  void aLateMarkThatFollowsAResultMarksIt() {
+    run.first().committedMs = 2_500;
+    assertThat(run.audit().queries().get(0).lateUnmarked()).isOne();
+
+    AuditReport report = run.markLate(run.first()).audit();
+
+    assertThat(report.violations()).isEmpty();
+    assertThat(report.queries().get(0).late()).isOne();
+    assertThat(report.queries().get(0).lateUnmarked()).isZero();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.weir.tools.verify.audit;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Job;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.LateMark;
 import dev.weir.query.JobFile;
 import dev.weir.tools.verify.ExactResults;
 import dev.weir.tools.verify.InProcessGatewayTotals;
@@ -88,6 +89,12 @@ final class Run {
   /** Shard 0 of the first window. */
   Commit first() {
     return commits.get(0);
+  }
+
+  Run markLate(Commit commit) {
+    byte[] mark = LateMark.following(JsonRecords.write(commit.closing())).orElseThrow().toBytes();
+    commits.add(new Commit(commit.windowEndMs, List.of(JsonRecords.read(mark, ObjectNode.class))));
+    return this;
   }
 
   Stream<ObjectNode> rows() {
