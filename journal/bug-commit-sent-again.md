@@ -22,6 +22,6 @@ PUBLISH-9 and PUBLISH-2a have one cause: the client repeats an unanswered commit
 tell apart. A commit that had arrived but is confirmed after the deadline now costs a backoff and a claim, and has no
 close report; its metrics are counted when the ledger shows it. Each timely commit starts a thread.
 
-**What is left.** A commit that reached a broker in time and stalls there is still unmarked (PUBLISH-2b).
+**What is left.** A commit that reached a broker in time and stalls there was still unmarked (PUBLISH-2b), until [late marks](bug-late-mark.md).
 
 **Tests.** `TransactionsTest`, and `MergerReplicaTest.aCommitWhoseAnswerWasLostIsReportedOnceTheLedgerShowsIt`.
