@@ -89,7 +89,7 @@ class MergerReplicaTest {
   void aReceiptIsAskedForOnlyOnceTheCommitHasReturned() {
     log.commitStallsMs = 3000;
     publishAt(300);
-    assertThat(log.confirmedMs).singleElement().matches(atMs -> atMs >= 3300);
+    assertThat(log.confirmedMs).hasSize(1).allMatch(atMs -> atMs >= 3300);
   }
 
   @Test
@@ -369,7 +369,7 @@ class MergerReplicaTest {
 
     @Override
     public void confirm() {
-      confirmedMs.add(clockMs - window(1));
+      confirmedMs.add(clockMs);
     }
 
     @Override

@@ -51,10 +51,10 @@ class LateMarkIT {
       composer.send(new ProducerRecord<>(results, 0, null, "{}")).get();
       Wait.millis(DEADLINE_MS + 3 * Site.WINDOW_MS);
       composer.abortTransaction();
-      List<WindowSummary> windows =
-          site.awaitWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);
+      await().atMost(Site.PATIENCE).until(() -> !marks(site).isEmpty());
+      List<WindowSummary> windows = site.awaitWindowsPast(System.currentTimeMillis());
 
-      assertThat(marks(site)).isNotEmpty().doesNotHaveDuplicates();
+      assertThat(marks(site)).doesNotHaveDuplicates();
       assertThat(site.run("tail", "--from-start", "--windows", windows.size()))
           .contains("LATE: shard 0 could not be read by its deadline");
       site.verify();
