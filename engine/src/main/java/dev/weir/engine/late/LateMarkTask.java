@@ -2,6 +2,8 @@ package dev.weir.engine.late;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.core.job.Job;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.log.BlockingBatchFetcher;
@@ -16,6 +18,7 @@ import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
@@ -23,14 +26,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link ShardLateMarker} for each shard that the node publishes, under any version of the
- * job. How far each has got is saved as a consumer group's offset, so that a successor takes over
- * the results of a publisher that died just after its commit. An old offset costs only reading.
+ * Runs a {@link ShardLateMarker} for each shard that the node merges, under any version of the job.
+ * How far each has got is saved as a consumer group's offset, so that marking goes on where it was
+ * after every merger has died. An old offset costs only reading.
  */
 public final class LateMarkTask implements WorkerThread.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(LateMarkTask.class);
   private static final long REST_MS = 1000;
+  private static final long REST_NEAR_CLOSE_MS = 300;
+  private static final long NEAR_CLOSE_MS = 1500;
   private static final int ANSWER_MS = 3000;
   private static final long SAVE_EVERY_NS = TimeUnit.SECONDS.toNanos(30);
   private static final long WARN_AFTER_NS = TimeUnit.MINUTES.toNanos(1);
@@ -39,22 +44,25 @@ public final class LateMarkTask implements WorkerThread.Task {
   private static final long LOOK_BACK_MS = 3_600_000;
 
   private final NodeContext context;
+  private final Supplier<Set<Integer>> merging;
   private final Supplier<Set<Integer>> publishing;
   private final Map<TopicPartition, ShardLateMarker> markers = new HashMap<>();
   private BlockingBatchFetcher log;
   private long savedNs = System.nanoTime() - SAVE_EVERY_NS;
   private long workedNs = System.nanoTime();
 
-  public LateMarkTask(NodeContext context, Supplier<Set<Integer>> publishing) {
+  public LateMarkTask(
+      NodeContext context, Supplier<Set<Integer>> merging, Supplier<Set<Integer>> publishing) {
+    this.merging = merging;
     this.context = context;
     this.publishing = publishing;
   }
 
   @Override
   public void step() {
-    WorkerThread.rest(REST_MS);
+    WorkerThread.rest(restMs());
     Set<TopicPartition> partitions =
-        publishing.get().stream()
+        merging.get().stream()
             .map(shard -> new TopicPartition(context.topics().results(), shard))
             .collect(Collectors.toSet());
     markers.keySet().retainAll(partitions);
@@ -70,6 +78,17 @@ public final class LateMarkTask implements WorkerThread.Task {
     }
   }
 
+  /** It looks more often just after a close, when a missing receipt can still be made up for. */
+  private long restMs() {
+    long nowMs = context.clock().nowMs();
+    JobHistory history = context.history().get();
+    Job job = history.outline(history.at(nowMs));
+    long sinceCloseMs = nowMs - job.windowOf(nowMs);
+    return sinceCloseMs < NEAR_CLOSE_MS
+        ? REST_NEAR_CLOSE_MS
+        : Math.min(REST_MS, job.windowLengthMs() - sinceCloseMs + 2 * REST_NEAR_CLOSE_MS);
+  }
+
   private boolean catchUp(TopicPartition partition) {
     try {
       if (log == null) {
@@ -77,11 +96,16 @@ public final class LateMarkTask implements WorkerThread.Task {
       }
       long end = offsetOf(partition, OffsetSpec.latest());
       ShardLateMarker marker = markers.get(partition);
-      if (marker == null || marker.settledBefore() > end) {
+      if (marker == null || marker.isBeyond(end)) {
         marker = new ShardLateMarker(context, partition, start(partition, end));
         markers.put(partition, marker);
       }
-      marker.catchUp(log, end);
+      boolean isFirst = publishing.get().contains(partition.partition());
+      marker.catchUp(
+          log,
+          end,
+          isFirst,
+          () -> find(partition, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED).offset());
       return true;
     } catch (KafkaException e) {
       if (e instanceof OffsetOutOfRangeException) {
@@ -104,17 +128,19 @@ public final class LateMarkTask implements WorkerThread.Task {
     if (saved != null && saved.offset() <= end) {
       return Math.max(earliest, saved.offset());
     }
-    long newestMs = find(partition, OffsetSpec.maxTimestamp()).timestamp();
+    long newestMs =
+        find(partition, OffsetSpec.maxTimestamp(), IsolationLevel.READ_UNCOMMITTED).timestamp();
     OffsetSpec recent = OffsetSpec.forTimestamp(Math.max(0, newestMs - LOOK_BACK_MS));
     return Math.max(earliest, offsetOf(partition, recent));
   }
 
   private long offsetOf(TopicPartition partition, OffsetSpec spec) {
-    return find(partition, spec).offset();
+    return find(partition, spec, IsolationLevel.READ_UNCOMMITTED).offset();
   }
 
-  private ListOffsetsResultInfo find(TopicPartition partition, OffsetSpec spec) {
-    var options = new ListOffsetsOptions().timeoutMs(ANSWER_MS);
+  private ListOffsetsResultInfo find(
+      TopicPartition partition, OffsetSpec spec, IsolationLevel level) {
+    var options = new ListOffsetsOptions(level).timeoutMs(ANSWER_MS);
     var found = context.admin().listOffsets(Map.of(partition, spec), options);
     return await(found.partitionResult(partition));
   }

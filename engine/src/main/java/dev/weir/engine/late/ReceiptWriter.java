@@ -121,7 +121,8 @@ public final class ReceiptWriter implements AutoCloseable {
     while (owesAny()) {
       long end = readableEnd(producer, waitMs).orElse(0);
       if (end > dueMsByOffset.firstKey()) {
-        write(producer, end);
+        write(producer, partition, end);
+        dueMsByOffset.headMap(end).clear();
       } else if (clock.getAsLong() < untilMs && !Thread.currentThread().isInterrupted()) {
         WorkerThread.rest(2);
       } else {
@@ -139,14 +140,14 @@ public final class ReceiptWriter implements AutoCloseable {
     }
   }
 
-  private void write(Producer<byte[], byte[]> producer, long end) {
+  /** Writes a receipt for all that lies before an offset, which must have been seen readable. */
+  static void write(Producer<byte[], byte[]> producer, TopicPartition partition, long end) {
     var receipt =
         new ProducerRecord<byte[], byte[]>(partition.topic(), partition.partition(), null, RECEIPT);
     producer.beginTransaction();
     Future<RecordMetadata> written = producer.send(RecordKind.RECEIPT.mark(receipt, end));
     producer.flush();
     KafkaFutures.await(written);
-    dueMsByOffset.headMap(end).clear();
     Transactions.abort(producer);
   }
 

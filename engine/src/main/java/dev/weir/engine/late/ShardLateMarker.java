@@ -12,7 +12,10 @@ import dev.weir.kafka.log.BlockingBatchFetcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -23,7 +26,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Follows one partition of the results, and marks those that got no receipt in time, whoever wrote
  * them. It commits marks only after it has fenced every other marker and read the log up to them.
- * So a result gets one mark at most, and none if its receipt was on its way.
+ * So a result gets one mark at most, and none if its receipt was on its way. It also writes the
+ * receipt that a writer has failed to, so that the death of one node makes no result late.
  */
 final class ShardLateMarker {
 
@@ -33,12 +37,18 @@ final class ShardLateMarker {
   /** A mark is of no use until the log's own clock has passed the deadline. */
   private static final long CLOCK_SLACK_MS = 100;
 
+  /** How long it leaves a mark, or an open transaction, to the shard's other replica. */
+  private static final long RIVAL_PATIENCE_MS = 1500;
+
+  /** How long after a commit it leaves the receipt to the result's own writer. */
+  private static final long RECEIPT_PATIENCE_MS = 300;
+
   private final NodeContext context;
   private final TopicPartition partition;
   private final TransactionalId id;
   private final UnmarkedResults results = new UnmarkedResults();
   private long position;
-  private boolean sawOpenMarks = true;
+  private long openSinceMs = Long.MAX_VALUE;
 
   ShardLateMarker(NodeContext context, TopicPartition partition, long fromOffset) {
     this.context = context;
@@ -47,23 +57,42 @@ final class ShardLateMarker {
     id = TransactionalId.ofLateMarkers(context.admin(), context.topics(), partition.partition());
   }
 
-  /** Reads up to the partition's end, and writes the marks that are owed. */
-  void catchUp(BlockingBatchFetcher log, long end) {
+  /**
+   * Reads up to the partition's end, and writes what is owed.
+   *
+   * @param isFirst whether this node publishes the shard, and so is the first in line to mark
+   * @param readableEnd asks how far consumers of committed records can read
+   */
+  void catchUp(BlockingBatchFetcher log, long end, boolean isFirst, LongSupplier readableEnd) {
     readTo(log, end);
-    List<Unmarked> overdue = results.overdue(context.clock().nowMs() - CLOCK_SLACK_MS);
-    // Its own last marker may not have come yet, but a transaction that stays open is abandoned.
-    boolean isBlocked = sawOpenMarks && results.hasOpenMarks();
-    sawOpenMarks = results.hasOpenMarks();
-    if (isBlocked || (!overdue.isEmpty() && !sawOpenMarks)) {
-      String name = id.current();
-      Producer<byte[], byte[]> producer = producer(name);
-      try {
-        producer.initTransactions();
-        id.requireCurrent(name);
-        mark(overdue, producer, log);
-      } finally {
-        producer.close(Duration.ZERO);
-      }
+    long nowMs = context.clock().nowMs();
+    openSinceMs = results.hasOpenMarks() ? Math.min(openSinceMs, nowMs) : Long.MAX_VALUE;
+    boolean isAbandoned = openSinceMs < nowMs - RIVAL_PATIENCE_MS;
+    if (results.hasOpenMarks() && !isAbandoned) {
+      return;
+    }
+    List<Unmarked> overdue =
+        results.dueBefore(nowMs - (isFirst ? CLOCK_SLACK_MS : RIVAL_PATIENCE_MS));
+    Optional<Long> awaiting = results.firstAwaitingReceipt(nowMs - RECEIPT_PATIENCE_MS, nowMs);
+    long readable = awaiting.isPresent() ? readableEnd.getAsLong() : 0;
+    if (awaiting.isPresent() && awaiting.get() < readable) {
+      afterFencing(producer -> ReceiptWriter.write(producer, partition, readable));
+    } else if (isAbandoned || !overdue.isEmpty()) {
+      openSinceMs = Long.MAX_VALUE;
+      afterFencing(producer -> mark(overdue, producer, log));
+    }
+  }
+
+  /** The fence also aborts whatever another marker has left open. */
+  private void afterFencing(Consumer<Producer<byte[], byte[]>> write) {
+    String name = id.current();
+    Producer<byte[], byte[]> producer = producer(name);
+    try {
+      producer.initTransactions();
+      id.requireCurrent(name);
+      write.accept(producer);
+    } finally {
+      producer.close(Duration.ZERO);
     }
   }
 
@@ -121,6 +150,11 @@ final class ShardLateMarker {
           results.take(batch);
           position = batch.nextOffset();
         });
+  }
+
+  /** Whether the partition has been cut back or replaced, given its end. */
+  boolean isBeyond(long end) {
+    return position > end;
   }
 
   /** Every result before this offset has its receipt or its mark. */

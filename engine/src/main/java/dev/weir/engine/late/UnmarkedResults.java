@@ -5,13 +5,13 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.LateMark;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.log.FetchedBatch;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 
@@ -26,8 +26,10 @@ final class UnmarkedResults {
 
   private final AwaitedReceipts receipts = new AwaitedReceipts();
   private final NavigableMap<Long, Unmarked> results = new TreeMap<>();
+  private final NavigableMap<Long, Long> committedMs = new TreeMap<>();
 
-  // What each producer's open transaction has written: results, or marks for them.
+  // What each producer's open transaction has written: results, or marks for them. A receipt
+  // counts as no marks.
   private final Map<Long, Set<Long>> openResults = new HashMap<>();
   private final Map<Long, Set<Long>> openMarks = new HashMap<>();
 
@@ -40,17 +42,27 @@ final class UnmarkedResults {
       if (settled != null) {
         results.keySet().removeAll(settled);
       }
+      if (written != null) {
+        written.forEach(offset -> committedMs.put(offset, batch.timestampMs()));
+      }
     } else if (batch.isTransactional() && batch.events() > 0) {
       for (EventBatch.Events at = batch.open(); at.next(); ) {
         read(batch, at);
       }
     }
     results.keySet().removeIf(offset -> receipts.dueMs(offset).isEmpty());
+    committedMs.keySet().retainAll(results.keySet());
     receipts.forgetBefore(firstUnsettledOffset());
   }
 
   private void read(FetchedBatch batch, EventBatch.Events at) {
-    batch.numberOf(at, RecordKind.RECEIPT).ifPresent(receipts::wereReadableBefore);
+    batch
+        .numberOf(at, RecordKind.RECEIPT)
+        .ifPresent(
+            end -> {
+              receipts.wereReadableBefore(end);
+              openMarks.putIfAbsent(batch.producerId(), new HashSet<>());
+            });
     batch.numberOf(at, RecordKind.WINDOW).ifPresent(dueMs -> await(batch, at, dueMs));
     batch.numberOf(at, RecordKind.LATE).ifPresent(offset -> of(batch, openMarks).add(offset));
   }
@@ -71,19 +83,23 @@ final class UnmarkedResults {
   }
 
   /**
-   * The committed ones that are late, or were due before a time. A receipt for one of the latter
-   * may still be on its way, until the log has stamped something else.
+   * The committed ones that were due before a time. A receipt may still be on its way, until the
+   * log has stamped something later.
    */
-  List<Unmarked> overdue(long nowMs) {
-    List<Unmarked> overdue = new ArrayList<>();
-    results.forEach(
-        (offset, result) -> {
-          if (openResults.values().stream().noneMatch(open -> open.contains(offset))
-              && (receipts.isLate(offset) || receipts.dueMs(offset).orElseThrow() < nowMs)) {
-            overdue.add(result);
-          }
-        });
-    return overdue;
+  List<Unmarked> dueBefore(long timeMs) {
+    return committedMs.keySet().stream()
+        .filter(offset -> receipts.dueMs(offset).orElseThrow() < timeMs)
+        .map(results::get)
+        .toList();
+  }
+
+  /** The first that was committed before a time, and for which a receipt would still count. */
+  Optional<Long> firstAwaitingReceipt(long committedBeforeMs, long nowMs) {
+    return committedMs.keySet().stream()
+        .filter(offset -> committedMs.get(offset) < committedBeforeMs)
+        .filter(
+            offset -> receipts.isUndecided(offset) && receipts.dueMs(offset).orElseThrow() > nowMs)
+        .findFirst();
   }
 
   /** Whether the log shows a result to be late, and has no committed mark for it. */
@@ -91,7 +107,7 @@ final class UnmarkedResults {
     return results.containsKey(result.offset()) && receipts.isLate(result.offset());
   }
 
-  /** Whether a transaction of marks is open, and so hides all later results. */
+  /** Whether a transaction of marks or of a receipt is open, and so hides all later results. */
   boolean hasOpenMarks() {
     return !openMarks.isEmpty();
   }

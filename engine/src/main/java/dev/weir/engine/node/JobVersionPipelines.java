@@ -12,6 +12,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.LedgerReader;
+import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.recount.RecountThreads;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -120,10 +122,10 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
     return running;
   }
 
-  /** The shards that it publishes under any version. For any thread. */
-  Set<Integer> publishing() {
+  /** Some of its shards, under all versions. For any thread. */
+  Set<Integer> shards(Function<MergerReplicas, List<Integer>> which) {
     return running.stream()
-        .flatMap(pipeline -> pipeline.replicas().publishing().stream())
+        .flatMap(pipeline -> which.apply(pipeline.replicas()).stream())
         .collect(Collectors.toSet());
   }
 

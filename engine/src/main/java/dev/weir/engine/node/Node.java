@@ -18,6 +18,7 @@ import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.late.LateMarkTask;
+import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -206,8 +207,12 @@ public final class Node implements AutoCloseable {
     closers.push(pipelines::close);
     closers.push(context.start("versions", pipelines)::close);
     if (offer.merges()) {
-      closers.push(
-          context.start("late-marks", new LateMarkTask(context, pipelines::publishing))::abandon);
+      var marks =
+          new LateMarkTask(
+              context,
+              () -> pipelines.shards(MergerReplicas::shards),
+              () -> pipelines.shards(MergerReplicas::publishing));
+      closers.push(context.start("late-marks", marks)::abandon);
     }
     available = pipelines.available();
     List<String> roles =

@@ -17,10 +17,12 @@ import dev.weir.lab.faults.rig.Wait;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -70,17 +72,44 @@ class LateMarkIT {
       site.awaitWindows(windows -> !windows.isEmpty());
       long blockedFrom = block(other, site);
 
-      // A window record says that the one before it was committed.
-      List<RawResultRecord> hidden =
-          awaitWritten(
-              site, blockedFrom, all -> all.size() > 1 && !all.get(all.size() - 2).isLate());
+      // The record of another window shows that the one before it was committed.
+      List<RawResultRecord> hidden = new ArrayList<>();
+      awaitWritten(
+          site,
+          blockedFrom,
+          value -> {
+            RawResultRecord.parse(value, 0).ifPresent(hidden::add);
+            int last = hidden.size() - 1;
+            return last > 0
+                && !hidden.get(last - 1).isLate()
+                && hidden.get(last).windowStart() != hidden.get(last - 1).windowStart();
+          });
       publisher.kill();
+      Wait.millis(DEADLINE_MS);
       other.abortTransaction();
       site.startNode();
 
       long windowMs = hidden.get(hidden.size() - 2).windowStart();
       await().atMost(Site.PATIENCE).until(() -> marks(site).contains(windowMs));
       assertThat(marks(site)).doesNotHaveDuplicates();
+    }
+  }
+
+  @Test
+  void aMergerWritesTheReceiptOfAWriterThatDiedJustAfterItsCommit() throws Exception {
+    try (Site site = new Site(folder);
+        var writer = transactional(kafka, site.input())) {
+      site.createInput(1, "LogAppendTime");
+      // Its first window is far off, so the node has no results of its own to write receipts for.
+      site.startNode("--start", Instant.now().plusSeconds(3600));
+      try (Admin admin = kafka.admin()) {
+        await()
+            .atMost(Site.PATIENCE)
+            .until(() -> admin.listTopics().names().get().contains(site.topics().results()));
+      }
+      long offset = publish(writer, site.topics(), 0, Site.PATIENCE.toMillis());
+
+      awaitWritten(site, offset, RecordKind.RECEIPT::isOf);
     }
   }
 
@@ -102,7 +131,10 @@ class LateMarkIT {
       site.awaitWindows(windows -> windows.stream().anyMatch(window -> !window.late()));
       long blockedFrom = block(composer, site);
 
-      awaitWritten(site, blockedFrom, all -> all.stream().anyMatch(RawResultRecord::isLate));
+      awaitWritten(
+          site,
+          blockedFrom,
+          value -> RawResultRecord.parse(value, 0).filter(RawResultRecord::isLate).isPresent());
     }
   }
 
@@ -173,11 +205,9 @@ class LateMarkIT {
     return producer.send(record(site.topics(), "{}")).get().offset();
   }
 
-  /** Waits until the records from an offset on, committed or not, pass a test. */
-  private List<RawResultRecord> awaitWritten(
-      Site site, long offset, Predicate<List<RawResultRecord>> enough) {
+  /** Waits for a record from an offset on, committed or not, that passes a test. */
+  private void awaitWritten(Site site, long offset, Predicate<byte[]> wanted) {
     var partition = new TopicPartition(site.topics().results(), 0);
-    List<RawResultRecord> written = new ArrayList<>();
     try (var consumer = kafka.consumer(Map.of("isolation.level", "read_uncommitted"))) {
       consumer.assign(List.of(partition));
       consumer.seek(partition, offset);
@@ -185,14 +215,10 @@ class LateMarkIT {
           .atMost(Site.PATIENCE)
           .pollInSameThread()
           .until(
-              () -> {
-                for (var record : consumer.poll(Duration.ofMillis(100))) {
-                  RawResultRecord.parse(record.value(), 0).ifPresent(written::add);
-                }
-                return enough.test(written);
-              });
+              () ->
+                  consumer.poll(Duration.ofMillis(100)).records(partition).stream()
+                      .anyMatch(record -> wanted.test(record.value())));
     }
-    return written;
   }
 
   private static List<Long> marks(Site site) {

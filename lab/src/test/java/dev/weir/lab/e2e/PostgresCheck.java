@@ -270,7 +270,8 @@ class PostgresCheck {
   private static List<String> published(Site site) {
     List<String> all = new ArrayList<>();
     for (String source : List.of("result", "recount")) {
-      for (RawResultRecord record : site.resultsAndMarks(site.topics().namespace() + "." + source + "s")) {
+      for (RawResultRecord record :
+          site.resultsAndMarks(site.topics().namespace() + "." + source + "s")) {
         JsonNode json = record.json();
         if (json.has("unrecountable")) {
           continue;
