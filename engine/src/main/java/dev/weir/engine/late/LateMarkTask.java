@@ -3,16 +3,19 @@ package dev.weir.engine.late;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.log.BlockingBatchFetcher;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
@@ -48,6 +51,10 @@ public final class LateMarkTask implements WorkerThread.Task {
   private final Supplier<Set<Integer>> publishing;
   private final Map<TopicPartition, ShardLateMarker> markers = new HashMap<>();
   private BlockingBatchFetcher log;
+
+  /** Not the node's, in which a takeover's questions would queue behind one that is unanswered. */
+  private Admin admin;
+
   private long savedNs = System.nanoTime() - SAVE_EVERY_NS;
   private long workedNs = System.nanoTime();
 
@@ -73,7 +80,7 @@ public final class LateMarkTask implements WorkerThread.Task {
     workedNs = worked ? System.nanoTime() : workedNs;
     if (markers.isEmpty()) {
       finish();
-    } else if (System.nanoTime() - savedNs >= SAVE_EVERY_NS) {
+    } else if (worked && System.nanoTime() - savedNs >= SAVE_EVERY_NS) {
       save();
     }
   }
@@ -94,6 +101,9 @@ public final class LateMarkTask implements WorkerThread.Task {
       if (log == null) {
         log = BlockingBatchFetcher.ofUncommitted(context.kafka(), partition.topic());
       }
+      if (admin == null) {
+        admin = context.kafka().promptAdmin();
+      }
       long end = offsetOf(partition, OffsetSpec.latest());
       ShardLateMarker marker = markers.get(partition);
       if (marker == null || marker.isBeyond(end)) {
@@ -107,7 +117,7 @@ public final class LateMarkTask implements WorkerThread.Task {
           isFirst,
           () -> find(partition, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED).offset());
       return true;
-    } catch (KafkaException e) {
+    } catch (KafkaException | SetupException e) {
       if (e instanceof OffsetOutOfRangeException) {
         markers.remove(partition);
       }
@@ -122,7 +132,7 @@ public final class LateMarkTask implements WorkerThread.Task {
 
   private long start(TopicPartition partition, long end) {
     var options = new ListConsumerGroupOffsetsOptions().timeoutMs(ANSWER_MS);
-    var offsets = context.admin().listConsumerGroupOffsets(group(), options);
+    var offsets = admin.listConsumerGroupOffsets(group(), options);
     OffsetAndMetadata saved = await(offsets.partitionsToOffsetAndMetadata()).get(partition);
     long earliest = offsetOf(partition, OffsetSpec.earliest());
     if (saved != null && saved.offset() <= end) {
@@ -141,7 +151,7 @@ public final class LateMarkTask implements WorkerThread.Task {
   private ListOffsetsResultInfo find(
       TopicPartition partition, OffsetSpec spec, IsolationLevel level) {
     var options = new ListOffsetsOptions(level).timeoutMs(ANSWER_MS);
-    var found = context.admin().listOffsets(Map.of(partition, spec), options);
+    var found = admin.listOffsets(Map.of(partition, spec), options);
     return await(found.partitionResult(partition));
   }
 
@@ -149,7 +159,7 @@ public final class LateMarkTask implements WorkerThread.Task {
     savedNs = System.nanoTime();
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
     markers.forEach((each, its) -> offsets.put(each, new OffsetAndMetadata(its.settledBefore())));
-    context.admin().alterConsumerGroupOffsets(group(), offsets);
+    admin.alterConsumerGroupOffsets(group(), offsets);
   }
 
   private String group() {
@@ -161,6 +171,10 @@ public final class LateMarkTask implements WorkerThread.Task {
     if (log != null) {
       log.close();
       log = null;
+    }
+    if (admin != null) {
+      admin.close(Duration.ZERO);
+      admin = null;
     }
   }
 }
