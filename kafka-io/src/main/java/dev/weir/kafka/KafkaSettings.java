@@ -94,18 +94,29 @@ public final class KafkaSettings {
   }
 
   public Admin admin() {
-    return admin(5000);
+    return admin(5000, 8000);
   }
 
   /** One that soon gives up on a frozen broker, for questions whose answers are needed at once. */
   public Admin promptAdmin() {
-    return admin(1000);
+    return admin(1000, 30_000);
   }
 
-  private Admin admin(int requestTimeoutMs) {
+  /**
+   * An admin client waits an hour for the answer to a connection's first request, whatever its
+   * timeouts, and all calls to that broker fail meanwhile. Only the limit on idleness ends that.
+   */
+  private Admin admin(int requestTimeoutMs, int idleMs) {
     try {
       return Admin.create(
-          with(Map.of("request.timeout.ms", requestTimeoutMs, "default.api.timeout.ms", 15_000)));
+          with(
+              Map.of(
+                  "request.timeout.ms",
+                  requestTimeoutMs,
+                  "default.api.timeout.ms",
+                  15_000,
+                  "connections.max.idle.ms",
+                  idleMs)));
     } catch (KafkaException e) {
       Throwable reason = e.getCause() == null ? e : e.getCause();
       throw new SetupException(
