@@ -131,8 +131,11 @@ final class Invariants {
       reached = Math.max(reached, span.to());
       unreported -= span.length();
       // A reader that finds the whole window deleted reports no offsets, at the log's new start.
+      // The merger must then take the window for lost, or leave it uncounted and so open.
       boolean foundNothing =
-          used.lossy() && span.length() == 0 && span.doubt() == OffsetSpan.Doubt.FOLLOWS_DELETED;
+          (used.lossy() || used.extent().equals(PartitionWindowOffsets.UNKNOWN))
+              && span.length() == 0
+              && span.doubt() == OffsetSpan.Doubt.FOLLOWS_DELETED;
       if (!span.lossy() && !foundNothing) {
         require(span.from() >= first && span.to() <= end, "an offset is in its own window");
       }
