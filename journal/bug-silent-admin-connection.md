@@ -1,6 +1,6 @@
 # A shard stopped after a link had failed for three seconds
 
-**How it showed.** In 3 of 21 runs of `publish/commit_resent_late`, a window was not published within 40 s. In the one whose log was read,
+**How it showed.** In 4 of 19 runs of `publish/commit_resent_late`, a window was not published within 40 s. In the three whose logs were kept,
 every claim failed with "Timed out waiting to send the call. Call: listNodes".
 
 **Cause.** The node's admin client reconnected during the outage, and that connection's first request was lost. Kafka's admin

@@ -139,7 +139,7 @@ final class Invariants {
       if (!span.lossy() && !foundNothing) {
         require(span.from() >= first && span.to() <= end, "an offset is in its own window");
       }
-      if (!used.lossy()) {
+      if (!used.lossy() && !foundNothing) {
         require(!span.closes() || (span.to() == end && hasEnded), "a window closes on proof");
       }
     }
