@@ -15,7 +15,8 @@ class SilentConnectionTest {
 
   @Test
   void anAdminClientClosesAConnectionWhoseFirstRequestIsNeverAnswered() throws Exception {
-    try (ServerSocket broker = new ServerSocket(0, 10, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
+    try (ServerSocket broker =
+        new ServerSocket(0, 10, InetAddress.getByAddress(new byte[] {127, 0, 0, 1}))) {
       Admin admin = new KafkaSettings("127.0.0.1:" + broker.getLocalPort(), Map.of()).admin();
       try (Socket silent = broker.accept()) {
         silent.setSoTimeout(60_000);
