@@ -14,11 +14,10 @@ for each letter that grows, as ß and İ do, and reads a whole word for each Σ.
 longer text, Σ is final if a letter or mark comes just before it and no letter just after.
 
 As a backstop, `StuckThreadDetector` fails `/healthz` and logs the stack of any worker that spends a minute of CPU with no progress.
-It does not end the node, since the same event would then end its successors, and all their other partitions with them.
 At first only the end of a step was progress, and the check failed for good. But a composer reads all of a pane's partitions in one step
 after a change of the job, and a loop that polls through an outage adds up CPU time, so a probe could have restarted a sound node
 again and again. A rest and each fetch of such a pane now count too, and the check passes again once the thread moves on.
-A stuck thread still keeps its work, and one that waits for ever is not seen.
+It has since [learned more](bug-stuck-threads.md).
 
 **Cost.** An event that uses up that budget is invalid, as with any expression that fails, and alike in results, replay and
 bills. An exact linear replacement needs the automaton's states, which RE2/J does not expose. `_` now matches a line end too.

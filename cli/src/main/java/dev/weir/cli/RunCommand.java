@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -103,8 +104,11 @@ final class RunCommand implements Callable<Integer> {
             startMs(),
             Objects.requireNonNullElseGet(seed, () -> new SecureRandom().nextLong() >>> 11));
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    try (Gateway gateway = listen(meters, heap);
+    CompletableFuture<Node> started = new CompletableFuture<>();
+    try (Gateway gateway =
+            listen(meters, heap, () -> started.isDone() && started.join().isKafkaSound());
         Node node = Node.start(options, meters, gateway::markWaiting)) {
+      started.complete(node);
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
       System.setErr(new WarningTeeStream(System.err, node::note));
       if (roles.contains(Node.Role.GATEWAY)) {
@@ -124,13 +128,15 @@ final class RunCommand implements Callable<Integer> {
   }
 
   /**
-   * A thread of the engine that dies ends the process. Any other fails the health check, as does
-   * one that is stuck.
+   * A thread of the engine that dies, or stays stuck, ends the process. Any other that dies fails
+   * the health check.
    */
-  private Gateway listen(PrometheusMeterRegistry meters, HeapBudget heap) {
+  private Gateway listen(
+      PrometheusMeterRegistry meters, HeapBudget heap, BooleanSupplier isKafkaSound) {
     Gateway gateway = http.listen(meters, heap);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
-    var detector = new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, gateway::markStuck);
+    var detector =
+        new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, isKafkaSound, gateway::markStuck);
     new WorkerThread("stuck-threads", detector, new CompletableFuture<>());
     return gateway;
   }

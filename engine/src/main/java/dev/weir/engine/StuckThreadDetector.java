@@ -1,38 +1,65 @@
 package dev.weir.engine;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.lang.management.ThreadMXBean;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds each {@link WorkerThread} that spins with no progress, as a reader would on an event that
- * some code takes for ever to read. It goes by the thread's CPU time, so a pause, a starved node or
- * a Kafka that does not answer is not mistaken for that.
+ * Finds each {@link WorkerThread} that makes no progress. It is first named, and if it stays stuck
+ * for as long again its node fails, so that other nodes take its work.
+ *
+ * <p>One that spins is judged by its CPU time. One that waits is judged by the time for which it
+ * has not run at all, while this thread did and Kafka was sound. So a pause, a starved node or an
+ * outage is mistaken for neither.
  */
 public final class StuckThreadDetector implements WorkerThread.Task {
 
   /** A step should take a second at most, and the largest batch takes a few. */
   public static final Duration USUAL_LIMIT = Duration.ofMinutes(1);
 
+  /** A thread may wait this many times the limit, which outlasts every client's timeout. */
+  private static final int WAIT_FACTOR = 3;
+
+  /** Kafka is asked only once a wait has lasted this share of what is allowed. */
+  private static final double SUSPECT_SHARE = 0.1;
+
   private static final Logger LOG = LoggerFactory.getLogger(StuckThreadDetector.class);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
   private static final long LOOK_MS = 1000;
 
-  /** A thread's progress, and its CPU time when that was first seen. */
-  private record Sighting(long progress, long cpuNs, boolean isStuck) {}
+  /** What a thread has done since it last made progress. */
+  private static final class Standstill {
+    final long progress;
+    final long firstCpuNs;
+    long cpuNs;
+    long waitedNs;
+    boolean isStuck;
+
+    Standstill(long progress, long cpuNs) {
+      this.progress = progress;
+      this.firstCpuNs = this.cpuNs = cpuNs;
+    }
+  }
 
   private final Duration limit;
   private final Consumer<List<String>> onLook;
-  private final Map<WorkerThread, Sighting> seen = new HashMap<>();
+  private final Map<WorkerThread, Standstill> seen = new HashMap<>();
+  private final BooleanSupplier isKafkaSound;
+  private long lookedNs = System.nanoTime();
 
   /** After each look it gives the names of the threads that are stuck now. */
-  public StuckThreadDetector(Duration limit, Consumer<List<String>> onLook) {
+  public StuckThreadDetector(
+      Duration limit, BooleanSupplier isKafkaSound, Consumer<List<String>> onLook) {
+    this.isKafkaSound = isKafkaSound;
     this.limit = limit;
     this.onLook = onLook;
   }
@@ -44,8 +71,17 @@ public final class StuckThreadDetector implements WorkerThread.Task {
   }
 
   void look() {
+    long nowNs = System.nanoTime();
+    // A longer gap was a pause of the whole process.
+    long passedNs = Math.min(nowNs - lookedNs, limit.toNanos() / 10);
+    lookedNs = nowNs;
     seen.keySet().retainAll(WorkerThread.alive());
-    WorkerThread.alive().forEach(this::lookAt);
+    WorkerThread.alive().forEach(worker -> lookAt(worker, passedNs));
+    if (seen.values().stream().anyMatch(each -> waitedShare(each) > SUSPECT_SHARE)
+        && !isKafkaSound.getAsBoolean()) {
+      seen.values().forEach(each -> each.waitedNs = 0);
+    }
+    seen.forEach(this::judge);
     onLook.accept(
         seen.keySet().stream()
             .filter(worker -> seen.get(worker).isStuck)
@@ -53,20 +89,49 @@ public final class StuckThreadDetector implements WorkerThread.Task {
             .toList());
   }
 
-  private void lookAt(WorkerThread worker) {
-    Thread thread = worker.thread();
-    long cpuNs = THREADS.getThreadCpuTime(thread.getId());
+  private void lookAt(WorkerThread worker, long passedNs) {
+    long cpuNs = THREADS.getThreadCpuTime(worker.thread().getId());
     long progress = worker.progress();
-    Sighting first = seen.get(worker);
-    if (first == null || first.progress != progress) {
-      seen.put(worker, new Sighting(progress, cpuNs, false));
-    } else if (!first.isStuck && cpuNs - first.cpuNs > limit.toNanos()) {
-      seen.put(worker, new Sighting(progress, cpuNs, true));
+    Standstill standstill = seen.get(worker);
+    if (standstill == null || standstill.progress != progress || cpuNs < 0) {
+      seen.put(worker, new Standstill(progress, cpuNs));
+    } else {
+      boolean waits =
+          cpuNs == standstill.cpuNs && !worker.isResting() && !waitsItsTurn(worker.thread());
+      standstill.waitedNs = waits ? standstill.waitedNs + passedNs : 0;
+      standstill.cpuNs = cpuNs;
+    }
+  }
+
+  /** Whether it waits for a lock whose holder may yet let go. That thread is judged instead. */
+  private static boolean waitsItsTurn(Thread thread) {
+    ThreadInfo info = THREADS.getThreadInfo(thread.getId());
+    if (info == null || info.getLockOwnerId() < 0) {
+      return false;
+    }
+    long[] deadlocked = THREADS.findDeadlockedThreads();
+    return deadlocked == null || Arrays.stream(deadlocked).noneMatch(id -> id == thread.getId());
+  }
+
+  private double waitedShare(Standstill standstill) {
+    return (double) standstill.waitedNs / (double) (WAIT_FACTOR * limit.toNanos());
+  }
+
+  private void judge(WorkerThread worker, Standstill standstill) {
+    double spunShare = (double) (standstill.cpuNs - standstill.firstCpuNs) / limit.toNanos();
+    double share = Math.max(spunShare, waitedShare(standstill));
+    Thread thread = worker.thread();
+    if (share > 1 && !standstill.isStuck) {
       LOG.error(
           "Thread {} is stuck, so /healthz fails until it moves on. It is at {}",
           thread.getName(),
           List.of(thread.getStackTrace()));
+    } else if (share > 2 && worker.holdsUpOthers()) {
+      var stuck = new IllegalStateException("Thread " + thread.getName() + " is stuck");
+      stuck.setStackTrace(thread.getStackTrace());
+      worker.fail(stuck);
     }
+    standstill.isStuck = share > 1;
   }
 
   @Override

@@ -23,40 +23,50 @@ public final class WorkerThread implements AutoCloseable {
 
     /** Called from another thread, to cut a waiting step short. */
     default void wakeUp() {}
+
+    /** False if other nodes do its work anyway while it is stuck, so that its node may run on. */
+    default boolean holdsUpOthers() {
+      return true;
+    }
   }
 
   private static final long STOP_TIMEOUT_MS = 3000;
   private static final Set<WorkerThread> ALIVE = ConcurrentHashMap.newKeySet();
 
-  private static final ThreadLocal<AtomicLong> PROGRESS = ThreadLocal.withInitial(AtomicLong::new);
+  /** Only its own thread writes to it. */
+  private static final class Activity {
+    final AtomicLong progress = new AtomicLong();
+    volatile boolean rests;
+  }
+
+  private static final ThreadLocal<Activity> ACTIVITY = ThreadLocal.withInitial(Activity::new);
 
   private final Task task;
   private final Thread thread;
-  private final AtomicLong progress = new AtomicLong();
+  private final CompletableFuture<Void> failure;
+  private final Activity activity = new Activity();
   private volatile boolean running = true;
 
   public WorkerThread(String name, Task task, CompletableFuture<Void> failure) {
     this.task = task;
+    this.failure = failure;
     thread = new Thread(this::run, "weir-" + name);
     thread.setDaemon(true);
-    thread.setUncaughtExceptionHandler(
-        (t, e) -> {
-          if (running) {
-            failure.completeExceptionally(e);
-          }
-        });
+    thread.setUncaughtExceptionHandler((t, e) -> fail(e));
     thread.start();
   }
 
   /** Waits inside a step, unless the worker is stopped meanwhile. */
   public static void rest(long millis) {
     noteProgress(); // A loop that polls through a long outage adds up CPU time, but does not spin.
+    ACTIVITY.get().rests = true;
     LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(millis));
+    ACTIVITY.get().rests = false;
   }
 
   /** For a step that may rightly take minutes, so that its thread is not taken for stuck. */
   public static void noteProgress() {
-    PROGRESS.get().incrementAndGet();
+    ACTIVITY.get().progress.incrementAndGet();
   }
 
   /** All those of this process that have not ended. */
@@ -70,16 +80,31 @@ public final class WorkerThread implements AutoCloseable {
 
   /** Grows with each step, rest and note of progress. */
   long progress() {
-    return progress.get();
+    return activity.progress.get();
+  }
+
+  boolean holdsUpOthers() {
+    return task.holdsUpOthers();
+  }
+
+  boolean isResting() {
+    return activity.rests;
+  }
+
+  /** Fails the node, unless this worker has been asked to stop. */
+  void fail(Throwable cause) {
+    if (running) {
+      failure.completeExceptionally(cause);
+    }
   }
 
   private void run() {
-    PROGRESS.set(progress);
+    ACTIVITY.set(activity);
     ALIVE.add(this);
     try {
       while (running) {
         task.step();
-        progress.incrementAndGet();
+        activity.progress.incrementAndGet();
       }
     } finally {
       ALIVE.remove(this);

@@ -1,6 +1,7 @@
 package dev.weir.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -10,17 +11,17 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class StuckThreadDetectorTest {
 
   private static final Duration LIMIT = Duration.ofMillis(300);
 
-  private record Steps(Runnable work) implements WorkerThread.Task {
+  private record Steps(Runnable work, boolean holdsUpOthers) implements WorkerThread.Task {
     @Override
     public void step() {
       work.run();
@@ -34,7 +35,9 @@ class StuckThreadDetectorTest {
   private final Set<String> everStuck = new HashSet<>();
   private final CompletableFuture<Void> nodeFailure = new CompletableFuture<>();
   private List<String> stuck = List.of();
-  private final StuckThreadDetector detector = new StuckThreadDetector(LIMIT, now -> stuck = now);
+  private boolean isKafkaSound = true;
+  private final StuckThreadDetector detector =
+      new StuckThreadDetector(LIMIT, () -> this.isKafkaSound, now -> stuck = now);
   private volatile boolean loops = true;
 
   @AfterEach
@@ -71,29 +74,82 @@ class StuckThreadDetectorTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-2, a thread that waits for ever passes the health check",
-      withExceptions = AssertionError.class)
   void aThreadThatWaitsForEverIsStuck() {
     start("blocked", () -> loop(LockSupport::park));
-    for (int i = 0; i < 50; i++) {
-      look();
-    }
+    start("resting", () -> WorkerThread.rest(600_000));
+    lookUntil(nodeFailure::isDone);
 
     assertThat(stuck).contains("weir-blocked");
+    assertThat(everStuck).doesNotContain("weir-resting");
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-2, a node with a stuck thread keeps that thread's work",
-      withExceptions = AssertionError.class)
-  void aStuckThreadFailsItsNodeSoThatOthersTakeOver() {
-    start("holding", () -> loop(Thread::onSpinWait));
-    while (!stuck.contains("weir-holding")) {
+  void aWaitIsExcusedWhileKafkaIsNotSoundAndBeginsAgainAfterwards() {
+    isKafkaSound = false;
+    start("blocked", () -> loop(LockSupport::park));
+    for (int i = 0; i < 100; i++) {
       look();
     }
+    isKafkaSound = true;
+    look();
 
-    assertThat(nodeFailure).isCompletedExceptionally();
+    assertThat(everStuck).doesNotContain("weir-blocked");
+  }
+
+  @Test
+  void aPauseOfTheWholeProcessIsNoWait() throws InterruptedException {
+    start("blocked", () -> loop(LockSupport::park));
+    for (int i = 0; i < 5; i++) {
+      look();
+    }
+    Thread.sleep(7 * LIMIT.toMillis());
+    look();
+
+    assertThat(everStuck).doesNotContain("weir-blocked");
+  }
+
+  @Test
+  void aThreadThatWaitsForALockIsNotStuckWhileItsHolderWorks() {
+    Object lock = new Object();
+    synchronized (lock) {
+      start(
+          "queued",
+          () -> {
+            synchronized (lock) {
+              WorkerThread.rest(1);
+            }
+          });
+      start("blocked", () -> loop(LockSupport::park));
+      lookUntil(nodeFailure::isDone);
+    }
+
+    assertThat(everStuck).contains("weir-blocked").doesNotContain("weir-queued");
+  }
+
+  @Test
+  void aStuckThreadFailsItsNodeSoThatOthersTakeOver() {
+    start("holding", () -> loop(Thread::onSpinWait));
+    lookUntil(nodeFailure::isDone);
+
+    assertThat(stuck).contains("weir-holding");
+    assertThatThrownBy(nodeFailure::join).hasRootCauseMessage("Thread weir-holding is stuck");
+  }
+
+  @Test
+  void aStuckThreadThatHoldsNobodyUpFailsOnlyTheHealthCheck() {
+    Steps spins = new Steps(() -> loop(Thread::onSpinWait), false);
+    workers.add(new WorkerThread("recount", spins, nodeFailure));
+    lookUntil(() -> cpuNs(workers.get(0)) > 4 * LIMIT.toNanos() && stuck.contains("weir-recount"));
+    look();
+
+    assertThat(stuck).contains("weir-recount");
+    assertThat(nodeFailure).isNotDone();
+  }
+
+  private void lookUntil(BooleanSupplier isDone) {
+    while (!isDone.getAsBoolean()) {
+      look();
+    }
   }
 
   private void look() {
@@ -113,6 +169,6 @@ class StuckThreadDetectorTest {
   }
 
   private void start(String name, Runnable step) {
-    workers.add(new WorkerThread(name, new Steps(step), nodeFailure));
+    workers.add(new WorkerThread(name, new Steps(step, true), nodeFailure));
   }
 }

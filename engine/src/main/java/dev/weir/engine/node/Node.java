@@ -76,6 +76,7 @@ public final class Node implements AutoCloseable {
 
   private JobHistoryFollower history;
   private LogClock clock;
+  private KafkaSoundness soundness;
   private NoteAndCloseReportSender notes;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
 
@@ -107,6 +108,7 @@ public final class Node implements AutoCloseable {
         options.mayChangeJob()
             ? given
             : JobBootstrap.runningJob(kafka, admin, topics, retrier).orElse(given);
+    soundness = new KafkaSoundness(admin, job);
     JobBootstrap bootstrap = new JobBootstrap(kafka, admin, job, retrier);
     bootstrap.requireJoinable();
     bootstrap.createFirstTopics();
@@ -240,6 +242,11 @@ public final class Node implements AutoCloseable {
 
   public JobHistoryFollower history() {
     return history;
+  }
+
+  /** See {@link KafkaSoundness#isSound}. It may take some seconds. */
+  public boolean isKafkaSound() {
+    return soundness.isSound();
   }
 
   /** Completes, exceptionally, if the node cannot go on. */

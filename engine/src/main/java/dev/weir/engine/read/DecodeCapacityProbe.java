@@ -194,6 +194,11 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   }
 
   @Override
+  public boolean holdsUpOthers() {
+    return false;
+  }
+
+  @Override
   public void finish() {
     if (input != null) {
       input.close();

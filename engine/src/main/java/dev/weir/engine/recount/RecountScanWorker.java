@@ -182,6 +182,11 @@ final class RecountScanWorker implements WorkerThread.Task {
   }
 
   @Override
+  public boolean holdsUpOthers() {
+    return false;
+  }
+
+  @Override
   public void finish() {
     if (producer != null) {
       producer.close(Duration.ZERO);
