@@ -18,12 +18,25 @@ is awaited for as long as bytes come. A connection that is silent for 5 s is clo
 The second run also had a result 21 s late at 2 Mbit/s, where the first had none over 3 s. One run cannot tell
 whether that was chance.
 
-**Still open.** Each connection has its own limit, so together they queue more than a commit can wait for. A budget
-for the whole node would need a measure of the queue that a slow CPU or a slow broker does not imitate, and was not
-tried. Nor was the other half of KNOWN-19: busy nodes work a backlog off hardly faster than the clock.
+**The whole node.** Each connection had its own limit, so together they still queued more than a commit can wait for. `SharedLink` takes the node's
+link for slow when a response trickles in while no other comes quickly. All fetches of the input then take turns, each asks for about 60 ms of the link, and none
+is sent from shortly before a cutoff until the result is out. A quick, large response ends that.
+
+| Tried, in one run each of `slow` | Late of those judged | Also |
+|---|--:|---|
+| Neither | 11 of 14 | Up to 32 s late |
+| Turns | 6 of 17 | None late at 2 Mbit/s. At 700 kbit/s each round trip of a commit waited for a fetch |
+| Turns, and rest from 0.7 s after the close | 2 of 21 | At 2 Mbit/s nearly every window missed its last offsets |
+| Turns, and rest from three fetches' time before the cutoff (**chosen**) | 0 of 20 | Most windows at 2 Mbit/s were whole, and none at 700 kbit/s |
+
+**The backlog.** A late window got 0.8 of its length, and on a busy node one short round every 0.4 s, of which it needs several just to close. One that is over three
+windows old now gets 0.3 of its length, and a round every 0.15 s. In the simulator, ten windows of outage at 90% load took
+7.5 windows to work off with the shorter time alone. Such windows are shed more, and have wider bounds until their recount.
+
+**Still open.** What was asked for before a link slowed must drain first, and can make a result or two late. Only fetches that are always small would prevent that.
 
 **Cost.** Over a link with a long round trip, large fetches are split. In one run of each build on each kind of topic,
 behind 100 ms of round trip and behind 400 KB/s, that made no window under load late. A connection that trickles is kept
 for up to five minutes.
 
-**Tests.** `BrokerClientTest`, `FetchSizeLimitTest`. One test there, and `BusyBacklogTest`, are expected to fail.
+**Tests.** `BrokerClientTest`, `FetchSizeLimitTest`, `BusyBacklogTest`, and `SharedLinkTest`, where one is expected to fail.

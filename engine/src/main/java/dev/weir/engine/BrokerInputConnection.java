@@ -12,6 +12,8 @@ import org.apache.kafka.common.Node;
 
 /** An {@link InputConnection} that fetches whole batches, on Kafka's own network client. */
 public abstract class BrokerInputConnection implements InputConnection {
+  private static final int SEARCH_CONNECTION = 7;
+
   protected final BrokerClient brokers;
 
   /** Every broker that has been named as a leader or as in sync. */
@@ -44,6 +46,11 @@ public abstract class BrokerInputConnection implements InputConnection {
     return BrokerClient.connection(address(connection.broker()), connection.number());
   }
 
+  /** Searches have a connection to themselves, so that they never wait behind a large fetch. */
+  protected Node addressForSearches(int broker) {
+    return address(new Connection(broker, SEARCH_CONNECTION));
+  }
+
   /** See {@link InputLog#refresh}. */
   public void refresh() {
     brokers.refresh();
@@ -67,6 +74,11 @@ public abstract class BrokerInputConnection implements InputConnection {
   @Override
   public void beUnhurried(boolean unhurried) {
     brokers.beUnhurried(unhurried);
+  }
+
+  @Override
+  public void keepLinkClear(long dueInMs) {
+    brokers.keepLinkClear(dueInMs);
   }
 
   @Override

@@ -29,6 +29,9 @@ public interface InputConnection extends AutoCloseable {
   /** Says whether responses may take a little longer, if that saves CPU. */
   default void beUnhurried(boolean unhurried) {}
 
+  /** Holds back this node's fetches for the next moment, if they would delay a commit. */
+  void keepLinkClear(long dueInMs);
+
   /** Cuts a wait in {@link #exchange} short. */
   void wakeUp();
 

@@ -8,6 +8,7 @@ import dev.weir.core.sample.SampleAllocation;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -82,6 +83,9 @@ public final class Reader {
   /** Late windows get a short round this often, even when no time is spare. */
   private static final long LATE_TRICKLE_MS = 400;
 
+  /** The same for those that are hurried. A window takes several rounds, however little is read. */
+  private static final long HURRIED_TRICKLE_MS = 150;
+
   /**
    * Cursors that work off a backlog stay this close to the oldest unpublished window, to spare
    * their own memory and the mergers'.
@@ -92,7 +96,7 @@ public final class Reader {
    * Late windows that are more than so many windows old are hurried. Otherwise a busy reader would
    * take about as long to work off an outage as the outage lasted.
    */
-  private static final int VERY_OLD_WINDOWS = 20;
+  private static final int VERY_OLD_WINDOWS = 3;
 
   /**
    * The most spans that are read past an open transaction, since each costs a partial. Any others
@@ -308,8 +312,9 @@ public final class Reader {
         nowMs);
 
     boolean isSpare = live.ready().stream().allMatch(c -> c.backlog() <= live.quota(c));
+    long trickleMs = isHurried(lateWindowMs, nowMs) ? HURRIED_TRICKLE_MS : LATE_TRICKLE_MS;
     boolean isLatesTurn =
-        rescuedMs == Long.MAX_VALUE && (isSpare || nowMs - late.deliveredMs() > LATE_TRICKLE_MS);
+        rescuedMs == Long.MAX_VALUE && (isSpare || nowMs - late.deliveredMs() > trickleMs);
     late.choose(c -> isLatesTurn, roundMs / (isSpare ? 2 : 4), nowMs);
     allowForLateWindow(nowMs);
   }
@@ -323,8 +328,8 @@ public final class Reader {
   }
 
   /**
-   * Sets when the oldest late window is due. It gets four fifths of a window's length, or half of
-   * that if it is very old. That time starts again if no batch has come for a while.
+   * Sets when the oldest late window is due. It gets four fifths of a window's length, or three
+   * tenths if it is very old. That time starts again if no batch has come for a while.
    */
   private void allowForLateWindow(long nowMs) {
     long oldestMs =
@@ -332,9 +337,12 @@ public final class Reader {
     if (oldestMs != lateWindowMs || nowMs - late.deliveredMs() > 4 * LATE_TRICKLE_MS) {
       lateWindowMs = oldestMs;
       long lengthMs = schedule.windowLengthMs();
-      boolean isVeryOld = nowMs - oldestMs > VERY_OLD_WINDOWS * lengthMs;
-      lateDueMs = nowMs + lengthMs * (isVeryOld ? 2 : 4) / 5;
+      lateDueMs = nowMs + lengthMs * (isHurried(oldestMs, nowMs) ? 3 : 8) / 10;
     }
+  }
+
+  private boolean isHurried(long windowMs, long nowMs) {
+    return nowMs - windowMs > VERY_OLD_WINDOWS * schedule.windowLengthMs();
   }
 
   /**
@@ -347,6 +355,23 @@ public final class Reader {
         && cursor.windowEndMs() != closedMs
         && settledBeforeMs < closedMs
         && nowMs - closedMs < Math.min(schedule.deadlineMs(), schedule.windowLengthMs() / 5);
+  }
+
+  /**
+   * The time until the cutoff of a window that should have been read by now, while that may still
+   * be published on time. It is empty for at least two thirds of each window.
+   */
+  public OptionalLong commitDueInMs(long nowMs) {
+    long closedMs = schedule.windowOf(nowMs - schedule.readerLagMs());
+    long sinceMs = nowMs - closedMs;
+    boolean isDue =
+        !setup.keepsOrder()
+            && settledBeforeMs < closedMs
+            && sinceMs < schedule.deadlineMs()
+            && sinceMs - schedule.readerLagMs() < schedule.windowLengthMs() / 3;
+    return isDue
+        ? OptionalLong.of(schedule.cutoffMs(closedMs - schedule.windowLengthMs()) - nowMs)
+        : OptionalLong.empty();
   }
 
   /** Tells it whether a merger that publishes results must share this reader's core. */

@@ -11,6 +11,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
+import dev.weir.core.rescue.ReaderThreadSilence;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.LogClock;
@@ -25,6 +26,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -72,6 +74,8 @@ final class ReaderThread implements WorkerThread.Task {
 
   private volatile Reader.Stats stats;
   private volatile Map<Integer, Double> demand = Map.of();
+  private final AtomicLong ticks = new AtomicLong();
+  private final ReaderThreadSilence silence = new ReaderThreadSilence();
   private long tickedMs;
 
   ReaderThread(NodeContext context, Shared shared) {
@@ -149,6 +153,11 @@ final class ReaderThread implements WorkerThread.Task {
     return demand;
   }
 
+  /** For the thread that reports the node's progress, once for each report. */
+  boolean isSilent() {
+    return silence.isSilent(ticks.get(), clock.nowMs());
+  }
+
   Reader.Stats stats() {
     return stats;
   }
@@ -163,6 +172,7 @@ final class ReaderThread implements WorkerThread.Task {
     }
     doUrgentWork();
     long nowMs = clock.nowMs();
+    reader.commitDueInMs(nowMs).ifPresent(input::keepLinkClear);
     long nextMs = ask(nowMs);
     closes.look(nowMs);
     outbox.pump();
@@ -223,6 +233,7 @@ final class ReaderThread implements WorkerThread.Task {
   private void tick() {
     double busyShare = meter.lap(shared.readerThreads().getAsInt());
     tickedMs = clock.nowMs();
+    ticks.incrementAndGet();
     LatestSamplePlans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
     reader.endAt(endMs.getAsLong());

@@ -127,7 +127,10 @@ public final class ReaderThreads implements AutoCloseable {
     if (readerThreads.isEmpty()) {
       addReaderThread();
     }
-    return new ReadProgress(context.node(), rescueCpus(), saved());
+    List<ReaderThread> silent = readerThreads.stream().filter(ReaderThread::isSilent).toList();
+    Map<Integer, Checkpoint> beingRead = new HashMap<>(saved);
+    beingRead.keySet().removeIf(p -> silent.stream().anyMatch(one -> one == readerThreadOf.get(p)));
+    return new ReadProgress(context.node(), silent.isEmpty() ? rescueCpus() : 0, beingRead);
   }
 
   /** The last saved checkpoint of each of its partitions. */

@@ -63,7 +63,7 @@ final class TopicTailer implements AutoCloseable {
   TopicTailer(
       KafkaSettings kafka, String topic, long[] positions, ObjIntConsumer<FetchedBatch> onBatch) {
     this.brokers = new BrokerClient(kafka, topic);
-    this.fetcher = Fetcher.ofUncommitted(brokers);
+    this.fetcher = Fetcher.ofOwnTopic(brokers);
     this.onBatch = onBatch;
     this.positions = positions;
     this.ends = new PartitionEnd[positions.length];

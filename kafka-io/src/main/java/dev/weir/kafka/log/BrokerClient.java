@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.apache.kafka.clients.ApiVersions;
 import org.apache.kafka.clients.BootstrapConfiguration;
@@ -75,13 +76,21 @@ public final class BrokerClient implements AutoCloseable {
     int bytes;
     long heardMs;
 
-    /** The time that polls have spent waiting for the rest of it. */
+    // The time that polls have spent waiting for its first byte, and for the rest.
+    long waitMs;
     long transferMs;
 
     Arriving(long nowMs) {
       heardMs = nowMs;
     }
+
+    void polledFor(long ms) {
+      waitMs += bytes > 0 ? 0 : ms;
+      transferMs += bytes > 0 ? ms : 0;
+    }
   }
+
+  final SharedLink link = SharedLink.OF_THIS_PROCESS;
 
   private final String topic;
   private final Time time = Time.SYSTEM;
@@ -97,7 +106,8 @@ public final class BrokerClient implements AutoCloseable {
   private final Map<TopicPartition, Optional<Leader>> leaders = new HashMap<>();
   private final List<ByteBuffer> received = new ArrayList<>();
   private final Set<Node> askedInDoubt = new HashSet<>();
-  private long transferMs;
+  private final List<BooleanSupplier> deferred = new ArrayList<>();
+  private Arriving handled;
   private long doubtedMs;
   private int leadersVersion = -1;
 
@@ -340,35 +350,46 @@ public final class BrokerClient implements AutoCloseable {
 
   /** Sends, waits, receives and calls handlers. Responses stay good until {@link #recycle}. */
   public void exchange(long timeoutMs) {
-    boolean allSent = sendWaiting();
+    deferred.removeIf(BooleanSupplier::getAsBoolean);
+    boolean allSent = sendWaiting() && deferred.isEmpty();
     long beganMs = time.hiResClockMs();
     List<ClientResponse> responses =
         client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds());
     long nowMs = time.hiResClockMs();
-    owing.values().forEach(next -> next.transferMs += next.bytes > 0 ? nowMs - beganMs : 0);
+    owing.values().forEach(next -> next.polledFor(nowMs - beganMs));
     for (ClientResponse response : responses) {
       Call call = inFlight.remove(response.requestHeader().correlationId());
-      Arriving ended = owing.replace(response.destination(), new Arriving(nowMs));
-      transferMs = ended == null ? 0 : ended.transferMs;
-      if (!response.hasResponse()) {
+      handled = owing.replace(response.destination(), new Arriving(nowMs));
+      if (response.hasResponse()) {
+        link.answeredIn(response.requestLatencyMs());
+      } else {
         refresh();
       }
       if (call != null) {
         call.handler().accept(Optional.ofNullable(response.responseBody()));
       }
     }
-    transferMs = 0;
+    handled = null;
     selector.completedReceives().forEach(receive -> received.add(receive.payload()));
     selector.clearCompletedReceives();
     closeSilentConnections(nowMs);
   }
 
   /**
-   * During a handler, how long polls waited between its answer's first byte and its last. The time
+   * During a handler, how long polls waited for its answer, which brought so many bytes. The time
    * that this thread spent on other work is left out.
    */
-  long transferMs() {
-    return transferMs;
+  SharedLink.Response timing(long bytes) {
+    return handled == null
+        ? new SharedLink.Response(bytes, 0, 0)
+        : new SharedLink.Response(bytes, handled.waitMs, handled.transferMs);
+  }
+
+  /** Tries to send something now, and at each poll until it says that it has. */
+  void sendWhenAble(BooleanSupplier attempt) {
+    if (!attempt.getAsBoolean()) {
+      deferred.add(attempt);
+    }
   }
 
   /** The next poll fails their requests. */
@@ -384,6 +405,11 @@ public final class BrokerClient implements AutoCloseable {
             client.disconnect(id);
           }
         });
+  }
+
+  /** See {@link SharedLink#keepClear}. */
+  public void keepLinkClear(long dueInMs) {
+    link.keepClear(dueInMs, time.hiResClockMs());
   }
 
   /** Says whether responses may take a little longer, if that saves CPU. */

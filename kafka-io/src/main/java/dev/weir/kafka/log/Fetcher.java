@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
+import org.apache.kafka.common.utils.Time;
 
 /** Fetches committed input as whole batches, without decompressing them. */
 public final class Fetcher {
@@ -37,14 +39,16 @@ public final class Fetcher {
   private final BrokerClient brokers;
   private final String topicName;
   private final IsolationLevel isolation;
+  private final SharedLink link;
   private final RecordIterator iterator = new RecordIterator();
   private final Map<Node, FetchSizeLimit> limits = new HashMap<>();
 
   public Fetcher(BrokerClient brokers) {
-    this(brokers, IsolationLevel.READ_COMMITTED);
+    this(brokers, IsolationLevel.READ_COMMITTED, brokers.link);
   }
 
-  private Fetcher(BrokerClient brokers, IsolationLevel isolation) {
+  private Fetcher(BrokerClient brokers, IsolationLevel isolation, SharedLink link) {
+    this.link = link;
     this.brokers = brokers;
     topicName = brokers.topic();
     this.isolation = isolation;
@@ -52,7 +56,12 @@ public final class Fetcher {
 
   /** Also fetches open and aborted transactions, which the caller must judge by their markers. */
   public static Fetcher ofUncommitted(BrokerClient brokers) {
-    return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED);
+    return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED, brokers.link);
+  }
+
+  /** The same for one of the job's own topics, whose fetches never wait for the input's. */
+  public static Fetcher ofOwnTopic(BrokerClient brokers) {
+    return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED, SharedLink.neverSlow());
   }
 
   /**
@@ -71,15 +80,23 @@ public final class Fetcher {
       int waitMs,
       Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
     FetchSizeLimit limit = limits.computeIfAbsent(broker, b -> new FetchSizeLimit());
-    fetch(
-        broker,
-        wants,
-        waitMs,
-        limit.bytes(),
-        !limit.canShrink(),
+    Object turn = new Object();
+    String address = broker.host() + ":" + broker.port();
+    Consumer<Map<Integer, Fetched<FetchedBatch>>> measuring =
         answers -> {
-          limit.arrived(bytesOf(answers), brokers.transferMs());
+          SharedLink.Response timing = brokers.timing(bytesOf(answers));
+          limit.arrived(timing.bytes(), timing.transferMs());
+          link.arrived(turn, address, timing, Time.SYSTEM.hiResClockMs());
           handler.accept(answers);
+        };
+    brokers.sendWhenAble(
+        () -> {
+          OptionalInt allowed = link.admit(turn, address, Time.SYSTEM.hiResClockMs());
+          if (allowed.isPresent()) {
+            int bytes = Math.min(allowed.getAsInt(), limit.bytes());
+            fetch(broker, wants, waitMs, bytes, !limit.canShrink(), measuring);
+          }
+          return allowed.isPresent();
         });
   }
 

@@ -3,10 +3,7 @@ package dev.weir.kafka.log;
 import static dev.weir.kafka.log.BrokerClient.FETCH_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FetchSizeLimitTest {
   private final FetchSizeLimit limit = new FetchSizeLimit();
@@ -34,22 +31,6 @@ class FetchSizeLimitTest {
     limit.arrived(0, 5000);
     limit.arrived(0, 5000);
     assertThat(limit.canShrink()).isFalse();
-  }
-
-  /** Responses queue on the link one behind another, and a commit waits behind them all. */
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: AUDIT-10, a node's fetches together fill a slow link's queue",
-      withExceptions = AssertionError.class)
-  void fourConnectionsOnOneSlowLinkQueueLessThanAFifthOfASecond() {
-    long bytesPerMs = 87;
-    List<FetchSizeLimit> connections = Stream.generate(FetchSizeLimit::new).limit(4).toList();
-    for (int round = 0; round < 20; round++) {
-      connections.forEach(each -> each.arrived(each.bytes(), each.bytes() / bytesPerMs));
-    }
-
-    assertThat(connections.stream().mapToLong(FetchSizeLimit::bytes).sum() / bytesPerMs)
-        .isLessThan(200);
   }
 
   @Test

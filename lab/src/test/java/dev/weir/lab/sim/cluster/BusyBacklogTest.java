@@ -12,7 +12,6 @@ import java.util.Collections;
 import java.util.Set;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Three nodes with every role under a steady load, which would take 90% of their CPU to decode. */
 class BusyBacklogTest {
@@ -23,9 +22,6 @@ class BusyBacklogTest {
   private final SimulatedCluster cluster = cluster(REFERENCE.withPartitions(6));
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-19, busy nodes work a backlog off hardly faster than the clock",
-      withExceptions = AssertionError.class)
   void anOutageIsWorkedOffInHalfOfItsLength() {
     cluster.runUntil(2 * WINDOW_MS);
     SimulatedFault.ALL_DOWN.strike(cluster, new SplittableRandom(1), 10 * WINDOW_MS);
