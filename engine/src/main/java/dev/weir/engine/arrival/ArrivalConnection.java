@@ -6,24 +6,29 @@ import dev.weir.core.cut.UntimedInputLog;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Connection;
 import dev.weir.core.fetch.InputLog.Fetched;
+import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.engine.BrokerInputConnection;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.FetchedBatch;
 import dev.weir.kafka.log.Fetcher;
+import dev.weir.kafka.log.OffsetRequests;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.kafka.common.errors.InterruptException;
 
 /**
  * One thread's connection to a topic with windows by arrival. It fetches whole batches, as for a
- * topic that brokers stamp, and asks the node's admin client for offsets.
+ * topic that brokers stamp.
  */
 final class ArrivalConnection extends BrokerInputConnection implements UntimedInputLog {
 
@@ -32,9 +37,10 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
   private final CutsTopic cuts;
   private final CutInputLog log;
   private final Fetcher fetcher;
+  private final OffsetRequests requests;
 
   /** Answers that no fetch brings. There is at most one for each open request. */
-  private final Queue<Runnable> answers = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> answers = new ArrayDeque<>();
 
   /** Present while it reads a time that is too old for the latest cuts. */
   private Optional<AcceptedCuts> pastCuts = Optional.empty();
@@ -45,6 +51,7 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
     this.offsets = offsets;
     this.cuts = cuts;
     fetcher = new Fetcher(brokers);
+    requests = new OffsetRequests(brokers);
     log = new CutInputLog(this, cuts.schedule(), cuts.sightings());
   }
 
@@ -119,15 +126,50 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
         fetched.corruptUntil());
   }
 
+  /**
+   * Each thread asks for itself. The admin client sends a broker one request at a time, so from far
+   * away these questions would keep it from reading the ends at a boundary.
+   */
   @Override
   public void extents(List<Integer> partitions, Consumer<Map<Integer, Extent>> handler) {
-    var unused =
-        offsets
-            .extents(partitions)
-            .thenAccept(
-                found -> {
-                  answers.add(() -> handler.accept(found));
-                  wakeUp();
-                });
+    Map<Integer, List<Question>> byLeader = new HashMap<>();
+    for (int partition : partitions) {
+      leaderOf(partition)
+          .ifPresent(
+              leader ->
+                  byLeader
+                      .computeIfAbsent(leader.broker(), broker -> new ArrayList<>())
+                      .add(new Question(partition, leader.epoch(), 0)));
+    }
+    if (byLeader.isEmpty()) {
+      answers.add(() -> handler.accept(Map.of()));
+    }
+    Map<Integer, Extent> found = new HashMap<>();
+    Set<Integer> awaited = new HashSet<>(byLeader.keySet());
+    byLeader.forEach(
+        (broker, questions) -> {
+          Map<Integer, Long> ends = new HashMap<>();
+          requests.ends(addressForSearches(broker), questions, ends::putAll);
+          requests.starts(
+              addressForSearches(broker),
+              questions,
+              starts -> {
+                questions.forEach(question -> addExtent(question, starts, ends, found));
+                awaited.remove(broker);
+                if (awaited.isEmpty()) {
+                  handler.accept(found);
+                }
+              });
+        });
+  }
+
+  /** A leader that was deposed unawares still answers, so the epoch is the latest heard of. */
+  private void addExtent(
+      Question asked, Map<Integer, Long> starts, Map<Integer, Long> ends, Map<Integer, Extent> to) {
+    int partition = asked.partition();
+    if (starts.containsKey(partition) && ends.containsKey(partition)) {
+      int epoch = Math.max(asked.leaderEpoch(), offsets.latestEpochOf(partition));
+      to.put(partition, new Extent(starts.get(partition), ends.get(partition), epoch));
+    }
   }
 }

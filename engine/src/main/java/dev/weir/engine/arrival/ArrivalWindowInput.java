@@ -54,8 +54,9 @@ public final class ArrivalWindowInput implements InputSource {
       throw e;
     }
     run("cuts", cuts);
-    run("cutter", new BoundaryCutter(setup, offsets, cuts));
-    MissedBoundaryCutter missed = new MissedBoundaryCutter(setup, offsets, cuts);
+    EndsAwaitingCut awaiting = new EndsAwaitingCut();
+    run("cutter", new BoundaryCutter(setup, offsets, cuts, awaiting));
+    MissedBoundaryCutter missed = new MissedBoundaryCutter(setup, offsets, cuts, awaiting);
     missed.catchUp();
     run("missed-cuts", missed);
   }

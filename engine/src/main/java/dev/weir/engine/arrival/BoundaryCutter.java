@@ -38,17 +38,23 @@ final class BoundaryCutter implements WorkerThread.Task {
   private final LogClock clock;
   private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
+  private final EndsAwaitingCut awaiting;
   private final CurrentLeaderEpochPoller leaders;
   private final EpochEndLookups epochEnds;
   private final TruncationCheck truncation;
 
   private long boundaryMs;
 
-  BoundaryCutter(InputSourceContext setup, InputOffsetLookups offsets, CutsTopic cuts) {
+  BoundaryCutter(
+      InputSourceContext setup,
+      InputOffsetLookups offsets,
+      CutsTopic cuts,
+      EndsAwaitingCut awaiting) {
     node = setup.node();
     clock = setup.clock();
     this.offsets = offsets;
     this.cuts = cuts;
+    this.awaiting = awaiting;
     leaders = new CurrentLeaderEpochPoller(setup.kafka(), offsets.topic(), offsets::heardOfLeader);
     epochEnds = new EpochEndLookups(leaders.brokers());
     truncation = new TruncationCheck(epochEnds::endOf);
@@ -96,6 +102,7 @@ final class BoundaryCutter implements WorkerThread.Task {
             .toList();
     Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked =
         offsets.ask(uncut, OffsetSpec.latest());
+    readEndsOfThoseBehind(topic, accepted);
     epochEnds.clear();
     while (!asked.isEmpty()) {
       long gatheredMs = clock.nowMs() + GATHER_MS;
@@ -115,6 +122,25 @@ final class BoundaryCutter implements WorkerThread.Task {
                     afterMs, boundaryMs, nowMs, false, node, topic.topicId(), count, ends));
       }
       leaders.brokers().poll(1);
+    }
+  }
+
+  private void readEndsOfThoseBehind(Description topic, AcceptedCuts accepted) {
+    long atMs = boundaryMs;
+    List<Integer> behind =
+        topic.leaders().keySet().stream()
+            .filter(partition -> schedule.nextBoundaryMs(accepted.of(partition)) < atMs)
+            .toList();
+    for (var asked : offsets.ask(behind, OffsetSpec.latest()).entrySet()) {
+      var unused =
+          asked
+              .getValue()
+              .thenAccept(
+                  end -> {
+                    if (clock.nowMs() <= schedule.missedMs(atMs)) {
+                      awaiting.add(topic.topicId(), atMs, asked.getKey(), end.offset());
+                    }
+                  });
     }
   }
 

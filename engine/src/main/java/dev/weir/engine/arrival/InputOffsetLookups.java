@@ -2,8 +2,6 @@ package dev.weir.engine.arrival;
 
 import static java.util.stream.Collectors.toMap;
 
-import dev.weir.core.cut.UntimedInputLog.Extent;
-import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.KafkaFutures;
 import java.util.Collection;
 import java.util.HashMap;
@@ -102,6 +100,11 @@ final class InputOffsetLookups {
     leaderEpochs.merge(new Partition(topicId, partition), leaderEpoch, Math::max);
   }
 
+  /** The latest leader epoch that any broker has told of. */
+  int latestEpochOf(int partition) {
+    return leaderEpochs.getOrDefault(new Partition(description.topicId(), partition), 0);
+  }
+
   /** Asks for an offset in each partition. A partition's answer may fail, or take a second. */
   Map<Integer, CompletableFuture<ListOffsetsResultInfo>> ask(
       Collection<Integer> partitions, OffsetSpec spec) {
@@ -126,7 +129,7 @@ final class InputOffsetLookups {
    * with an end that readers have long passed.
    */
   private ListOffsetsResultInfo requireCurrentLeader(int partition, ListOffsetsResultInfo end) {
-    int known = leaderEpochs.getOrDefault(new Partition(description.topicId(), partition), 0);
+    int known = latestEpochOf(partition);
     if (end.leaderEpoch().orElse(known) < known) {
       throw new FencedLeaderEpochException("A deposed leader answered for partition " + partition);
     }
@@ -144,20 +147,5 @@ final class InputOffsetLookups {
                 .map(each -> each.getValue().thenAccept(info -> found.put(each.getKey(), info)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((none, failure) -> found);
-  }
-
-  CompletableFuture<Map<Integer, Extent>> extents(Collection<Integer> partitions) {
-    return list(partitions, OffsetSpec.latest())
-        .thenCombine(
-            list(partitions, OffsetSpec.earliest()),
-            (ends, starts) ->
-                ends.keySet().stream()
-                    .filter(starts::containsKey)
-                    .collect(toMap(p -> p, p -> extent(starts.get(p), ends.get(p)))));
-  }
-
-  private static Extent extent(ListOffsetsResultInfo start, ListOffsetsResultInfo end) {
-    return new Extent(
-        start.offset(), end.offset(), end.leaderEpoch().orElse(EventBatch.UNKNOWN_EPOCH));
   }
 }

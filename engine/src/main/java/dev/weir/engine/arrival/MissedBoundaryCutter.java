@@ -29,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
@@ -93,7 +94,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       if (found == null && !answers(partition)) {
         return false;
       }
-      long from = Math.max(Math.max(start, at.offset()), readBefore(nextMs));
+      long from = from();
       Stamp hint =
           found == null
               ? new Stamp(from, Long.MAX_VALUE)
@@ -110,6 +111,18 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         at = search.byHintAlone(from, found == null ? null : hint);
       }
       return true;
+    }
+
+    /** Moves to its next boundary without a search, if this node read its end there. */
+    boolean movesToEndThatWasRead(String topicId) {
+      OptionalLong read = awaiting.at(topicId, nextMs, end.partition());
+      read.ifPresent(
+          offset -> at = new Stamp(Math.max(from(), Math.min(offset, end.offset())), nextMs));
+      return read.isPresent();
+    }
+
+    private long from() {
+      return Math.max(Math.max(start, at.offset()), readBefore(nextMs));
     }
 
     /** How far readers have put offsets in the windows before a boundary. */
@@ -142,6 +155,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   private final LogClock clock;
   private final InputOffsetLookups offsets;
   private final CutsTopic cuts;
+  private final EndsAwaitingCut awaiting;
   private final PublishedReach results;
 
   private ProducerTimestampReader probe;
@@ -149,13 +163,18 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   /** A node that starts can read nothing until the cuts are made, so it waits for no other. */
   private boolean isStarting = true;
 
-  MissedBoundaryCutter(InputSourceContext setup, InputOffsetLookups offsets, CutsTopic cuts) {
+  MissedBoundaryCutter(
+      InputSourceContext setup,
+      InputOffsetLookups offsets,
+      CutsTopic cuts,
+      EndsAwaitingCut awaiting) {
     node = setup.node();
     kafka = setup.kafka();
     clock = setup.clock();
     fromLogStart = setup.first().arrival().fromLogStart();
     this.offsets = offsets;
     this.cuts = cuts;
+    this.awaiting = awaiting;
     schedule = cuts.schedule();
     history = setup.history();
     results = new PublishedReach(kafka, new TopicNames(setup.job().namespace()));
@@ -297,7 +316,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       return null;
     }
     List<Behind> due = behind.stream().filter(each -> each.nextMs == nextMs).toList();
-    List<Behind> moving = due.stream().filter(each -> each.at.timestampMs() < nextMs).toList();
+    List<Behind> moving = new ArrayList<>(due);
+    moving.removeIf(
+        each -> each.at.timestampMs() >= nextMs || each.movesToEndThatWasRead(topic.topicId()));
     var found =
         list(
             moving.stream().map(each -> each.end.partition()).toList(),

@@ -17,9 +17,6 @@ import java.util.function.Consumer;
 /** An input topic that brokers stamp, read as whole batches on Kafka's own network client. */
 final class KafkaInputLog extends BrokerInputConnection implements InputLog {
 
-  /** Searches have a connection to themselves, so that they never wait behind a large fetch. */
-  private static final int SEARCH_CONNECTION = 7;
-
   private final LogClock clock;
   private final InputSettingsWatcher input;
   private final Fetcher fetcher;
@@ -86,7 +83,7 @@ final class KafkaInputLog extends BrokerInputConnection implements InputLog {
 
   @Override
   public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    offsets.search(address(new Connection(broker, SEARCH_CONNECTION)), questions, handler);
+    offsets.search(addressForSearches(broker), questions, handler);
   }
 
   @Override

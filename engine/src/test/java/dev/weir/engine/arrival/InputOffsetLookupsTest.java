@@ -30,7 +30,7 @@ class InputOffsetLookupsTest {
     offsets.heardOfLeader(topicId.toString(), 0, 9);
     offsets.heardOfLeader(topicId.toString(), 0, 8);
     assertThat(ends()).isEmpty();
-    assertThat(offsets.extents(List.of(0)).join()).isEmpty();
+    assertThat(offsets.list(List.of(0), OffsetSpec.latest()).join()).isEmpty();
 
     answeringEpoch = 9;
     assertThat(ends()).containsOnlyKeys(0);

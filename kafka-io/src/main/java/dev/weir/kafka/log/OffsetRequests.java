@@ -70,9 +70,19 @@ public final class OffsetRequests {
 
   /** How far each partition can be read. */
   public void ends(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    offsetsAt(ListOffsetsRequest.LATEST_TIMESTAMP, broker, questions, handler);
+  }
+
+  /** The first offset that each partition still holds. */
+  public void starts(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
+    offsetsAt(ListOffsetsRequest.EARLIEST_TIMESTAMP, broker, questions, handler);
+  }
+
+  private void offsetsAt(
+      long timeMs, Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
     list(
         broker,
-        at(questions, ListOffsetsRequest.LATEST_TIMESTAMP),
+        at(questions, timeMs),
         found ->
             handler.accept(
                 found.keySet().stream().collect(toMap(p -> p, p -> found.get(p).offset()))));
@@ -124,9 +134,9 @@ public final class OffsetRequests {
       Node broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
     Map<Integer, Reach> reaches = new HashMap<>();
     reach(broker, questions, reaches::putAll);
-    list(
+    starts(
         broker,
-        at(questions, ListOffsetsRequest.EARLIEST_TIMESTAMP),
+        questions,
         starts -> {
           Map<Integer, Place> places = new HashMap<>();
           starts.forEach(
@@ -135,8 +145,7 @@ public final class OffsetRequests {
                 if (reach != null) {
                   places.put(
                       partition,
-                      new Place(
-                          reach.offset(), reach.stampMs(), start.offset(), reach.visibleEnd()));
+                      new Place(reach.offset(), reach.stampMs(), start, reach.visibleEnd()));
                 }
               });
           handler.accept(places);

@@ -32,13 +32,19 @@ final class Kafka3Broker implements AutoCloseable {
   private final ChildProcess process;
 
   Kafka3Broker(Path folder) throws IOException {
+    this(folder, FreePorts.free(), FreePorts.free());
+  }
+
+  /** Anybody may also do anything on a third listener, whose clients are sent to a relay's port. */
+  Kafka3Broker(Path folder, int farPort, int relayPort) throws IOException {
     String settings =
         """
         process.roles=broker,controller
         node.id=1
-        listeners=PLAINTEXT://%1$s,SASL_PLAINTEXT://%2$s,CONTROLLER://%3$s
+        listeners=PLAINTEXT://%1$s,SASL_PLAINTEXT://%2$s,CONTROLLER://%3$s,FAR://127.0.0.1:%6$d
+        advertised.listeners=PLAINTEXT://%1$s,SASL_PLAINTEXT://%2$s,FAR://127.0.0.1:%7$d
         controller.listener.names=CONTROLLER
-        listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT
+        listener.security.protocol.map=CONTROLLER:PLAINTEXT,PLAINTEXT:PLAINTEXT,SASL_PLAINTEXT:SASL_PLAINTEXT,FAR:PLAINTEXT
         controller.quorum.voters=1@%3$s
         log.dirs=%4$s
         offsets.topic.replication.factor=1
@@ -50,7 +56,13 @@ final class Kafka3Broker implements AutoCloseable {
         listener.name.sasl_plaintext.plain.sasl.jaas.config=%5$s required user_weir="secret";
         """
             .formatted(
-                open, guarded, "127.0.0.1:" + FreePorts.free(), folder.resolve("data"), LOGIN);
+                open,
+                guarded,
+                "127.0.0.1:" + FreePorts.free(),
+                folder.resolve("data"),
+                LOGIN,
+                farPort,
+                relayPort);
     String file = Files.writeString(folder.resolve("server.properties"), settings).toString();
     Path log = folder.resolve("kafka.log");
     String clusterId = "d2Vpci1sb2NhbC1rYWZrYQ";

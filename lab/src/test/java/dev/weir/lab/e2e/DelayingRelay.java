@@ -1,0 +1,67 @@
+package dev.weir.lab.e2e;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Passes connections on to a port of loopback, and holds back each request for a while. */
+final class DelayingRelay implements AutoCloseable {
+  private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+
+  private final ServerSocket listener = new ServerSocket(0, 100, LOOPBACK);
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+
+  DelayingRelay(int toPort, long delayMs) throws IOException {
+    threads.execute(
+        () -> {
+          while (!listener.isClosed()) {
+            relayNext(toPort, delayMs);
+          }
+        });
+  }
+
+  int port() {
+    return listener.getLocalPort();
+  }
+
+  private void relayNext(int toPort, long delayMs) {
+    try {
+      Socket client = listener.accept();
+      threads.execute(() -> relay(client, toPort, delayMs));
+    } catch (IOException closed) {
+      // The loop ends.
+    }
+  }
+
+  private void relay(Socket client, int toPort, long delayMs) {
+    try (client;
+        Socket server = new Socket(LOOPBACK, toPort)) {
+      threads.execute(() -> copy(server, client, 0));
+      copy(client, server, delayMs);
+    } catch (IOException refused) {
+      // The client sees its connection close, and tries again.
+    }
+  }
+
+  private static void copy(Socket from, Socket to, long delayMs) {
+    byte[] bytes = new byte[1 << 16];
+    try (to) {
+      to.setTcpNoDelay(true);
+      for (int length; (length = from.getInputStream().read(bytes)) >= 0; ) {
+        Thread.sleep(delayMs);
+        to.getOutputStream().write(bytes, 0, length);
+      }
+    } catch (IOException | InterruptedException ended) {
+      // Closing one side ends the copy in the other direction.
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+    threads.shutdownNow();
+  }
+}

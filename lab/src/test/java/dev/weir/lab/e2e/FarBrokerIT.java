@@ -1,0 +1,43 @@
+package dev.weir.lab.e2e;
+
+import dev.weir.cli.local.FreePorts;
+import dev.weir.query.JobFile;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A search for one missed boundary takes a round trip for each partition: longer than a window. */
+class FarBrokerIT {
+  private static final int PARTITIONS = 60;
+  private static final long DELAY_MS = 40;
+
+  @TempDir private Path folder;
+
+  @Test
+  void cutsCatchUpThoughSearchesAreSlowerThanTheClock() throws Exception {
+    int farPort = FreePorts.free();
+    ScheduledExecutorService load = Executors.newSingleThreadScheduledExecutor();
+    try (DelayingRelay relay = new DelayingRelay(farPort, DELAY_MS);
+        Kafka3Broker broker = new Kafka3Broker(folder, farPort, relay.port());
+        Site site = new Site(folder, "30s", JobFile.defaultText(), broker.asAdministrator());
+        var producer =
+            Impressions.producer(Map.of("bootstrap.servers", site.kafka().bootstrap()))) {
+      site.createInput(PARTITIONS, "CreateTime");
+      Impressions events = new Impressions(site.input());
+      var unused =
+          load.scheduleAtFixedRate(
+              () -> events.send(producer, 5 * PARTITIONS, PARTITIONS), 0, 1, TimeUnit.SECONDS);
+      site.connectWith("--bootstrap", "127.0.0.1:" + relay.port());
+      site.startNode("--roles", "reader,merger", "--cpus", 1);
+
+      site.awaitWindows(
+          windows -> windows.stream().anyMatch(w -> w.events() > 0 && w.reasons().isEmpty()));
+    } finally {
+      load.shutdownNow();
+    }
+  }
+}
