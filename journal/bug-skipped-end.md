@@ -15,9 +15,15 @@ still closes a window without a fetch. The same run then had no wrong result, an
 **Cost.** One more fetch, of two batches, for each partition that skips up to a close. In one run each, results
 came 0.8 to 1.1 s after the close, against 0.8 to 1.0 s before. A forger can have an overloaded reader's windows withdrawn.
 
-**Still open.** A merger counts the input that a slow or dead reader left unread by the same search, and on purpose
-without a fetch, since the broker may be the slow one. A reader that takes a partition over between a skip and the next
-fetch does not check that skip either. A false offset there can give a wrong count and leave the window without a recount.
+**Late readers and handovers.** A merger counts unread input by the same search, and a partition's new owner did not check the last one's skip.
 
-**Tests.** `ReaderTest.aWindowThatAFalseOffsetHadItSkipPastIsWithdrawn` and `aReaderThatSkipsEndsItsWindow…`. One in
-`WindowOffsetFinderTest` is expected to fail.
+- A cursor that starts in the middle of a window, and whose first batch would close it, first fetches the batch before (`SkippedToChecker`).
+- The merger's finder fetches the batches on both sides of each edge, one at a time, and withdraws an edge that they refute (`SearchedEdgeChecker`). The window
+  then has `events_missing: null`. That costs two batches for each partition that is unfinished halfway to the cutoff.
+- A recount or a bill no longer takes a result's later end for a loss if the next window's first record does claim a false offset.
+
+**Still open.** An edge is used until it is refuted, so a false one can be published, in a flagged result, if the broker or the link is too slow for the check.
+To wait for the check would take the count from every window with a slow broker, with no forgery at all.
+
+**Tests.** `ReaderTest.aWindowThatAFalseOffsetHadItSkipPastIsWithdrawn` and `aReaderThatSkipsEndsItsWindow…`;
+`InputFeedTest.aWindowThatItsLastOwnerSkippedPastIsWithdrawn`; `BillTest.aFalseOffset…`; and `WindowOffsetFinderTest`, where one is expected to fail.

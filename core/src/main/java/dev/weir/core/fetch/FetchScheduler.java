@@ -64,6 +64,7 @@ final class FetchScheduler {
   private final InputLog log;
   private final IdleWindowCloser idleCloser;
   private final SeenEndChecker seenEnds;
+  private final SkippedToChecker skips;
   private final FetchSizeEstimator sizes;
   private final InputFeed.LossListener losses;
   private final WindowEndLookups windowEnds;
@@ -87,6 +88,7 @@ final class FetchScheduler {
     this.log = log;
     idleCloser = new IdleWindowCloser(reader, cursorGroup, log);
     seenEnds = new SeenEndChecker(log, losses);
+    skips = new SkippedToChecker(log, cursorGroup);
     this.sizes = sizes;
     this.losses = losses;
     windowEnds = new WindowEndLookups(log, outOfRange::add);
@@ -351,6 +353,7 @@ final class FetchScheduler {
         if (cursor.position() > endsAt) {
           withdraw(cursor, endsAt);
         } else if (isStartRight(cursor, fetched.batches())
+            && skips.allows(cursor, fetched.batches())
             && deliver(arrival, meanwhile, untilMs)
             && fetched.endsInCorruption()) {
           lose(cursor, fetched.resumeOffset(arrival.fetch().offset()), Loss.CORRUPT);

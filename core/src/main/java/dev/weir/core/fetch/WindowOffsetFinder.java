@@ -30,6 +30,10 @@ import java.util.function.ToLongFunction;
  * an offset before the window's start, which shows if that start is known. So when a start has to
  * be looked up too, the batch there is fetched, to see that a broker stamped it.
  *
+ * <p>A record with a false offset misleads it too. Edges are given at once, since the broker may be
+ * too slow to send records in time, and are withdrawn if a {@link SearchedEdgeChecker} refutes
+ * them.
+ *
  * <p>One thread owns an instance.
  */
 public final class WindowOffsetFinder {
@@ -59,6 +63,8 @@ public final class WindowOffsetFinder {
     boolean needsStart;
     LeaderWindowOffsets edges;
     long nextAttemptMs;
+    boolean isMisled;
+    long checkedStart = PartitionWindowOffsets.UNKNOWN_START;
 
     /** The leader that has yet to answer, if any. */
     Leader asked;
@@ -73,7 +79,7 @@ public final class WindowOffsetFinder {
     }
 
     boolean isDone() {
-      return edges != null && edges.isStable() && !lacksStart();
+      return isMisled || (edges != null && edges.isStable() && !lacksStart());
     }
   }
 
@@ -123,6 +129,7 @@ public final class WindowOffsetFinder {
   private final InputLog log;
   private final long windowLengthMs;
   private final Runnable onNewWork;
+  private final SearchedEdgeChecker checker;
   private final Map<Key, Search> searches = new TreeMap<>();
 
   /** {@code onNewWork} must arrange for {@link #step} to be called soon. */
@@ -130,6 +137,7 @@ public final class WindowOffsetFinder {
     this.log = log;
     this.windowLengthMs = windowLengthMs;
     this.onNewWork = onNewWork;
+    checker = new SearchedEdgeChecker(log);
   }
 
   /** Notes what is wanted, and gives what has been found of it so far, by partition. */
@@ -145,7 +153,10 @@ public final class WindowOffsetFinder {
       if (request.lackingStart().contains(partition)) {
         search.needsStart = true;
       }
-      Optional.ofNullable(search.edges).ifPresent(edges -> found.put(partition, edges));
+      Optional.ofNullable(search.edges)
+          .ifPresent(
+              edges ->
+                  found.put(partition, search.isMisled ? LeaderWindowOffsets.WITHDRAWN : edges));
     }
     if (isNew) {
       onNewWork.run();
@@ -310,6 +321,9 @@ public final class WindowOffsetFinder {
     for (Attempt attempt : attempts) {
       LeaderWindowOffsets known = attempt.search.edges;
       record(attempt, known == null ? PartitionWindowOffsets.UNKNOWN_START : known.from());
+      if (known == null || !known.equals(attempt.search.edges)) {
+        check(attempt, attempt.end, attempt.endMs());
+      }
       if (attempt.search.lacksStart()) {
         lacking.add(attempt);
       } else {
@@ -326,6 +340,22 @@ public final class WindowOffsetFinder {
         () -> confirmStarts(broker, lacking, wants));
   }
 
+  private void check(Attempt attempt, Place place, long timeMs) {
+    Search search = attempt.search;
+    var edge =
+        new SearchedEdgeChecker.Edge(
+            place.offset(),
+            timeMs,
+            () -> !search.isMisled && log.nowMs() - search.wantedMs < GIVE_UP_MS,
+            () -> search.isMisled = true);
+    if (!place.isRecorded() && place.offset() > place.logStart()) {
+      checker.check(edge, attempt.leader, attempt.partition(), place.offset() - 1);
+    }
+    if (!place.isRecorded() && place.stampMs() >= 0) {
+      checker.check(edge, attempt.leader, attempt.partition(), place.offset());
+    }
+  }
+
   private void hearStart(Attempt attempt, Place place, Map<Integer, Want> wants) {
     if (!isUsable(attempt, place)) {
       return;
@@ -333,6 +363,10 @@ public final class WindowOffsetFinder {
       record(attempt, place.offset());
       attempt.finish();
       return;
+    }
+    if (place.offset() != attempt.search.checkedStart) {
+      attempt.search.checkedStart = place.offset();
+      check(attempt, place, attempt.startMs());
     }
     // In a topic that has replaced another, offset 0 says nothing of where a window began.
     boolean isStart = place.offset() > 0 || log.isOriginal(attempt.leader.topicId());

@@ -15,6 +15,10 @@ import java.util.Set;
  */
 public record LeaderWindowOffsets(long from, long to, long logStart, boolean isStable) {
 
+  /** Replaces an answer that has proved false. It agrees with nothing, so it is never used. */
+  public static final LeaderWindowOffsets WITHDRAWN =
+      new LeaderWindowOffsets(PartitionWindowOffsets.UNKNOWN_START, -1, 0, false);
+
   public void write(WireWriter out) {
     out.number(from + 1).number(to).number(logStart).flag(isStable);
   }

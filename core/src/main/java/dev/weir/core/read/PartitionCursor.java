@@ -4,6 +4,7 @@ import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.OffsetSpan.Doubt;
+import java.util.Optional;
 
 /**
  * A position in one partition, and the window that it is in. It does no I/O: the host asks the log
@@ -84,7 +85,7 @@ public final class PartitionCursor {
   private Searched searched = Searched.NOTHING;
   private long parkedUntilMs;
 
-  /** Where its last sampled range ended. */
+  /** Where its last sampled range ended, or where that of the last owner may have. */
   private long skippedTo;
 
   PartitionCursor(int partition, long windowLengthMs, Checkpoint at) {
@@ -114,7 +115,7 @@ public final class PartitionCursor {
     isConfirmed = false;
     searched = Searched.NOTHING;
     circularSample = null;
-    skippedTo = Checkpoint.UNLOCATED;
+    skippedTo = at.opens() ? Checkpoint.UNLOCATED : at.offset();
     reported = at;
     beginSpan(at.opens());
   }
@@ -313,8 +314,24 @@ public final class PartitionCursor {
     return (circularSample != null || position == skippedTo)
         && searched.windowMs() == windowMs
         && Math.max(position, batch.baseOffset()) < searched.until()
-        && batch.isSound()
-        && batch.timestampMs() >= windowEndMs();
+        && isAfterWindow(batch);
+  }
+
+  private boolean isAfterWindow(EventBatch batch) {
+    return batch.isSound() && batch.timestampMs() >= windowEndMs();
+  }
+
+  /** Whether a batch would close its window, though it has not seen the batch before that. */
+  public boolean wouldCloseUnseen(EventBatch next) {
+    return circularSample == null && position == skippedTo && position > 0 && isAfterWindow(next);
+  }
+
+  /** Takes the batch before its position, if the log still has that. */
+  public void lookedBack(Optional<? extends EventBatch> before) {
+    skippedTo = Checkpoint.UNLOCATED;
+    if (before.filter(this::isAfterWindow).isPresent()) {
+      leaveToRecount();
+    }
   }
 
   /** Whether it has learned where its window ends. */

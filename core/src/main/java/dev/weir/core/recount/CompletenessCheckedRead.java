@@ -2,7 +2,9 @@ package dev.weir.core.recount;
 
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.sample.EventBatch;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 
 /**
@@ -19,7 +21,8 @@ import java.util.function.LongFunction;
  * <p>Windows are found from the batches' stamps, and each is compared with the offsets that its
  * result covered. A log that was cut back and has grown again has later stamps at those offsets, so
  * the window ends too soon. One that ends later has <i>stragglers</i>: events that a slow clock
- * stamped after it was closed. They are handed over as part of it.
+ * stamped after it was closed. They are handed over as part of it. A result's offset is not held
+ * against the log where a window begins with a false offset, since a search may have given it.
  */
 public final class CompletenessCheckedRead {
 
@@ -61,6 +64,11 @@ public final class CompletenessCheckedRead {
 
   /** The range's first offset, once it has been reached. */
   private long start = PartitionWindowOffsets.UNKNOWN_START;
+
+  private final Set<Long> falseEdges = new HashSet<>();
+
+  /** The batch at its position, while that is being taken. */
+  private Optional<EventBatch> next = Optional.empty();
 
   private long windowMs;
   private boolean done;
@@ -130,7 +138,9 @@ public final class CompletenessCheckedRead {
     } else {
       startIsProven &= follows;
       position = Math.max(position, batch.baseOffset());
+      next = Optional.of(batch);
       takeInRange(batch);
+      next = Optional.empty();
     }
   }
 
@@ -151,17 +161,25 @@ public final class CompletenessCheckedRead {
    */
   private boolean reaches(long timeMs) {
     if (!hasStarted()) {
-      if (position < knownStart || !(startIsProven || position == knownStart)) {
+      if (isShortOf(knownStart) || !(startIsProven || position == knownStart)) {
         return false;
       }
       start = position;
     }
     for (; windowMs + range.windowMs() <= timeMs; windowMs += range.windowMs()) {
-      if (position < range.known().apply(windowMs).to()) {
+      if (isShortOf(range.known().apply(windowMs).to())) {
         return false;
       }
     }
     return true;
+  }
+
+  /** Whether a result has put an edge later than its position, with no false offset to blame. */
+  private boolean isShortOf(long edge) {
+    if (position < edge && next.filter(EventBatch::claimsFalseOffset).isPresent()) {
+      falseEdges.add(edge);
+    }
+    return position < edge && !falseEdges.contains(edge);
   }
 
   private boolean hasStarted() {

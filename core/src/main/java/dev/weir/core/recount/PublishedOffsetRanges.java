@@ -191,13 +191,20 @@ public final class PublishedOffsetRanges {
               for (int partition = 0; partition < window.partitions(); partition++) {
                 long end = previous == null ? UNKNOWN : previous.firstEnd(partition);
                 boolean followsStragglers = beyond(end, window.extent(partition).from()) > 0;
-                isLost |= window.isLossy(partition) && !followsStragglers;
+                isLost |= window.isLossy(partition) && !followsStragglers && !overlapsPrevious(startMs, partition);
               }
               if (isLost) {
                 lost.add(startMs);
               }
             });
     return List.copyOf(lost);
+  }
+
+  /** A loss or a false offset does that, and a {@link CompletenessCheckedRead} tells which. */
+  private boolean overlapsPrevious(long startMs, int partition) {
+    PartitionWindowOffsets before = before(startMs, partition);
+    PartitionWindowOffsets own = windows.get(startMs).extent(partition);
+    return before.closed() && own.hasStart() && own.from() < before.to() && before.to() < own.to();
   }
 
   /** What all shards say of one window. It is packed, since a day can have millions of extents. */

@@ -35,6 +35,11 @@ public interface EventBatch {
     return true;
   }
 
+  /** Whether its first record claims another offset than its own, which a search by time gives. */
+  default boolean claimsFalseOffset() {
+    return false;
+  }
+
   /** The leader epoch in which it was written. */
   default int leaderEpoch() {
     return UNKNOWN_EPOCH;

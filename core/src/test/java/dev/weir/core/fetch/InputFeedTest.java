@@ -146,6 +146,26 @@ class InputFeedTest {
     assertThat(used(3).extent().closed()).isFalse();
   }
 
+  @Test
+  void aWindowThatItsLastOwnerSkippedPastIsWithdrawn() {
+    append(0, 0, 1, 1, 2);
+    startReaderAt(new Checkpoint(window(0), 30, false, window(0)));
+    run(20);
+
+    assertThat(used(0).extent()).isEqualTo(PartitionWindowOffsets.UNKNOWN);
+    assertThat(used(1).extent()).isEqualTo(new PartitionWindowOffsets(20, 40, true));
+  }
+
+  @Test
+  void aWindowThatItsLastOwnerReadToItsVeryEndIsClosedThere() {
+    append(0, 0, 1, 1, 2);
+    startReaderAt(new Checkpoint(window(0), 20, false, window(0)));
+    run(20);
+
+    assertThat(used(0).extent().closed()).isTrue();
+    assertThat(used(1).extent()).isEqualTo(new PartitionWindowOffsets(20, 40, true));
+  }
+
   private void hearOfFiftyOffsets() {
     append(0, 0, 1, 1, 1);
     startReaderAt(0);
@@ -171,6 +191,10 @@ class InputFeedTest {
   }
 
   private void startReaderAt(int n) {
+    startReaderAt(Checkpoint.startOf(window(n)));
+  }
+
+  private void startReaderAt(Checkpoint checkpoint) {
     Reader.Outbox outbox =
         (output, checkpoints) -> {
           Partial sent = Partial.parse(output.partials().get(0).toBytes()).orElseThrow();
@@ -178,7 +202,7 @@ class InputFeedTest {
         };
     Reader reader =
         new Reader(new Reader.Setup(Toy.scanning(Toy.COMPILED), true, outbox, () -> ++ids));
-    reader.assign(0, Checkpoint.startOf(window(n)));
+    reader.assign(0, checkpoint);
     answers.clear();
     feed = new InputFeed(reader, log(), (partition, from, to, why) -> {});
   }

@@ -19,6 +19,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Partitions 0 and 1 hold the same batches of ten. Each is led by the broker of its number. */
@@ -41,24 +43,45 @@ class WindowOffsetFinderTest {
   private long logStart;
   private long claimedAhead;
   private boolean isFit = true;
+  private boolean sendsRecords = true;
 
   @Test
-  void anEndTakesOneSearchAndNoFetch() {
+  void anEndTakesOneSearchAndWaitsForNoFetch() {
     append(BEFORE, INSIDE, INSIDE, AFTER);
+    sendsRecords = false;
 
     assertThat(find(false))
         .containsEntry(
             0, new LeaderWindowOffsets(PartitionWindowOffsets.UNKNOWN_START, 30, 0, true));
-    assertThat(asked).containsExactly("search", "search");
+    assertThat(asked).containsExactly("search", "search", "fetch", "fetch");
+  }
+
+  @Test
+  void anEndIsNotTakenFromARecordThatClaimsAFalseOffset() {
+    append(BEFORE, INSIDE, AFTER, AFTER);
+    claimedAhead = 10;
+
+    assertThat(find(false)).doesNotContainValue(new LeaderWindowOffsets(-1, 30, 0, true));
+  }
+
+  /** Too early, inside a batch, and beyond the log's end, where the search finds nothing. */
+  @ParameterizedTest
+  @ValueSource(longs = {-10, -3, 3, 1000})
+  void anEndIsWithdrawnWhicheverOffsetIsClaimed(long ahead) {
+    append(BEFORE, INSIDE, INSIDE, AFTER, AFTER);
+    claimedAhead = ahead;
+
+    assertThat(find(false)).containsEntry(0, LeaderWindowOffsets.WITHDRAWN);
   }
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: INPUT-5, a false offset moves the end of a window with unread input",
+      value = "Known issue: INPUT-5, a false offset where the broker sends no record in time",
       withExceptions = AssertionError.class)
-  void anEndIsNotTakenFromARecordThatClaimsAFalseOffset() {
+  void aFalseEndIsNotGivenWhileItsBrokerSendsNoRecords() {
     append(BEFORE, INSIDE, AFTER, AFTER);
     claimedAhead = 10;
+    sendsRecords = false;
 
     assertThat(find(false)).doesNotContainValue(new LeaderWindowOffsets(-1, 30, 0, true));
   }
@@ -184,6 +207,9 @@ class WindowOffsetFinderTest {
                       new InputLog.Leader(
                           (int) args[0], 0, List.of((int) args[0], FOLLOWER), "id"));
               case "refresh", "doubt" -> asked.add(method);
+              case "fetch" ->
+                  request(
+                      method, ((InputLog.Connection) args[0]).broker(), (List<?>) args[1], args[2]);
               default -> request(method, (int) args[0], (List<?>) args[1], args[2]);
             });
   }
@@ -195,7 +221,7 @@ class WindowOffsetFinderTest {
     long end = 10L * batches.size();
     for (Object each : questions) {
       if (each instanceof InputLog.Want want) {
-        List<EventBatch> one = List.of(batches.get((int) want.offset() / 10));
+        List<EventBatch> one = batches.stream().skip(want.offset() / 10).limit(1).toList();
         answer.put(want.partition(), new InputLog.Fetched<>(InputLog.Outcome.READ, one, end, -1));
       } else if (each instanceof InputLog.Question question) {
         answer.put(
@@ -208,6 +234,7 @@ class WindowOffsetFinderTest {
       }
     }
     return frozen.contains(broker)
+        || (!sendsRecords && method.equals("fetch"))
         || answers.add(() -> ((Consumer<Map<Integer, Object>>) handler).accept(answer));
   }
 
@@ -220,6 +247,7 @@ class WindowOffsetFinderTest {
             b ->
                 new InputLog.Place(
                     b.baseOffset() + claimedAhead, b.timestampMs(), logStart, visibleEnd))
+        .filter(place -> place.offset() < visibleEnd)
         .orElse(new InputLog.Place(visibleEnd, -1, logStart, visibleEnd));
   }
 }

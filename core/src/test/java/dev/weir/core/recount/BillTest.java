@@ -41,6 +41,28 @@ class BillTest {
   }
 
   @Test
+  void aFalseOffsetThatMisplacedAResultsEndCostsNoBill() {
+    published(1, closed(0, 15));
+    known.add(decision(2, TOPIC, true, closed(10, 20)));
+
+    CompletenessCheckedRead read =
+        read(block(0, 10, window(1)), new Forged(block(10, 20, window(2))));
+
+    assertThat(known.lostWindows()).isEmpty();
+    assertThat(read.obstacle()).isEmpty();
+    assertThat(totals.rows().get(List.of()).get(0).doubleValue()).isEqualTo(Toy.sum(0, 20));
+  }
+
+  @Test
+  void theSameOffsetsWithNoFalseOneAreALoss() {
+    published(0, closed(0, 15));
+    known.add(decision(1, TOPIC, true, closed(10, 20)));
+
+    assertThat(read(block(0, 10, window(0)), block(10, 20, window(1))).obstacle())
+        .contains(UnrecountableReason.INPUT_LOST);
+  }
+
+  @Test
   void aRangeThatStartsAfterACutDoesNotSkipWhatWasWrittenSince() {
     published(0, closed(0, 20));
 
@@ -173,6 +195,23 @@ class BillTest {
     assertThat(known.lostWindows()).containsExactly(window(2));
     assertThat(known.of(window(1), 0)).isEqualTo(closed(0, 5));
     assertThat(known.has(window(3))).as("a decision that names no topic").isFalse();
+  }
+
+  private record Forged(long baseOffset, long nextOffset, long timestampMs, int events)
+      implements EventBatch {
+    Forged(EventBatch like) {
+      this(like.baseOffset(), like.nextOffset(), like.timestampMs(), like.events());
+    }
+
+    @Override
+    public boolean claimsFalseOffset() {
+      return true;
+    }
+
+    @Override
+    public Events open() {
+      return block(baseOffset, nextOffset, timestampMs).open();
+    }
   }
 
   private static PublishedOffsetRanges knownIn(String topicId, boolean isOriginal) {

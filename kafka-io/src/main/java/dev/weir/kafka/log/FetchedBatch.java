@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.apache.kafka.common.InvalidRecordException;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -92,6 +93,19 @@ public final class FetchedBatch implements EventBatch {
         && (isMarker() || header.countOrNull() == nextOffset() - baseOffset());
   }
 
+  /** A broker corrects the offsets in a batch that is compressed, and in no other. */
+  @Override
+  public boolean claimsFalseOffset() {
+    if (header.isCompressed()) {
+      return false;
+    }
+    try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
+      return all.hasNext() && all.next().offset() != baseOffset();
+    } catch (InvalidRecordException unreadable) {
+      return false; // A search fails there, and so gives no offset at all.
+    }
+  }
+
   /** Only one batch of a {@link Fetcher} can be open at a time. */
   @Override
   public Events open() {
@@ -112,6 +126,11 @@ public final class FetchedBatch implements EventBatch {
   @Override
   public int bytes() {
     return header.sizeInBytes();
+  }
+
+  /** Never 0. */
+  public long checksum() {
+    return header.checksum() + 1;
   }
 
   public boolean isTransactional() {

@@ -184,6 +184,15 @@ class FetcherTest {
         .containsExactly(new Seen(0, KEY, KEY), new Seen(1, KEY, KEY));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 50, -7})
+  void aBatchSaysWhetherASearchThatStopsThereGivesAFalseOffset(int claimed) {
+    ByteBuffer body = ByteBuffer.allocate(100).put(record(claimed, RECORD_BYTES));
+
+    assertThat(forged(1, CompressionType.NONE, body.flip()).claimsFalseOffset())
+        .isEqualTo(claimed != 0);
+  }
+
   @Test
   void recordsBeyondWhatABatchMayUnpackToAreInvalid() {
     int valueBytes = 15 << 20;
