@@ -14,9 +14,22 @@ such a cut, even if the log grew back to the very same offset and the window has
 stays idle. If no answer comes within half a second, that boundary is cut by timestamps. The replacing events are
 flagged and not counted, so totals over them stay open.
 
-**Still open.** A single process of Kafka 3.9 that is broker and controller came back from a crash in the leader epoch
-that it had. If its log lost a tail and grew past the last cut before a node looked, nothing is
-flagged: 1,000 events had an exact total of 685, and of 686 in a second run. A batch that lies across the cut would show most such losses, and a
-checksum in each cut all of them. Neither has been tried. A test in `CutInputLogTest` is expected to fail.
+**Within one epoch.** A single process of Kafka 3.9 that is broker and controller came back from a crash in the leader epoch
+that it had. Its log had lost a tail and grew past the last cut before a node looked, and 1,000 events had an exact total of 685. Two checks now see that.
 
-**Tests.** `TruncationCheckTest`, `AcceptedCutsTest.aLossIsRemembered…`.
+- A batch that lies across a cut at which the log once ended is not sound. That costs nothing, but batches of one record never show it.
+- `ReplacedTailDetector` saves the checksum of each partition's last batch about once a second, and fetches that batch again after the leader has been out of sight
+  for a second. It serves both kinds of topic, and bills. The loss is dated from the newest checksum that still holds, so a few windows before it may be refused too.
+
+| Also weighed | Why not |
+|---|---|
+| A checksum in each cut | A fetch for each partition before any window can close, and no help where brokers stamp |
+| The newest timestamp and its offset, which need no fetch | One stamp from the future blinds it, and a forged offset would feign a loss |
+
+It costs one batch a second for each busy partition, in at most a tenth of one thread's time, and only where the input is not flushed and has one replica
+in sync. Older nodes pass over the new record in `input-ends`.
+
+**Still open.** A loss in one epoch of nothing but what came after the last checksum, if no batch lies across a cut.
+
+**Tests.** `TruncationCheckTest`, `AcceptedCutsTest.aLossIsRemembered…`, `CutInputLogTest.aBatchThatLiesAcross…`, and
+`ReplacedTailDetectorTest`, where one is expected to fail.

@@ -3,6 +3,7 @@ package dev.weir.engine;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicSpec;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
@@ -41,6 +42,7 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
   private volatile long lookedMs;
   private volatile long unfitUntilMs = -1;
   private volatile String topicId = "";
+  private volatile boolean isFlushed;
   private long steps;
   private long warnedMs;
 
@@ -113,6 +115,11 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
     return unfitUntilMs != Long.MAX_VALUE;
   }
 
+  /** Whether the input is known to be on disk before it is acknowledged. For any thread. */
+  public boolean isFlushed() {
+    return isFlushed;
+  }
+
   /** False for a topic that has replaced the one on which the job began. For any thread. */
   public boolean isOriginal(String topicId) {
     return manifest.isInput(topicId);
@@ -134,6 +141,11 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
     var options = new DescribeConfigsOptions().timeoutMs(ANSWER_MS);
     try {
       Optional<Config> config = settingsOf(admin, topic, options);
+      isFlushed =
+          config
+              .map(seen -> seen.get(TopicSpec.FLUSH))
+              .map(ConfigEntry::value)
+              .equals(Optional.of("1"));
       if (config.isPresent() || manifest.byArrival()) {
         heard(
             config.flatMap(seen -> faultOf(seen, topic, kafka, manifest.byArrival())),

@@ -174,7 +174,8 @@ public final class CutInputLog implements InputLog {
             isGap
                 ? new EmptyBatch(at, Math.min(to, batch.baseOffset()), EventBatch.UNKNOWN_EPOCH)
                 : BatchSlice.of(batch, at, to);
-        boolean isSound = !isGap && isSound(part, stretch);
+        boolean isSound =
+            !isGap && isSound(part, stretch) && !hasReplacedTail(batch, stretch, cuts);
         placed.add(new ArrivalTimedBatch(part, arrivalMs(at, stretch, open), isSound));
         at = part.nextOffset();
         epoch = part.leaderEpoch();
@@ -203,6 +204,15 @@ public final class CutInputLog implements InputLog {
 
   private static boolean isSound(EventBatch part, Stretch stretch) {
     return part.isSound() && !stretch.isLost() && part.leaderEpoch() <= stretch.leaderEpoch();
+  }
+
+  /**
+   * A batch that lies across an end that the log once had was written after the log lost that end.
+   * This shows even if the leader came back in the epoch that it had.
+   */
+  private static boolean hasReplacedTail(EventBatch batch, Stretch stretch, PartitionCuts cuts) {
+    return (batch.baseOffset() < stretch.from() && cuts.logEndedAt(stretch.from()))
+        || (batch.nextOffset() > stretch.to() && cuts.logEndedAt(stretch.to()));
   }
 
   @Override

@@ -142,6 +142,12 @@ public final class PartitionCuts {
     return get(firstWhere(entry -> entry.untilMs() >= boundaryMs));
   }
 
+  /** Whether a cut is at an offset because the log ended there, and so between two batches. */
+  boolean logEndedAt(long offset) {
+    int first = firstWhere(entry -> entry.offset() >= offset);
+    return first < size() && get(first).offset() == offset && !get(first).byTimestamps();
+  }
+
   /** The window that an offset arrived in. It must not be empty. */
   Stretch stretchOf(long offset) {
     int after = firstWhere(entry -> entry.offset() > offset);

@@ -24,6 +24,12 @@ public record InputLoss(long fromMs, long seenMs, long toMs) {
     return startMs <= toMs && endMs > (hasKnownOffsets ? seenMs : fromMs);
   }
 
+  /** One that touches all that either does. */
+  public InputLoss with(InputLoss other) {
+    return new InputLoss(
+        Math.min(fromMs, other.fromMs), Math.min(seenMs, other.seenMs), Math.max(toMs, other.toMs));
+  }
+
   public byte[] toBytes() {
     return new WireWriter().number(VERSION).number(fromMs).number(seenMs).number(toMs).seal();
   }

@@ -191,7 +191,10 @@ public final class PublishedOffsetRanges {
               for (int partition = 0; partition < window.partitions(); partition++) {
                 long end = previous == null ? UNKNOWN : previous.firstEnd(partition);
                 boolean followsStragglers = beyond(end, window.extent(partition).from()) > 0;
-                isLost |= window.isLossy(partition) && !followsStragglers && !overlapsPrevious(startMs, partition);
+                isLost |=
+                    window.isLossy(partition)
+                        && !followsStragglers
+                        && !overlapsPrevious(startMs, partition);
               }
               if (isLost) {
                 lost.add(startMs);

@@ -30,7 +30,6 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real reader on one partition, in which offsets come at a steady rate. */
 class CutInputLogTest {
@@ -156,9 +155,6 @@ class CutInputLogTest {
 
   /** A lone broker of Kafka 3.9 comes back from a crash in the leader epoch that it had. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: INPUT-2, a tail that is replaced within one leader epoch is not seen",
-      withExceptions = AssertionError.class)
   void aBatchThatLiesAcrossTheLastCutShowsThatTheTailWasReplaced() {
     log.end = 50;
     runUntil(window(1), 0);
@@ -306,8 +302,12 @@ class CutInputLogTest {
       fetchedOffsets += to - from;
       List<EventBatch> batches = new ArrayList<>();
       long first = Math.max(Math.min(from, lastBatchFrom), compactedUntil);
-      for (long at = first; at < to; at += batchOffsets) {
-        batches.add(Toy.blockOfEpoch(at, Math.min(to, at + batchOffsets), isFirst ? 0 : 1));
+      for (long at = first; at < to; ) {
+        // A log never ends inside a batch, unless it has lost that end since.
+        long cut = at < lastBatchFrom ? cuts.of(0).stretchOf(at).to() : to;
+        long next = Math.min(Math.min(to, cut), at + batchOffsets);
+        batches.add(Toy.blockOfEpoch(at, next, isFirst ? 0 : 1));
+        at = next;
       }
       return new Fetched<>(Outcome.READ, batches, end, -1);
     }

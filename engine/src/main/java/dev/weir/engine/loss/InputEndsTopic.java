@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.recount.InputEnds;
 import dev.weir.core.recount.InputLoss;
+import dev.weir.core.recount.TailChecksums;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
@@ -39,6 +40,7 @@ final class InputEndsTopic implements AutoCloseable {
 
   private final Set<InputLoss> losses = new HashSet<>();
   private InputEnds ends = InputEnds.NONE;
+  private TailChecksums tails = TailChecksums.NONE;
 
   InputEndsTopic(KafkaSettings kafka, TopicNames topics) {
     this.kafka = kafka;
@@ -84,6 +86,7 @@ final class InputEndsTopic implements AutoCloseable {
     for (var record : DamagedBatches.pollPast(consumer, timeout)) {
       if (record.partition() == ofEnds.partition()) {
         InputEnds.parse(record.value()).ifPresent(saved -> ends = ends.plus(saved));
+        TailChecksums.parse(record.value()).ifPresent(saved -> tails = saved);
       } else {
         InputLoss.parse(record.value()).ifPresent(losses::add);
       }
@@ -92,6 +95,10 @@ final class InputEndsTopic implements AutoCloseable {
 
   InputEnds ends() {
     return ends;
+  }
+
+  TailChecksums tails() {
+    return tails;
   }
 
   Set<InputLoss> losses() {
@@ -103,6 +110,11 @@ final class InputEndsTopic implements AutoCloseable {
       send(ofEnds, "ends", later.toBytes());
       ends = later;
     }
+  }
+
+  void save(TailChecksums later) {
+    send(ofEnds, "tails", later.toBytes());
+    tails = later;
   }
 
   void save(InputLoss loss) {

@@ -9,6 +9,8 @@ import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.recount.InputEnds;
 import dev.weir.core.recount.InputEnds.End;
 import dev.weir.core.recount.InputLoss;
+import dev.weir.core.recount.ReplacedTailDetector;
+import dev.weir.core.recount.TailChecksums;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.BrokerClient;
@@ -28,12 +30,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.Node;
 
 /**
- * Compares the input with the ends that it was seen to have. A log can lose its tail only when it
- * changes leader, and the new leader knows where the old one's epoch now ends. So an ordinary
- * restart, which loses nothing, is never taken for a loss. One thread owns an instance.
+ * Compares the input with the ends that it was seen to have. A log nearly always loses its tail at
+ * a change of leader, and the new leader knows where the old one's epoch now ends. So an ordinary
+ * restart, which loses nothing, is never taken for a loss. Any other loss is left to a {@link
+ * ReplacedTailDetector}. One thread owns an instance.
  */
 final class InputLossDetector implements AutoCloseable {
 
@@ -46,17 +50,20 @@ final class InputLossDetector implements AutoCloseable {
    * @param ends without those of a new leader that has not yet been compared with the old
    * @param isComplete whether every partition that had an end was compared
    */
-  record Finding(InputEnds ends, Optional<InputLoss> loss, boolean isComplete) {}
+  record Finding(
+      InputEnds ends, TailChecksums tails, Optional<InputLoss> loss, boolean isComplete) {}
 
   private final BrokerClient brokers;
   private final OffsetRequests offsets;
   private final Fetcher fetcher;
   private final LongSupplier clock;
+  private final ReplacedTailDetector replacements;
 
   /** The brokers that owe an answer. They are asked nothing more, since they may be frozen. */
   private final Set<Node> owing = new HashSet<>();
 
   private final Map<Integer, Leader> leaders = new HashMap<>();
+  private Map<Integer, End> lastEnds = Map.of();
   private long looks;
 
   InputLossDetector(KafkaSettings kafka, String topic, LongSupplier clock) {
@@ -64,13 +71,15 @@ final class InputLossDetector implements AutoCloseable {
     brokers = new BrokerClient(kafka, topic);
     offsets = OffsetRequests.ofUncommitted(brokers);
     fetcher = Fetcher.ofUncommitted(brokers);
+    replacements = new ReplacedTailDetector(this::checksumAt, clock);
   }
 
   /** Partitions whose leaders do not answer soon are left for the next look. */
-  Finding look(InputEnds seen, Collection<InputLoss> known) {
+  Finding look(InputEnds seen, TailChecksums tails, Collection<InputLoss> known) {
+    lastEnds = Map.of();
     findLeaders();
     if (leaders.isEmpty()) {
-      return new Finding(seen, Optional.empty(), seen.byPartition().isEmpty());
+      return new Finding(seen, tails, Optional.empty(), seen.byPartition().isEmpty());
     }
     String topicId = leaders.values().iterator().next().topicId();
     Map<Integer, End> before = topicId.equals(seen.topicId()) ? seen.byPartition() : Map.of();
@@ -89,8 +98,39 @@ final class InputLossDetector implements AutoCloseable {
 
     Map<Integer, End> now = new HashMap<>();
     ends.forEach((p, offset) -> now.put(p, new End(epochOf(p), offset, clock.getAsLong())));
-    boolean isComplete = ends.keySet().containsAll(before.keySet());
-    return new Finding(seen.plus(new InputEnds(topicId, now)), loss, isComplete);
+    lastEnds = now;
+    var replaced = replacements.look(tails, new InputEnds(topicId, now));
+    return new Finding(
+        seen.plus(new InputEnds(topicId, now)),
+        replaced.tails(),
+        Stream.concat(loss.stream(), replaced.loss().stream()).reduce(InputLoss::with),
+        ends.keySet().containsAll(before.keySet()) && replaced.isComplete());
+  }
+
+  /** After a look, notes newer tails of the partitions that no other replica is in sync with. */
+  TailChecksums renew(TailChecksums tails) {
+    Map<Integer, End> lone = new HashMap<>(lastEnds);
+    lone.keySet().removeIf(partition -> leaders.get(partition).inSync().size() > 1);
+    return replacements.renew(tails, lone);
+  }
+
+  private Optional<Long> checksumAt(int partition, long offset) {
+    return probe(partition, offset)
+        .filter(answer -> answer.outcome() != Outcome.RETRY)
+        .map(
+            answer ->
+                answer.batches().stream()
+                    .findFirst()
+                    .filter(batch -> batch.baseOffset() <= offset && batch.untimed().isSound())
+                    .map(FetchedBatch::checksum)
+                    .orElse(ReplacedTailDetector.NO_BATCH));
+  }
+
+  private Optional<Fetched<FetchedBatch>> probe(int partition, long offset) {
+    List<Want> want = List.of(new Want(partition, epochOf(partition), offset, Optional.empty()));
+    Map<Integer, Fetched<FetchedBatch>> answers =
+        ask(List.of(partition), (only, handler) -> fetcher.probe(leaderOf(only), want, handler));
+    return Optional.ofNullable(answers.get(partition));
   }
 
   private void findLeaders() {
@@ -172,10 +212,7 @@ final class InputLossDetector implements AutoCloseable {
 
   /** Empty if there is no such record, or no broker stamped it. */
   private Optional<Long> stampAt(int partition, long offset) {
-    List<Want> want = List.of(new Want(partition, epochOf(partition), offset, Optional.empty()));
-    Map<Integer, Fetched<FetchedBatch>> answers =
-        ask(List.of(partition), (only, handler) -> fetcher.probe(leaderOf(only), want, handler));
-    return answers.values().stream()
+    return probe(partition, offset).stream()
         .flatMap(answer -> answer.batches().stream())
         .findFirst()
         .filter(EventBatch::isSound)

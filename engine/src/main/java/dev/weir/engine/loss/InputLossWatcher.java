@@ -2,6 +2,7 @@ package dev.weir.engine.loss;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.InputLoss;
+import dev.weir.core.recount.TailChecksums;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputLossDetector.Finding;
@@ -33,6 +34,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
 
   private static final Duration EVERY = Duration.ofMillis(200);
 
+  private static final int LOOKS_BETWEEN_TAILS = 5;
+
   /** After this, a partition that has not answered no longer holds results up. */
   private static final Duration FIRST_LOOK_PATIENCE = Duration.ofSeconds(10);
 
@@ -45,6 +48,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private final long startedNs = System.nanoTime();
 
   private boolean hasCaughtUp;
+  private long looks;
   private volatile boolean hasLooked;
   private final Set<InputLoss> heard = new HashSet<>();
   private volatile Optional<LongPredicate> lostWindows = Optional.empty();
@@ -68,7 +72,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
       long giveUpNs = System.nanoTime() + BILL_PATIENCE.toNanos();
       Set<InputLoss> losses = new HashSet<>(topic.losses());
       while (System.nanoTime() - giveUpNs < 0) {
-        Finding finding = detector.look(topic.ends(), losses);
+        Finding finding = detector.look(topic.ends(), topic.tails(), losses);
         if (finding.isComplete()) {
           finding.loss().ifPresent(losses::add);
           return losses;
@@ -110,11 +114,11 @@ public final class InputLossWatcher implements WorkerThread.Task {
   }
 
   private void look() {
-    Finding finding = detector.look(topic.ends(), topic.losses());
+    Finding finding = detector.look(topic.ends(), topic.tails(), topic.losses());
     if (finding.loss().isPresent()) {
       // This node may have been paused, while another dated the same loss long ago.
       topic.catchUp();
-      finding = detector.look(topic.ends(), topic.losses());
+      finding = detector.look(topic.ends(), topic.tails(), topic.losses());
       topic.losses().forEach(this::hear);
     }
     if (finding.loss().isPresent()) {
@@ -128,7 +132,20 @@ public final class InputLossWatcher implements WorkerThread.Task {
     }
     hasLooked |= finding.isComplete();
     if (savesEnds.getAsBoolean() || finding.loss().isPresent()) {
+      saveTails(finding);
       topic.save(finding.ends());
+    }
+  }
+
+  /** A log that is flushed loses its tail only with its leader. */
+  private void saveTails(Finding finding) {
+    if (finding.loss().isPresent()) {
+      topic.save(finding.tails());
+    } else if (!context.input().isFlushed() && ++looks % LOOKS_BETWEEN_TAILS == 0) {
+      TailChecksums tails = detector.renew(finding.tails());
+      if (!tails.byPartition().isEmpty()) {
+        topic.save(tails);
+      }
     }
   }
 
