@@ -21,6 +21,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Option;
 final class RunCommand implements Callable<Integer> {
 
   private static final Logger LOG = LoggerFactory.getLogger(RunCommand.class);
+  private static final long LONGEST_HANDOVER_S = 30;
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();
 
@@ -123,6 +125,9 @@ final class RunCommand implements Callable<Integer> {
       }
       LOG.info("Node {} is running, at {}", options.name(), gateway.url());
       LOG.error("The node cannot go on", node.failure().handle((none, cause) -> cause).join());
+      // A stuck thread may hold a lock that the handover needs.
+      CompletableFuture.delayedExecutor(LONGEST_HANDOVER_S, TimeUnit.SECONDS)
+          .execute(() -> Runtime.getRuntime().halt(1));
       return 1;
     }
   }
