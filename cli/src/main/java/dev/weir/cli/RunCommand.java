@@ -21,6 +21,8 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -31,6 +33,7 @@ import picocli.CommandLine.Option;
 final class RunCommand implements Callable<Integer> {
 
   private static final Logger LOG = LoggerFactory.getLogger(RunCommand.class);
+  private static final long LONGEST_HANDOVER_S = 30;
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();
 
@@ -103,8 +106,11 @@ final class RunCommand implements Callable<Integer> {
             startMs(),
             Objects.requireNonNullElseGet(seed, () -> new SecureRandom().nextLong() >>> 11));
     PrometheusMeterRegistry meters = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-    try (Gateway gateway = listen(meters, heap);
+    CompletableFuture<Node> started = new CompletableFuture<>();
+    try (Gateway gateway =
+            listen(meters, heap, () -> started.isDone() && started.join().isKafkaSound());
         Node node = Node.start(options, meters, gateway::markWaiting)) {
+      started.complete(node);
       Runtime.getRuntime().addShutdownHook(new Thread(node::close, "weir-handover"));
       System.setErr(new WarningTeeStream(System.err, node::note));
       if (roles.contains(Node.Role.GATEWAY)) {
@@ -119,18 +125,23 @@ final class RunCommand implements Callable<Integer> {
       }
       LOG.info("Node {} is running, at {}", options.name(), gateway.url());
       LOG.error("The node cannot go on", node.failure().handle((none, cause) -> cause).join());
+      // A stuck thread may hold a lock that the handover needs.
+      CompletableFuture.delayedExecutor(LONGEST_HANDOVER_S, TimeUnit.SECONDS)
+          .execute(() -> Runtime.getRuntime().halt(1));
       return 1;
     }
   }
 
   /**
-   * A thread of the engine that dies ends the process. Any other fails the health check, as does
-   * one that is stuck.
+   * A thread of the engine that dies, or stays stuck, ends the process. Any other that dies fails
+   * the health check.
    */
-  private Gateway listen(PrometheusMeterRegistry meters, HeapBudget heap) {
+  private Gateway listen(
+      PrometheusMeterRegistry meters, HeapBudget heap, BooleanSupplier isKafkaSound) {
     Gateway gateway = http.listen(meters, heap);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
-    var detector = new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, gateway::markStuck);
+    var detector =
+        new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, isKafkaSound, gateway::markStuck);
     new WorkerThread("stuck-threads", detector, new CompletableFuture<>());
     return gateway;
   }

@@ -78,6 +78,7 @@ public final class Node implements AutoCloseable {
 
   private JobHistoryFollower history;
   private LogClock clock;
+  private KafkaSoundness soundness;
   private NoteAndCloseReportSender notes;
   private CompletableFuture<Void> available = CompletableFuture.completedFuture(null);
 
@@ -109,6 +110,7 @@ public final class Node implements AutoCloseable {
         options.mayChangeJob()
             ? given
             : JobBootstrap.runningJob(kafka, admin, topics, retrier).orElse(given);
+    soundness = new KafkaSoundness(admin, job);
     JobBootstrap bootstrap = new JobBootstrap(kafka, admin, job, retrier);
     bootstrap.requireJoinable();
     bootstrap.createFirstTopics();
@@ -250,6 +252,11 @@ public final class Node implements AutoCloseable {
 
   public JobHistoryFollower history() {
     return history;
+  }
+
+  /** See {@link KafkaSoundness#isSound}. It may take some seconds. */
+  public boolean isKafkaSound() {
+    return soundness.isSound();
   }
 
   /** Completes, exceptionally, if the node cannot go on. */
