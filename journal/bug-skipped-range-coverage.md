@@ -24,25 +24,9 @@ keeps that count as one more residual, under a reserved key, so older builds sti
 **Tests.** `SkippedRangeCoverageTest` has one for each row. The mutation that ignores peers is now tried on brief campaigns,
 since this window's tails also cover the traffic that used to catch it.
 
-## What stays open (KNOWN-9)
-
-One campaign that starts to have a dear event in every 5,000 is covered 86% of the time with a fifth read. Huge events in
-runs leave 60% of the amount covered with a twentieth read. Over all rows the rate holds in both.
-
-Take two logs that differ only in one skipped event, which is at the cap in one of them. With a share q read, they give the
-same sample with probability 1 − q. So a bound that holds for each group by itself needs room for 3.5 / −ln(1 − q) events at
-the cap, in every row, whatever has been learned. We tried exactly that. It covered the two cases 99.6% and 100%, and took
-the reference load's median bound from 3.2% to 18% with half read, and from 6.3% to 56% with a fifth. A job that needs this
-can ask for `bounds: worst-case`. `SimulationIT` has both cases as expected failures, and `weir simulate tails` no longer excuses runs.
-
 ## What an independent attempt found
 
 It ran 23 new kinds of traffic through the real scanners, merger and composer: strays from 1 in 20 to 1 in 5,000, two prices
 300 times apart, refunds, storms through a long overload, aborts that begin with the burst, and a `HOP` over skipped and unread
-input. Eighteen held at 97% or more. The other five are two kinds, which are open and are expected failures in
-`SkippedRangeCoverageTest`, as is a job's first abort (KNOWN-22).
-
-| Traffic | Held | Why | Left to try |
-|---|---|---|---|
-| Hashed keys, one dear stray in 5,000, a tenth of their partitions read | 76 to 79% of unflagged rows | A window whose sample has no stray allows for none | Remember strays from earlier windows, as aborts are remembered. That cannot cover the first ones |
-| A sum that is 0 in 499 events of 500, skipped from a job's first window | 64 to 69%, all flagged | No reader has seen a value, so the phantom is worth 1 | The cap would cover it, but would also ruin each signed sum that has had no negative value. It could be used only until a job has read enough |
+input. Eighteen held at 97% or more. The other five were strays so rare that a window's sample had none, and a sum of which no
+value had been seen. [The next entry](bug-rare-events.md) has those, and what stays open.

@@ -49,3 +49,13 @@ bounds doubled when the outage's second window was published, in which the campa
 events, and the estimates were still right. In a much harsher burst the estimate is worse, and a bot
 that gives up waiting may overspend by its error. `--patience inf` is for those who must not, and has
 since [become the default](bug-pace-after-change.md).
+
+## Since unread input gets its worst case
+
+| Spent when the burst began | 90% | 73% | 50% | 35% | 27% | 7% |
+|---|---|---|---|---|---|---|
+| Run 4: the bot's default, which waits for recounts | 97.6% | 96.3% | 95.0% | 93.2% | 94.0% | 90.6% |
+
+No bot overspent. Run 4 missed the floor of 97% for the reason that run 1 did, and five of its bots stopped with their upper bounds at
+99.9%. That is what the default is meant to do, so the trial now gives its bots `--patience 120`, which they had when the floor was set.
+Given `--patience inf`, it demands that none exceeds its budget and that each upper bound reaches the floor.

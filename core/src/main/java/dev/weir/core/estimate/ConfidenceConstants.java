@@ -43,4 +43,12 @@ public record ConfidenceConstants(double z, double phantoms) {
     double phantom = phantoms * reach;
     return Math.sqrt(z * z * Math.max(0, variance) + phantom * phantom);
   }
+
+  /**
+   * A count that a Poisson variable exceeds no more often than an arm may miss. It is 0 if the mean
+   * is under half that miss rate.
+   */
+  public double poissonLimit(double mean) {
+    return mean == 0 || 2 * mean < StrictMath.exp(-phantoms) ? 0 : mean + z * Math.sqrt(mean) + 2;
+  }
 }

@@ -75,7 +75,7 @@ public final class LargeEventRateEstimator {
 
   /** A function from a rate for each event to the size that surprises exceed at that rate. */
   public DoubleUnaryOperator sizeByRate() {
-    return sizeBy(size -> 1);
+    return sizeBy(size -> 1, Math::sqrt);
   }
 
   /**
@@ -84,7 +84,7 @@ public final class LargeEventRateEstimator {
    */
   public DoubleUnaryOperator sizeByShareOfAmount() {
     double meanEvent = amount / events();
-    return sizeBy(size -> size / meanEvent);
+    return sizeBy(size -> size / meanEvent, excess -> excess);
   }
 
   private double events() {
@@ -93,9 +93,11 @@ public final class LargeEventRateEstimator {
 
   /**
    * Past the largest surprise, a tail is taken to fall with the square of the size. That is the
-   * heaviest that still has a variance.
+   * heaviest that still has a variance. The amount above a size then falls only with the size.
+   *
+   * @param growth the factor on the largest size, from its weight over the weight that is allowed
    */
-  private DoubleUnaryOperator sizeBy(DoubleUnaryOperator weightOfSize) {
+  private DoubleUnaryOperator sizeBy(DoubleUnaryOperator weightOfSize, DoubleUnaryOperator growth) {
     NavigableMap<Double, Double> sizeByWeightAbove = new TreeMap<>();
     double atRisk = events();
     double weight = 0;
@@ -117,7 +119,7 @@ public final class LargeEventRateEstimator {
         return 0;
       }
       boolean isLargest = first.getKey().equals(sizeByWeightAbove.firstKey());
-      return first.getValue() * (isLargest ? Math.sqrt(first.getKey() / allowed) : 1);
+      return first.getValue() * (isLargest ? growth.applyAsDouble(first.getKey() / allowed) : 1);
     };
   }
 

@@ -22,9 +22,6 @@ final class CrossGroupStatistics {
   /** The dispersion of other groups is used only if there are at least this many of them. */
   private static final int ENOUGH_GROUPS = 20;
 
-  /** A large event is one that the largest of this share of the groups do not exceed. */
-  private static final double NEARLY_ALL = 0.97;
-
   private final int source;
   private final KeyPartitioningDetector partitioning;
 
@@ -90,17 +87,8 @@ final class CrossGroupStatistics {
 
   /** What an event is worth if it is not 0: the median group's largest. */
   double eventOfValue() {
-    return largestEvent(0.5);
-  }
-
-  /** The largest event of nearly all groups. */
-  double largeEvent() {
-    return largestEvent(NEARLY_ALL);
-  }
-
-  private double largestEvent(double quantile) {
     double[] sorted = largestEvents.sorted();
-    return sorted.length == 0 ? 0 : sorted[(int) (quantile * sorted.length)];
+    return sorted.length == 0 ? 0 : sorted[sorted.length / 2];
   }
 
   /** The most strata that add to the source in any one group. */

@@ -6,6 +6,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 
 /**
  * What earlier windows say of one query's groups, as far as bounds over skipped offsets use it.
@@ -19,6 +20,7 @@ import java.util.TreeMap;
  * @param newTails the same in this window alone
  * @param emptyShare the highest share of a recent window's offsets that held no event
  * @param windowsSkipped how many earlier windows have had their blocks compared
+ * @param rare what earlier windows and this one show of rare events
  */
 public record GroupHistory(
     BitSet newGroups,
@@ -27,11 +29,19 @@ public record GroupHistory(
     SortedMap<Integer, LargeEventRateEstimator> tails,
     SortedMap<Integer, LargeEventRateEstimator> newTails,
     float emptyShare,
-    int windowsSkipped) {
+    int windowsSkipped,
+    RareEventHistory rare) {
 
   static GroupHistory none() {
     return new GroupHistory(
-        new BitSet(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), 0, 0);
+        new BitSet(),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        0,
+        0,
+        RareEventHistory.EMPTY);
   }
 
   static long place(int group, int source) {
@@ -53,6 +63,8 @@ public record GroupHistory(
     writeTails(tails, out);
     writeTails(newTails, out);
     out.shortReal(emptyShare).number(windowsSkipped);
+    out.shortReal(rare.offsetsRead()).shortReal(rare.strayShare());
+    write(rare.strayWorths(), out);
   }
 
   private static void writeTails(
@@ -61,28 +73,29 @@ public record GroupHistory(
     bySource.forEach((source, rates) -> rates.write(out.number(source)));
   }
 
-  private static void write(SortedMap<Long, Float> byPlace, WireWriter out) {
+  private static void write(SortedMap<? extends Number, Float> byPlace, WireWriter out) {
     out.number(byPlace.size());
-    byPlace.forEach((place, value) -> out.number(place).shortReal(value));
+    byPlace.forEach((place, value) -> out.number(place.longValue()).shortReal(value));
   }
 
   static GroupHistory read(WireReader in) {
     return new GroupHistory(
         BitSet.valueOf(in.bytes()),
-        byPlace(in),
-        byPlace(in),
+        floats(in, WireReader::number),
+        floats(in, WireReader::number),
         tails(in),
         tails(in),
         in.shortReal(),
-        in.integer());
+        in.integer(),
+        new RareEventHistory(in.shortReal(), in.shortReal(), floats(in, WireReader::integer)));
   }
 
-  private static SortedMap<Long, Float> byPlace(WireReader in) {
-    SortedMap<Long, Float> byPlace = new TreeMap<>();
+  private static <K> SortedMap<K, Float> floats(WireReader in, Function<WireReader, K> key) {
+    SortedMap<K, Float> floats = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
-      byPlace.put(in.number(), in.shortReal());
+      floats.put(key.apply(in), in.shortReal());
     }
-    return byPlace;
+    return floats;
   }
 
   private static SortedMap<Integer, LargeEventRateEstimator> tails(WireReader in) {

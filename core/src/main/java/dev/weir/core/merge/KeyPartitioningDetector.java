@@ -30,6 +30,7 @@ final class KeyPartitioningDetector {
   private final boolean canTell;
 
   private final boolean areKeysHashed;
+  private final double strayShare;
 
   KeyPartitioningDetector(Collection<StratumSums> strata, OffsetCoverage coverage) {
     this.coverage = coverage;
@@ -49,10 +50,26 @@ final class KeyPartitioningDetector {
     }
     double ifSpread = hasOnePartition ? 1 : 1 - (double) mostCovered / (double) coverage.covered();
     areKeysHashed = strays < MOST_STRAYS * ifSpread * events;
+    strayShare = areKeysHashed ? strays / events : 0;
   }
 
   boolean areKeysHashed() {
     return areKeysHashed;
+  }
+
+  /** The share of the events that are strays; 0 unless keys are hashed. */
+  double strayShare() {
+    return strayShare;
+  }
+
+  /** The strays of those of a group's strata that add to a source. */
+  double strays(GroupSums group, int source) {
+    double strays = 0;
+    for (int i = 0; i < group.strata().size(); i++) {
+      StratumSums stratum = group.strata().get(i);
+      strays += group.addsTo(stratum, source) ? strays(stratum) : 0;
+    }
+    return strays;
   }
 
   /** A stratum's strays among the offsets that were read or skipped. */

@@ -16,7 +16,8 @@ import java.util.TreeMap;
  * missed the large events looks more accurate than one that has not, so the allowance for them must
  * come from before the sample was drawn. Immutable.
  *
- * @param records by {@link OfGroup#key}, for the groups whose largest event stands out
+ * @param records by {@link OfGroup#key}, for the groups whose largest event stands out, in the
+ *     group or among all groups
  * @param rates by {@link OfGroup#sum}, what all groups together have shown
  */
 public record LargeEventHistory(
@@ -42,6 +43,9 @@ public record LargeEventHistory(
   /** A large event may come with others like it, up to this many in all. */
   private static final double LONGEST_RUN = 8;
 
+  /** Among no more events than this, a run of large ones cannot stand out from the rest. */
+  private static final double FEW_EVENTS = OVER_THE_MEAN * LONGEST_RUN;
+
   /**
    * A group's largest event, the number of events among which it was the largest, and their total
    * value.
@@ -56,6 +60,10 @@ public record LargeEventHistory(
     /** The most that an ordinary event of the group is worth. One alone is not unusual. */
     double ordinary() {
       return events < 2 ? size : OVER_THE_MEAN * meanOfTheRest();
+    }
+
+    boolean standsOut() {
+      return size > ordinary();
     }
 
     private double meanOfTheRest() {
@@ -83,25 +91,39 @@ public record LargeEventHistory(
   LargeEventHistory after(LargestEventsReport window) {
     LargeEventHistory next = new LargeEventHistory(new HashMap<>(records), new TreeMap<>());
     rates.forEach((sum, its) -> next.rates.put(sum, its.faded(KEPT)));
+    Map<Integer, Double> meanEvents = window.meanEvents();
     for (OfGroup seen : window.groups()) {
       LargeEventRateEstimator all =
           next.rates.computeIfAbsent(seen.sum(), sum -> new LargeEventRateEstimator());
-      Largest old = records.get(seen.key());
-      Largest record =
-          old == null ? new Largest(seen.largest(), seen.events(), seen.worth()) : old.plus(seen);
-      if (old != null) {
-        all.add(seen.events(), seen.worth(), record.size(), OVER_THE_RECORD * old.size());
-      } else if (seen.events() >= 2) {
-        all.add(seen.events(), seen.worth(), seen.largest(), record.ordinary());
-      }
-      if (record.size() > record.ordinary()) {
-        next.records.put(seen.key(), record);
-      } else if (old != null) {
-        next.records.remove(seen.key());
-      }
+      next.learn(seen, OVER_THE_MEAN * meanEvents.get(seen.sum()), all);
     }
     dropSmallest(next.records);
     return next;
+  }
+
+  /**
+   * Adds one group's window to its record and to the rates of its sum.
+   *
+   * @param ordinaryInAny the most that an ordinary event of any group is worth
+   */
+  private void learn(OfGroup seen, double ordinaryInAny, LargeEventRateEstimator all) {
+    Largest old = records.remove(seen.key());
+    // A small group's large events hide each other, so it is judged by all groups, as one run.
+    boolean isLoneRun = seen.events() <= FEW_EVENTS && seen.largest() > ordinaryInAny;
+    Largest record =
+        old == null ? new Largest(seen.largest(), seen.events(), seen.worth()) : old.plus(seen);
+    if (old != null) {
+      all.add(seen.events(), seen.worth(), record.size(), OVER_THE_RECORD * old.size());
+    } else if (isLoneRun) {
+      all.add(seen.events(), seen.worth(), seen.worth(), ordinaryInAny);
+    } else if (seen.events() >= 2) {
+      all.add(seen.events(), seen.worth(), seen.largest(), record.ordinary());
+    }
+    // A record that does not stand out only keeps a dear group from being a surprise again.
+    boolean isLargeInAny = (old != null || isLoneRun) && record.size() > ordinaryInAny;
+    if (isLargeInAny || record.standsOut()) {
+      records.put(seen.key(), record);
+    }
   }
 
   /** The rates that one window alone shows, of events that this history did not predict. */
@@ -128,7 +150,7 @@ public record LargeEventHistory(
     for (GroupSums group : records.isEmpty() ? List.<GroupSums>of() : groups) {
       for (int source = 0; source < group.sources(); source++) {
         Largest record = records.get(LargestEventsReport.key(query, source, group));
-        if (record != null) {
+        if (record != null && record.standsOut()) {
           spreads.put(GroupHistory.place(group.number(), source), (float) record.spread());
         }
       }

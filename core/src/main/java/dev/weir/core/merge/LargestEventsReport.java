@@ -5,8 +5,11 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 
 /**
  * What one shard's reading of one window shows of the tails of its sums. A recount sends this to
@@ -56,6 +59,20 @@ public record LargestEventsReport(List<OfGroup> groups) {
             in.number() == VERSION
                 ? in.last(new LargestEventsReport(in.list(OfGroup::read)))
                 : null);
+  }
+
+  /** By {@link #sum}, the mean event of all groups. */
+  Map<Integer, Double> meanEvents() {
+    Map<Integer, Double> events = totals(OfGroup::events);
+    Map<Integer, Double> means = totals(OfGroup::worth);
+    means.replaceAll((sum, worth) -> worth / events.get(sum));
+    return means;
+  }
+
+  private Map<Integer, Double> totals(ToDoubleFunction<OfGroup> of) {
+    Map<Integer, Double> totals = new HashMap<>();
+    groups.forEach(group -> totals.merge(group.sum(), of.applyAsDouble(group), Double::sum));
+    return totals;
   }
 
   static int sum(int query, int source) {

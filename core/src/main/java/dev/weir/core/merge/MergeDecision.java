@@ -39,7 +39,7 @@ public record MergeDecision(
    * move a digit, so that replay declines older windows instead of giving other rows for them. That
    * includes adding a field to the published records.
    */
-  public static final int METHOD = 17;
+  public static final int METHOD = 18;
 
   private static final int FIRST_METHOD_WITH_EXTENTS = 7;
 

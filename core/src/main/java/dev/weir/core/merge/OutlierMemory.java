@@ -26,12 +26,17 @@ import java.util.TreeMap;
  * @param tails what single events have been like
  * @param emptyShare the highest share of a recent window's offsets that held no event
  * @param windowsSkipped how many windows have had their blocks compared
+ * @param rare what is known of events that a sample may not show
  */
 public record OutlierMemory(
-    Map<Integer, Float> residuals, LargeEventHistory tails, float emptyShare, int windowsSkipped) {
+    Map<Integer, Float> residuals,
+    LargeEventHistory tails,
+    float emptyShare,
+    int windowsSkipped,
+    RareEventHistory rare) {
 
   public static final OutlierMemory EMPTY =
-      new OutlierMemory(Map.of(), LargeEventHistory.EMPTY, 0, 0);
+      new OutlierMemory(Map.of(), LargeEventHistory.EMPTY, 0, 0, RareEventHistory.EMPTY);
 
   /** They take eight bytes each. */
   static final int MOST_OUTLIERS = 4096;
@@ -66,13 +71,15 @@ public record OutlierMemory(
    * What one query's groups must allow for.
    *
    * @param now the tails of the window in hand
+   * @param rareSoFar the history of rare events with that window in it
    */
   GroupHistory recall(
       int query,
       CompiledJob.Output output,
       List<GroupSums> groups,
       BitSet newGroups,
-      LargeEventHistory now) {
+      LargeEventHistory now,
+      RareEventHistory rareSoFar) {
     return new GroupHistory(
         newGroups,
         recallBlocks(query, groups),
@@ -80,7 +87,8 @@ public record OutlierMemory(
         tails.rates(query, output.sources().size()),
         now.rates(query, output.sources().size()),
         emptyShare,
-        windowsSkipped);
+        windowsSkipped,
+        rareSoFar.of(query));
   }
 
   private SortedMap<Long, Float> recallBlocks(int query, List<GroupSums> groups) {
@@ -103,12 +111,13 @@ public record OutlierMemory(
         sums.skipsAny() ? residualsAfter(compiled, sums) : residuals,
         tails.after(LargestEventsReport.of(compiled, sums)),
         (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare),
-        Math.min(MOST_WINDOWS_COUNTED, windowsSkipped + (sums.skipsAny() ? 1 : 0)));
+        Math.min(MOST_WINDOWS_COUNTED, windowsSkipped + (sums.skipsAny() ? 1 : 0)),
+        rare.after(compiled, sums));
   }
 
   /** The memory after one more recount. */
   OutlierMemory after(LargestEventsReport recount) {
-    return new OutlierMemory(residuals, tails.after(recount), emptyShare, windowsSkipped);
+    return new OutlierMemory(residuals, tails.after(recount), emptyShare, windowsSkipped, rare);
   }
 
   private Map<Integer, Float> residualsAfter(CompiledJob compiled, WindowSums sums) {
@@ -149,11 +158,13 @@ public record OutlierMemory(
     if (windowsSkipped > 0) {
       entries.word(entry(KEY_OF_WINDOWS_SKIPPED, (float) windowsSkipped));
     }
+    // No residual is negative, so these can be told apart, and older builds do not use them.
+    rare.entries().forEach((key, value) -> entries.word(entry(key, -value)));
     out.bytes(entries.toBytes());
   }
 
   private static long entry(int key, float value) {
-    return (long) key << Integer.SIZE | Float.floatToIntBits(value);
+    return (long) key << Integer.SIZE | Integer.toUnsignedLong(Float.floatToIntBits(value));
   }
 
   /** Reads a saved memory. It is empty if another version wrote it. */
@@ -165,12 +176,18 @@ public record OutlierMemory(
     float emptyShare = entries.shortReal();
     LargeEventHistory tails = LargeEventHistory.read(entries);
     Map<Integer, Float> residuals = new LinkedHashMap<>();
+    SortedMap<Integer, Float> ofRare = new TreeMap<>();
     while (entries.remaining() > 0) {
       long entry = entries.word();
-      residuals.put((int) (entry >> Integer.SIZE), Float.intBitsToFloat((int) entry));
+      float value = Float.intBitsToFloat((int) entry);
+      (value < 0 ? ofRare : residuals).put((int) (entry >> Integer.SIZE), Math.abs(value));
     }
     Float skipped = residuals.remove(KEY_OF_WINDOWS_SKIPPED);
     return new OutlierMemory(
-        residuals, tails, emptyShare, skipped == null ? 0 : skipped.intValue());
+        residuals,
+        tails,
+        emptyShare,
+        skipped == null ? 0 : skipped.intValue(),
+        RareEventHistory.from(ofRare));
   }
 }

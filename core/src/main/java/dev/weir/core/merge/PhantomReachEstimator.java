@@ -18,6 +18,7 @@ final class PhantomReachEstimator {
   private final double phantoms;
   private final PeerOutlierAllowance peers;
   private final LargeEventAllowance tail;
+  private final RareEventAllowance rare;
 
   // Over all groups, for one that has no row.
   private double highestExposure = Double.NEGATIVE_INFINITY;
@@ -25,7 +26,13 @@ final class PhantomReachEstimator {
   private double loneWorth;
   private int loners;
 
-  PhantomReachEstimator(int source, int groups, GroupHistory history, double statedConfidence) {
+  PhantomReachEstimator(
+      int source,
+      int groups,
+      GroupHistory history,
+      RareEventAllowance rare,
+      double statedConfidence) {
+    this.rare = rare;
     this.source = source;
     this.groups = groups;
     this.history = history;
@@ -59,7 +66,13 @@ final class PhantomReachEstimator {
    */
   double ofLargeEvent(GroupSums group) {
     double unseen = group.skippedEvents(source) + group.extrapolation(source).exposure();
-    return unseen > 0 ? tail.of(group, group.events(source), unseen) / phantoms : 0;
+    double ofTail = unseen > 0 ? tail.of(group, group.events(source), unseen) / phantoms : 0;
+    return Math.max(ofTail, ofRareEvents(group));
+  }
+
+  /** The reach of the events that are so rare that the sample may show none in any group. */
+  double ofRareEvents(GroupSums group) {
+    return rare.of(group) / phantoms;
   }
 
   /**
@@ -73,7 +86,8 @@ final class PhantomReachEstimator {
     }
     double exposure = Math.max(meanExposure, highestExposure);
     double block = Math.max(meanEventWorth * runLength, loneWorth / Math.max(1, loners));
-    return Math.max(exposure * block, tail.ofAnyGroup(exposure) / phantoms);
+    double ofEvents = Math.max(tail.ofAnyGroup(exposure), rare.ofFirstValues(exposure));
+    return Math.max(exposure * block, ofEvents / phantoms);
   }
 
   private boolean isNew(GroupSums group) {

@@ -75,6 +75,8 @@ public final class SamplePlanner {
         sums.skipsAny()
             ? outliers.tails().surprisesIn(LargestEventsReport.of(compiled, sums))
             : LargeEventHistory.EMPTY;
+    RareEventHistory rare =
+        sums.skipsAny() ? outliers.rare().after(compiled, sums) : outliers.rare();
     for (int q = 0; q < compiled.outputs().size(); q++) {
       CompiledJob.Output output = compiled.outputs().get(q);
       tooSmall.add(
@@ -84,7 +86,7 @@ public final class SamplePlanner {
       if (sums.skipsAny()) {
         List<GroupSums> groups = sums.groups(output);
         histories.add(
-            outliers.recall(q, output, groups, ratioVariance.get(q).newGroups(groups), now));
+            outliers.recall(q, output, groups, ratioVariance.get(q).newGroups(groups), now, rare));
       }
     }
     return new PriorWindowEvidence(

@@ -58,7 +58,7 @@ final class SkippedRangeBounds {
   /** The offsets in one phantom block, in the worst case. */
   private final double worstReach;
 
-  /** The offsets that one aborted transaction may take up; 0 if none was ever empty. */
+  /** The offsets that an abort may take up and yet be skipped; 0 if none was ever empty. */
   private final double abortedRun;
 
   /** The groups times the windows in which blocks have been compared. */
@@ -86,8 +86,8 @@ final class SkippedRangeBounds {
             + EMPTY_SHARE_MARGIN * Math.max(0, history.emptyShare() - sums.emptyShare());
     worstReach = sums.unopened().reach();
     List<GroupSums> groups = sums.groups(output);
-    double emptyShare = Math.max(history.emptyShare(), sums.emptyShare());
-    abortedRun = Math.min(worstReach, emptyShare * (double) sums.counts().events());
+    // One marker shows that there are transactions, and any of them may be the first to abort.
+    abortedRun = history.emptyShare() > 0 || sums.emptyShare() > 0 ? worstReach : 0;
     evidence = groups.size() * (1.0 + history.windowsSkipped());
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
     mostSkipped = Arrays.stream(caps).map(cap -> sums.unopened().events() * cap).toArray();
@@ -95,7 +95,14 @@ final class SkippedRangeBounds {
     reaches = new PhantomReachEstimator[learned ? caps.length : 0];
     double confidence = output.query().confidence();
     Arrays.setAll(
-        reaches, source -> new PhantomReachEstimator(source, groups.size(), history, confidence));
+        reaches,
+        source ->
+            new PhantomReachEstimator(
+                source,
+                groups.size(),
+                history,
+                new RareEventAllowance(compiled, output, source, sums, history),
+                confidence));
     groups.forEach(this::learnFrom);
     unlistedReaches = new double[caps.length];
     for (int source = 0; source < caps.length; source++) {
@@ -241,7 +248,8 @@ final class SkippedRangeBounds {
     double ofValues = sum.variance() == 0 ? 1 : Math.min(1, Math.sqrt(variance / sum.variance()));
 
     double run = count.amount() > 0 ? Math.max(runLengths[bottom], count.dispersion()) : 1;
-    double unseen = Math.max(run * count.exposure(), count.exposure() == 0 ? count.reach() : 0);
+    double strays = Math.max(count.reach(), reaches[bottom].ofRareEvents(group));
+    double unseen = count.exposure() == 0 ? strays : run * count.exposure();
     double diluted = unseen * events / (events + confidence.phantoms() * unseen);
     double excess =
         Math.max(

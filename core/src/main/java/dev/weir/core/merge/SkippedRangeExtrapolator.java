@@ -41,9 +41,6 @@ final class SkippedRangeExtrapolator {
   private final double windowExposure;
   private final double skippedShare;
 
-  /** A Poisson variable with a lower mean is 0 as often as an arm must hold. */
-  private final double rareBelow;
-
   private final int[] termOf;
 
   /** Source 0 often only says whether a group exists, and then needs no extrapolation. */
@@ -60,7 +57,6 @@ final class SkippedRangeExtrapolator {
   private final double[] commonDispersion;
   private final double[] runLength;
   private final double[] eventOfValue;
-  private final double[] largeEvent;
 
   // Scratch space for the current group.
   private final SkippedBlockEstimateCodec[] worths;
@@ -79,7 +75,6 @@ final class SkippedRangeExtrapolator {
 
   SkippedRangeExtrapolator(CompiledJob compiled, CompiledJob.Output output, WindowSums sums) {
     confidence = ConfidenceConstants.stated(output.query().confidence());
-    rareBelow = StrictMath.exp(-confidence.phantoms()) / 2;
     this.sums = sums;
     partitioning = sums.homes();
     samples = sums.samples();
@@ -102,7 +97,6 @@ final class SkippedRangeExtrapolator {
     commonDispersion = new double[termOf.length];
     runLength = new double[termOf.length];
     eventOfValue = new double[termOf.length];
-    largeEvent = new double[termOf.length];
     worths = new SkippedBlockEstimateCodec[compiled.terms().size()];
     Arrays.setAll(worths, term -> new SkippedBlockEstimateCodec());
     slots = new double[termOf.length][samples.slots()];
@@ -126,7 +120,6 @@ final class SkippedRangeExtrapolator {
     Arrays.setAll(commonDispersion, source -> statistics[source].commonDispersion());
     Arrays.setAll(runLength, source -> statistics[source].runLength());
     Arrays.setAll(eventOfValue, source -> statistics[source].eventOfValue());
-    Arrays.setAll(largeEvent, source -> statistics[source].largeEvent());
     groups.forEach(this::widen);
     return runLength;
   }
@@ -256,13 +249,12 @@ final class SkippedRangeExtrapolator {
   private void allowForTheUnseen(GroupSums group, int source, double run) {
     SkippedSumEstimate sum = group.extrapolation(source);
     double events = 0;
-    double strays = 0;
+    double strays = partitioning.strays(group, source);
     double home = 0;
     for (int i = 0; i < group.strata().size(); i++) {
       StratumSums stratum = group.strata().get(i);
       if (group.addsTo(stratum, source)) {
         events += stratum.estimatedEvents();
-        strays += partitioning.strays(stratum);
         int series = samples.seriesOf(stratum.home());
         home =
             Math.max(home, series == SampledBlockLayout.NONE ? 0 : samples.get(series).exposure());
@@ -272,43 +264,22 @@ final class SkippedRangeExtrapolator {
     if (strayShare > MOST_STRAYS || strays > MOST_STRAYS * events) {
       // Where little was skipped, the group's rate elsewhere limits what single events can add.
       double unseen = confidence.phantoms() / (1 - skippedShare);
-      double limit = poissonLimit(UNEVENNESS * skippedShare * (events / run + unseen));
+      double limit = confidence.poissonLimit(UNEVENNESS * skippedShare * (events / run + unseen));
       sum.allowForBlocks(windowExposure);
       sum.allowForUpTo(
           run * Math.min(confidence.phantoms() * windowExposure, Math.max(1, limit)), confidence);
     } else if (group.strataIn(source) < Math.max(1, statistics[source].mostStrata())) {
       sum.allowForRuns(run, Math.max(home, windowExposure));
     } else {
-      double limit = poissonLimit(strayShare * skippedShare * events);
+      double limit = confidence.poissonLimit(strayShare * skippedShare * events);
       sum.allowForRuns(1, home);
       // A group that is expected from earlier windows has no events here. Without this allowance it
       // would get the worst case.
       sum.allowForUpTo(Math.max(UNSEEN_STRAYS * Math.max(1, events), limit), confidence);
     }
-    if (partitioning.areKeysHashed()) {
-      allowForDearStrays(group, source, Math.max(strays, strayShare * events));
-    }
     if (group.estimator(source).scannedEstimate() == 0) {
       // A mean that includes the zeros says nothing of what an event with a value is worth.
       sum.allowForRuns(eventOfValue[source] / sum.eventWorth(), sum.exposure());
     }
-  }
-
-  /**
-   * Strays come from another producer, and may be far dearer than a group's other events. Partials
-   * do not say what they were worth, so as many as could all escape the sample are taken to be
-   * large. More than that would show in the variance.
-   */
-  private void allowForDearStrays(GroupSums group, int source, double strays) {
-    double escaping = confidence.phantoms() * Math.max(1, windowExposure);
-    double dear = Math.min(poissonLimit(skippedShare * strays), escaping);
-    double each = Math.max(largeEvent[source], group.estimator(source).largest());
-    SkippedSumEstimate sum = group.extrapolation(source);
-    sum.allowForUpTo(dear * each / sum.eventWorth(), confidence);
-  }
-
-  /** A count that a Poisson variable exceeds no more often than an arm may miss. */
-  private double poissonLimit(double mean) {
-    return mean < rareBelow ? 0 : mean + confidence.z() * Math.sqrt(mean) + 2;
   }
 }

@@ -64,6 +64,7 @@ class SkippedRangeBoundsTest {
   @Test
   void withHashedKeysOneReadersSkippingCostsTheOthersGroupsLittle() {
     AdJob job = job(Keys.HASHED, Shape.STEADY);
+    job.next(Reading.ALL); // It shows that there are no strays.
 
     assertThat(job.score(WINDOWS, (reader, step) -> reader == 0 ? 0.05 : 1).medianWidth())
         .isLessThan(0.01);

@@ -79,11 +79,16 @@ class SimulationIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-9, huge events in runs are not covered by amount",
-      withExceptions = AssertionError.class)
   void hugeEventsThatComeInRunsAreCoveredByAmount() {
     passes("tails --traffic extreme.many.runs.spread --read 5 --runs 5");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-9, a run far larger than any before it is missed by amount",
+      withExceptions = AssertionError.class)
+  void aRunFarLargerThanAnyBeforeItIsCoveredByAmount() {
+    passes("tails --traffic extreme.many.runs.spread --read 5 --runs 20");
   }
 
   @Test

@@ -48,13 +48,13 @@ class LearnedBoundsTest {
   private CompiledJob compiled = new CompiledJob(SimulatedJobs.pacing(95));
   private Merger merger = merger(PublicationLedger.startingAt(SimulatedJobs.START_MS));
   private long windowMs = SimulatedJobs.START_MS;
+  private long firstOffset;
   private long sent;
 
   @Test
   void aGroupWhosePartitionWasReadInFullIsTightButNotExact() {
-    read(0, ofCampaigns(0, 4), block -> 1);
-    read(1, ofCampaigns(4, 4), block -> 0.05);
-    Result result = publish().result();
+    readCalmWindows(ofCampaigns(4, 4));
+    Result result = skipInPartitionOne().result();
 
     assertThat(rows(result)).allMatch(row -> row.basis() == Result.Basis.EXTRAPOLATED);
     assertThat(spend(result, 0).isWithin(0.002)).isTrue();
@@ -112,12 +112,22 @@ class LearnedBoundsTest {
     merger = merger(PublicationLedger.parse(merger.ledger().toBytes()).orElseThrow());
     Merger.Draft after = skipPlainWindow();
 
-    assertThat(spend(after.result(), 0).high()).isGreaterThan(2 * before.high());
-    MergeDecision recorded = MergeDecision.parse(merger.decide(after, 0).toBytes()).orElseThrow();
-    assertThat(
-            ResultBuilder.result(
-                compiled, recorded.windowMs(), 0, after.sums(), recorded.priorEvidence()))
-        .isEqualTo(after.result());
+    assertThat(spend(after.result(), 0).high()).isFinite().isGreaterThan(2 * before.high());
+    assertReplays(after);
+  }
+
+  @Test
+  void straysAreRememberedByAMergerThatStartsFromTheLedger() {
+    Events plain = ofCampaigns(4, 4);
+    readCalmWindows(
+        block -> random.nextInt(10_000) == 0 ? event(1, 100 * PRICE) : plain.next(block));
+
+    merger = merger(PublicationLedger.parse(merger.ledger().toBytes()).orElseThrow());
+    Merger.Draft after = skipInPartitionOne();
+
+    Bound spend = spend(after.result(), 0);
+    assertThat(spend.high() - spend.estimate()).isBetween(2.0 * 100 * PRICE, 10.0 * 100 * PRICE);
+    assertReplays(after);
   }
 
   @Test
@@ -165,6 +175,29 @@ class LearnedBoundsTest {
     assertThat(publish().sums().partitionEvents()).containsExactly(EVENTS, EVENTS);
   }
 
+  /** Enough of them to show whether partition 1 has strays of the campaigns of partition 0. */
+  private void readCalmWindows(Events ofPartitionOne) {
+    for (int window = 0; window < 4; window++) {
+      read(0, ofCampaigns(0, 4), block -> 1);
+      read(1, ofPartitionOne, block -> 1);
+      publish();
+    }
+  }
+
+  private Merger.Draft skipInPartitionOne() {
+    read(0, ofCampaigns(0, 4), block -> 1);
+    read(1, ofCampaigns(4, 4), block -> 0.05);
+    return publish();
+  }
+
+  private void assertReplays(Merger.Draft draft) {
+    MergeDecision recorded = MergeDecision.parse(merger.decide(draft, 0).toBytes()).orElseThrow();
+    assertThat(
+            ResultBuilder.result(
+                compiled, recorded.windowMs(), 0, draft.sums(), recorded.priorEvidence()))
+        .isEqualTo(draft.result());
+  }
+
   private Merger.Draft skipPlainWindow() {
     read(0, ofCampaigns(0, 4), block -> 0.2);
     return publish();
@@ -196,7 +229,9 @@ class LearnedBoundsTest {
       int number = block;
       long[] packed = new long[BLOCK_EVENTS];
       Arrays.setAll(packed, event -> events.next(number));
-      batches.add(new PackedBatch((long) block * BLOCK_EVENTS, windowMs + block, packed, false));
+      batches.add(
+          new PackedBatch(
+              firstOffset + (long) block * BLOCK_EVENTS, windowMs + block, packed, false));
     }
     var setup =
         new BatchScanner.Setup(
@@ -209,13 +244,16 @@ class LearnedBoundsTest {
         .read(window, budgets, new LatestSamplePlans(compiled, 1))
         .forEach(each -> merger.accept(Partial.parse(each.toBytes()).orElseThrow(), sent++, 0));
     merger.inputHas(partition + 1);
-    merger.hear(windowMs, Map.of(partition, new LeaderWindowOffsets(0, EVENTS, 0, true)));
+    merger.hear(
+        windowMs,
+        Map.of(partition, new LeaderWindowOffsets(firstOffset, firstOffset + EVENTS, 0, true)));
   }
 
   private Merger.Draft publish() {
     Merger.Draft draft = merger.draft(windowMs);
     merger.settle(merger.ledgerWith(windowMs), 0);
     windowMs += SimulatedJobs.WINDOW_MS;
+    firstOffset += EVENTS;
     return draft;
   }
 

@@ -44,6 +44,7 @@ class SkippedRangeCoverageTest {
   private final CoverageCount rows = new CoverageCount();
   private final CoverageCount unflagged = new CoverageCount();
   private double abortChance;
+  private int markersAfterABatch;
 
   @Test
   void dearEventsOutsideTheirKeysPartitionAreCovered() {
@@ -120,27 +121,34 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-1, strays so rare that a window's sample has none",
-      withExceptions = AssertionError.class)
   void dearStraysAreRememberedFromEarlierWindows() {
-    run(
-        new Bursts(8, 4, 4, 4, partition -> partition == 0 ? 0.1 : 1),
-        SPEND,
-        (partition, inBurst) ->
-            partition == 0
-                ? LongStream.concat(
-                    events(200, () -> event(0, 1000)),
-                    sometimes(0.05, events(1, () -> event(10 + random.nextInt(30), 200_000))))
-                : events(100, () -> event(10 * partition + random.nextInt(10), 1000)));
+    run(new Bursts(8, 4, 4, 4, partition -> partition == 0 ? 0.1 : 1), SPEND, rareDearStrays(0.05));
 
     assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
   }
 
   @Test
+  void dearStraysAreAllowedForUntilAJobHasReadEnoughToRuleThemOut() {
+    run(
+        new Bursts(20, 0, 1, 4, partition -> partition == 0 ? 0.1 : 1),
+        SPEND,
+        rareDearStrays(0.05));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Known issue: BOUNDS-8, a sum of which no reader has ever seen a value",
+      value = "Known issue: BOUNDS-1, a job's first strays come with a burst and are all skipped",
       withExceptions = AssertionError.class)
+  void dearStraysThatBeginWithTheBurstAreCovered() {
+    run(new Bursts(8, 4, 4, 4, partition -> partition == 0 ? 0.1 : 1), SPEND, rareDearStrays(0));
+
+    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+  }
+
+  @Test
   void aSumThatIsNearlyAlwaysZeroIsCoveredInAJobsFirstWindow() {
     run(
         new Bursts(60, 0, 1, 1, partition -> 0.05),
@@ -152,17 +160,41 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
+  void aFirstAbortIsCoveredOnceAnyMarkerHasBeenSeen() {
+    markersAfterABatch = 1;
+    runIntoAFirstAbort();
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Known issue: KNOWN-22, a job's first abort falls wholly in a skipped range",
+      value = "Known issue: KNOWN-22, a topic's first transaction aborts wholly in a skipped range",
       withExceptions = AssertionError.class)
   void aFirstAbortIsCoveredThoughItWasSkipped() {
+    runIntoAFirstAbort();
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  private void runIntoAFirstAbort() {
     abortChance = 1.0 / BATCHES;
     run(
         new Bursts(60, 0, 1, 1, partition -> 0.3),
         IMPRESSIONS,
         (partition, inBurst) -> events(1000, () -> event(0, 1000)));
+  }
 
-    assertThat(rows.share()).isGreaterThan(STATED);
+  /** One campaign fills partition 0, but for a rare dear event of one that lives elsewhere. */
+  private Batches rareDearStrays(double chanceInCalm) {
+    return (partition, inBurst) ->
+        partition == 0
+            ? LongStream.concat(
+                events(200, () -> event(0, 1000)),
+                sometimes(
+                    inBurst ? 0.05 : chanceInCalm,
+                    events(1, () -> event(10 + random.nextInt(30), 200_000))))
+            : events(100, () -> event(10 * partition + random.nextInt(10), 1000));
   }
 
   private void run(Bursts bursts, int measure, Batches batches) {
@@ -203,7 +235,7 @@ class SkippedRangeCoverageTest {
         long timeMs = windowMs + log.size() * SimulatedJobs.WINDOW_MS / BATCHES;
         long[] events = batches.next(partition, index >= bursts.calm()).toArray();
         log.add(new PackedBatch(offset, timeMs, events, random.nextDouble() < abortChance));
-        offset += events.length;
+        offset += events.length + markersAfterABatch;
       }
       log.forEach(truth::add);
       partitions.add(log);

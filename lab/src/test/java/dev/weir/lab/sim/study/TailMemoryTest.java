@@ -14,7 +14,9 @@ import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,6 +50,18 @@ class TailMemoryTest {
 
     assertThat(above(skip(event -> PRICE), 0)).isGreaterThan(LARGE);
     assertThat(above(skip(event -> PRICE), 0)).as("it is in the ledger now").isGreaterThan(LARGE);
+  }
+
+  @Test
+  void aRunOfLargeEventsIsAllowedForThoughItsGroupHadNoOthers() {
+    IntPredicate isInRun = event -> event >= 5_000 && event < 5_005;
+    pipeline.run(
+        window(
+            event -> isInRun.test(event) ? LARGE : PRICE,
+            event -> isInRun.test(event) ? CAMPAIGNS : event % CAMPAIGNS),
+        ReadBudget.EXACT);
+
+    assertThat(above(skip(event -> PRICE), 0)).isGreaterThan(5 * LARGE);
   }
 
   @Test
@@ -117,6 +131,10 @@ class TailMemoryTest {
   }
 
   private WindowPopulation window(IntToLongFunction costs) {
+    return window(costs, event -> event % CAMPAIGNS);
+  }
+
+  private WindowPopulation window(IntToLongFunction costs, IntUnaryOperator campaigns) {
     long windowMs = SimulatedJobs.START_MS + windows++ * SimulatedJobs.WINDOW_MS;
     List<PackedBatch> log = new ArrayList<>();
     for (int first = 0; first < BATCHES * BATCH_EVENTS; first += BATCH_EVENTS) {
@@ -125,7 +143,9 @@ class TailMemoryTest {
               .mapToLong(
                   n ->
                       PackedEvent.withGroup(
-                          PackedEvent.withCost(0, costs.applyAsLong(n)), n % CAMPAIGNS, 0))
+                          PackedEvent.withCost(0, costs.applyAsLong(n)),
+                          campaigns.applyAsInt(n),
+                          0))
               .toArray();
       log.add(new PackedBatch(first, windowMs, events, false));
     }

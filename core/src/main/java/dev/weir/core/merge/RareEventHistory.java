@@ -1,0 +1,108 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.estimate.DoubleList;
+import dev.weir.core.job.CompiledJob;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * What a shard knows of events that are too rare for each window's sample to show one: the strays
+ * that it has seen, and how long it has looked for things that it has never seen. Immutable.
+ *
+ * @param offsetsRead since the job began. Of a window that skipped, only those count that stand for
+ *     the skipped ones.
+ * @param strayShare the highest share of a recent window's events that were strays
+ * @param strayWorths what a stray may be worth, by {@link LargestEventsReport#sum}; or by source,
+ *     in the history {@link #of} one query
+ */
+public record RareEventHistory(
+    float offsetsRead, float strayShare, SortedMap<Integer, Float> strayWorths) {
+
+  static final RareEventHistory EMPTY = new RareEventHistory(0, 0, new TreeMap<>());
+
+  /** The weight that the share of strays keeps after each window. It halves in 23 windows. */
+  private static final double SHARE_KEPT = 0.97;
+
+  /** Dear strays may be far rarer than cheap ones, so their worth halves in only 120 windows. */
+  private static final double WORTH_KEPT = 0.9942;
+
+  /** A stray's worth is one that those of all but this share of the groups do not exceed. */
+  private static final double FEW_GROUPS = 0.01;
+
+  /** The rule of three: what was never seen in n offsets may well be in 3 of the next n. */
+  private static final double UNSEEN_AT_MOST = 3;
+
+  // The keys of the two figures among the entries, where those of sums are never negative. An
+  // older build saves all entries again under -1, so the history is then forgotten as a whole.
+  private static final int OFFSETS_READ = -2;
+  private static final int STRAY_SHARE = -3;
+
+  /** The history with one more window. */
+  RareEventHistory after(CompiledJob compiled, WindowSums sums) {
+    double read =
+        sums.skipsAny()
+            ? Math.min(
+                (double) sums.counts().eventsRead(),
+                (double) sums.unopened().events() / sums.samples().exposure())
+            : (double) sums.counts().events();
+    double share = sums.homes().strayShare();
+    SortedMap<Integer, Float> worths = new TreeMap<>();
+    strayWorths.forEach((sum, worth) -> worths.put(sum, (float) (WORTH_KEPT * worth)));
+    for (int query = 0; share > 0 && query < compiled.outputs().size(); query++) {
+      CompiledJob.Output output = compiled.outputs().get(query);
+      for (int source = 0; source < output.sources().size(); source++) {
+        float worth = (float) strayWorth(sums, sums.groups(output), source);
+        worths.merge(LargestEventsReport.sum(query, source), worth, Math::max);
+      }
+    }
+    worths.values().removeIf(worth -> worth < Float.MIN_NORMAL);
+    return new RareEventHistory(
+        (float) (offsetsRead + read), (float) Math.max(share, SHARE_KEPT * strayShare), worths);
+  }
+
+  /** Partials do not say what a stray was worth, so it is taken to be its group's largest event. */
+  private static double strayWorth(WindowSums sums, List<GroupSums> groups, int source) {
+    DoubleList largest = new DoubleList();
+    for (GroupSums group : groups) {
+      if (sums.homes().strays(group, source) > 0) {
+        largest.add(group.estimator(source).largest());
+      }
+    }
+    double[] sorted = largest.sorted();
+    double standsFor = sums.skipsAny() ? 1 + sums.samples().exposure() : 1;
+    int exceeding = (int) (FEW_GROUPS * groups.size() / standsFor);
+    return sorted.length == 0 ? 0 : sorted[Math.max(0, sorted.length - 1 - exceeding)];
+  }
+
+  /** The part that one query's bounds use. */
+  RareEventHistory of(int query) {
+    int first = LargestEventsReport.sum(query, 0);
+    SortedMap<Integer, Float> bySource = new TreeMap<>();
+    strayWorths
+        .subMap(first, LargestEventsReport.sum(query + 1, 0))
+        .forEach((sum, worth) -> bySource.put(sum - first, worth));
+    return new RareEventHistory(offsetsRead, strayShare, bySource);
+  }
+
+  /** How many events of a kind that was never seen may be among a window's skipped offsets. */
+  double neverSeenAmong(long skipped) {
+    return UNSEEN_AT_MOST * (double) skipped / Math.max(1, offsetsRead);
+  }
+
+  /** All of it as positive values, which is how it is saved. */
+  SortedMap<Integer, Float> entries() {
+    SortedMap<Integer, Float> entries = new TreeMap<>(strayWorths);
+    entries.put(OFFSETS_READ, offsetsRead);
+    entries.put(STRAY_SHARE, strayShare);
+    entries.values().removeIf(value -> value == 0);
+    return entries;
+  }
+
+  static RareEventHistory from(SortedMap<Integer, Float> entries) {
+    return new RareEventHistory(
+        entries.getOrDefault(OFFSETS_READ, 0f),
+        entries.getOrDefault(STRAY_SHARE, 0f),
+        new TreeMap<>(entries.tailMap(0)));
+  }
+}
