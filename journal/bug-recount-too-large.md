@@ -12,7 +12,7 @@ total of several groups: an unlisted region may be any campaign's.
 **Fix.** Recounts keep names of up to a megabyte, and end a partial inside a batch if need be. `RecountAssembler` adds each
 partial as it is read. A query that does not fit is added up again a share of its groups at a time, with the strata that
 it cannot tell apart folded into one. So a flood of campaigns costs a query by region nothing. A share that does not fit is split
-in four. A plain query's rows go to a `RecordSpool`, which spills to a temporary file, and the transaction begins only when all
+in two. A plain query's rows go to a `RecordSpool`, which spills to a temporary file, and the transaction begins only when all
 shards are added up, since it would time out otherwise.
 
 **Cost.** Each share reads the shard's partials again, so the time grows as the square of the rows, and other recounts wait. The

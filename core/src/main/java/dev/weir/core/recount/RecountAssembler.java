@@ -13,7 +13,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /**
  * Adds up one shard's recount from partials that are too many to hold, since each partition's
@@ -35,8 +34,6 @@ public final class RecountAssembler {
    */
   public record Recount(Result result, LargestEventsReport largest) {}
 
-  private static final int SPLIT = 4;
-
   /** A share that is still not exact has a name or a sum that no room would help. */
   private static final int MOST_SHARES = 4096;
 
@@ -51,6 +48,9 @@ public final class RecountAssembler {
 
   private long rowBytesLeft;
   private boolean hasGap;
+
+  /** Shares are about equal, so once one has not fitted, none of its size is tried. */
+  private int fewestShares;
 
   /**
    * For one use. It holds no more than {@code room} strata at a time, and as much again in rows.
@@ -90,22 +90,23 @@ public final class RecountAssembler {
    * wants more. It says whether that was all of them.
    */
   public boolean forEachShare(int query, Predicate<Result.Answer> receiver) {
+    fewestShares = 1;
     return forEachShare(query, 0, 1, receiver);
   }
 
   private boolean forEachShare(
       int query, int share, int shares, Predicate<Result.Answer> receiver) {
-    return exactAnswer(query, share, shares)
-        .map(receiver::test)
-        .orElseGet(
-            () ->
-                !hasGap
-                    && shares < MOST_SHARES
-                    && IntStream.range(0, SPLIT)
-                        .allMatch(
-                            part ->
-                                forEachShare(
-                                    query, share + part * shares, SPLIT * shares, receiver)));
+    if (shares >= fewestShares) {
+      Optional<Boolean> wantsMore = exactAnswer(query, share, shares).map(receiver::test);
+      if (wantsMore.isPresent()) {
+        return wantsMore.get();
+      }
+      fewestShares = 2 * shares;
+    }
+    return !hasGap
+        && shares < MOST_SHARES
+        && forEachShare(query, share, 2 * shares, receiver)
+        && forEachShare(query, share + shares, 2 * shares, receiver);
   }
 
   private Optional<Result.Answer> exactAnswer(int query, int share, int shares) {
