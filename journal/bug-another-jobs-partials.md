@@ -20,7 +20,7 @@ PUBLISH-3.
 
 **What it costs.** About 30 bytes a record. Until the old node exits it may hold partitions, whose windows are flagged.
 
-**What is left.** A record without the header is believed, so that a job can be upgraded one node at a time. A forgotten
-node of an older build can still add sums of the same shape.
+**An older build's node** writes no such header, and was believed so that a job can be upgraded one node at a time. But no such build can run
+a job of format 3, which every new job has. There, a partial, ledger, plan or rescue record that names no job is now passed over (`JobManifest.isForeign`).
 
 **Tests.** `ShardConsumerTest`, `JobHistoryTest`, `MergerReplicaTest` and `OwnTopicsIT`.

@@ -30,5 +30,13 @@ Flushing, in one run each, with three brokers and a producer sharing four cores 
 **What no design can fix.** Events that Kafka acknowledged and did not flush are gone. If they came and went while no
 node was looking, the log is the same as one that never had them, so nothing can be flagged either.
 
+**Why the empty windows of an outage are not recounted (P39).** In `power-input`, the four or five windows that break P39 all lie between the
+last end that a node saw and the brokers' return. Take two histories. In one, everything stops at once. In the other the nodes stop then, and the
+brokers go on acknowledging events for ten seconds more before they lose power. Nothing that is flushed is written in those seconds, since only nodes write such
+topics, so both come back with the same logs. A node that survives learns no more: that it could not reach the brokers does not show that producers could not.
+An exact recount would be right in the first history and wrong in the second, and `low == high` may never be wrong. Nor is this a mere doubt that a
+recount could settle: the log is proved to have lost a tail, and only that tail's end is unknown. So those windows stay `input_lost`, and P39 joins P3 as
+a promise that needs a flushed input.
+
 **Tests.** `PowerCutIT.theRemainsOfAWindowAreNeitherExactNorBilled` and `aRestartThatLosesNothingLeavesTheWindowBillable`;
 `KafkaCommandTest`.

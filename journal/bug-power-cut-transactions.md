@@ -27,12 +27,27 @@ writer that had not heard of the change. That abort now has a later epoch. And a
 one that outlived a short cut could claim without looking, and commit a forgotten transaction with its own. Between its fence
 and its first write it now needs a survey from the last 5 s, which a takeover from a healthy broker already has.
 
-**Not fixed.** If the id itself was made in the seconds that were lost, nothing ties an open transaction to it, and that
-must be aborted by hand. A cut between one commit's markers leaves it committed in some partitions and aborted in others,
-which loses the result if only the ledger had its marker: Kafka's admin client can write an abort, but no commit. An
-export that outlives a cut is fenced by the older epoch, and exits as if it had a rival. All three are expected failures in
-`PowerCutIT`. An id has 16 generations.
+**A torn commit.** A cut between one commit's markers left it committed in some partitions and aborted in the others. If only
+the ledger had its marker, that result was lost. Writing the missing markers comes too late, since the coordinator aborts within seconds of its
+return. Taking the window out of the ledger would make ledgers go backwards, which standbys, readers and composers all rule out, and would leave
+two decisions for one window. But the aborted records are still in the log. So every transactional record now has a `CommitLabel`, and `TornCommits`
+compares the fate of each writer's last labels across its partitions, and writes the aborted ones again. It looks at the start, and whenever
+a connection to Kafka has been lost, before the id is given out. That serves mergers, composers, recounts and changes of a job alike.
+It costs 30 bytes a record before compression, and two reads of each partition's tail before the first claim after a broker's failure.
+
+On Kafka's older protocol a writer can outlive the cut in the same epoch, so one that aborts after a lost connection now claims again first.
+
+**An id that Kafka has wholly forgotten.** The label of its open transaction's first record now says whose that is.
+
+**A bill with no node running** waited for a forgotten transaction in the decisions, and failed. It now aborts that itself (`ForgottenTransactions`).
+
+**The export** took any fence for a rival, and a cut could take its rows and its offsets apart. Exports now number themselves
+(`ExportTurn`), and only a higher number is a rival. Each row has the offsets that it was made from, and an export goes on from its last rows (`ExportProgress`).
+
+**What no client can do** is abort a forgotten transaction without `Alter` on the cluster. The log then names the command. An older build's
+records have no label. An id has 16 generations.
 
 **Tests.** `PowerCutIT.aShardPublishesAgainThoughItsCoordinatorCanNeverEndItsTransaction`,
 `anIdThatWasReplacedStaysFencedAfterItsCoordinatorRestarts` and `aWriterThatOutlivesAShortCutDoesNotCommitWhatKafkaForgot`;
-`TransactionalIdTest`.
+`aCommitThatReachedOnePartitionIsCompletedInTheOthers`, `aTransactionIsAbortedThoughItsIdWasMadeJustBeforeTheCut`,
+`aBillNeedsNoNodeToAbortWhatKafkaForgot` and `anExportThatOutlivesACutGoesOn`; `TornCommitIT`; `TransactionalIdTest`.

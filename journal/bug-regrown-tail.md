@@ -14,6 +14,9 @@ such a cut, even if the log grew back to the very same offset and the window has
 stays idle. If no answer comes within half a second, that boundary is cut by timestamps. The replacing events are
 flagged and not counted, so totals over them stay open.
 
+**The gateway** followed results and recounts without that epoch too, so one that was paused through an unclean election could pass over the results that
+replaced the lost ones. It now sends it, and starts again if the log has diverged (`LastEpochs`, `TopicTailerIT`).
+
 **Still open.** A single process of Kafka 3.9 that is broker and controller came back from a crash in the leader epoch
 that it had. If its log lost a tail and grew past the last cut before a node looked, nothing is
 flagged: 1,000 events had an exact total of 685, and of 686 in a second run. A batch that lies across the cut would show most such losses, and a

@@ -14,4 +14,6 @@ coarse ones elevenfold, and flagged results that were exact before. The first fo
 queries: with five, a window of 40,000 groups kept 31,484 rows. Rows are now charged for only where a stratum can take over
 twice the usual 3,000 bytes.
 
-The job topic, the cuts and what gateways read are not skipped: no later record can stand in for one of theirs.
+The job topic, the cuts and the results cannot be skipped, since no later record stands in for one of theirs, and damage there stopped nodes, `export` and `tail`.
+`SoundCopies` now fetches such a batch from each replica in turn (`DamagedBatchIT`). If all are damaged, the record is gone. The job and the cuts are then refused
+with that reason, since a lost version or cut would give wrong windows. The export goes on, and leaves out the `window` row of a result that has lost rows.

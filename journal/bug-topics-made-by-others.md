@@ -17,6 +17,9 @@ version's ids end in letters that give them the first version's hash code. Versi
 two builds must agree on them to fence each other.
 
 **Still open (KNOWN-20).** A rebalancer can move a shard away from its coordinator. The composer's id outlives every
-version, so it has not changed, and it has a coordinator of its own. Results stay right.
+version, so it has not changed, and it has a coordinator of its own. Results stay right. Two fixes were weighed, and neither was made.
+The composer could take an id with the hash code of shard 0's mergers, but a build that has run format 3 uses the old one, and during an upgrade two
+composers would then not fence each other. Holding both ids would make each takeover wait for two coordinators. So that must wait for format 4. And a shard that
+has been moved can only be moved back, which takes `Alter` on the cluster and would fight the operator's rebalancer.
 
 It costs nothing. **Tests:** `PlacementIT`, `OwnTopicsIT`, `TransactionalIdTest`, and `TopicNamesTest` for the composer.

@@ -1,5 +1,6 @@
 package dev.weir.cli;
 
+import dev.weir.cli.export.ExportTurn;
 import dev.weir.cli.export.FlatRowExporter;
 import dev.weir.cli.export.FlattenersByJobVersion;
 import dev.weir.core.job.Job;
@@ -13,14 +14,15 @@ import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicSpec;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.ProducerFencedException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.slf4j.Logger;
@@ -72,8 +74,9 @@ final class ExportCommand implements Runnable {
     var rows =
         new FlattenersByJobVersion(
             new JobHistoryFollower(kafka, topics, history), query.name(), withSchema);
+    var turn = new ExportTurn(topics);
     while (true) {
-      try (FlatRowExporter exporter = open(kafka, rows, manifest, query)) {
+      try (FlatRowExporter exporter = open(kafka, rows, manifest, query, turn)) {
         exporter.run(manifest.shards());
       } catch (KafkaException e) {
         requirePassing(e);
@@ -85,13 +88,21 @@ final class ExportCommand implements Runnable {
 
   /** A topic that is deleted and made again has a new id, and so is filled from the start. */
   private FlatRowExporter open(
-      KafkaSettings kafka, FlattenersByJobVersion rows, JobManifest manifest, Query query) {
+      KafkaSettings kafka,
+      FlattenersByJobVersion rows,
+      JobManifest manifest,
+      Query query,
+      ExportTurn turn) {
     try (Admin admin = kafka.admin()) {
       Uuid topicId = create(admin, manifest.shards());
       TopicNames topics = jobOptions.topics();
       String name = "%s.export-%s-%s".formatted(topics.namespace(), query.name(), topicId);
+      if (!turn.take(admin, name)) {
+        throw new SetupException("Another export to %s has taken over.".formatted(into));
+      }
       var id =
-          new TransactionalId(admin, name, TransactionalId.partitionsOf(manifest.shards(), into));
+          new TransactionalId(
+              kafka, admin, name, TransactionalId.partitionsOf(manifest.shards(), into));
       return new FlatRowExporter(kafka, topics, rows, into, name, id.current());
     }
   }
@@ -100,7 +111,8 @@ final class ExportCommand implements Runnable {
     int replicas =
         describe(admin, jobOptions.topics().results()).partitions().get(0).replicas().size();
     try {
-      NewTopic topic = new NewTopic(into, shards, (short) replicas);
+      NewTopic topic =
+          new NewTopic(into, shards, (short) replicas).configs(Map.of(TopicSpec.FLUSH, "1"));
       return KafkaFutures.await(admin.createTopics(List.of(topic)).topicId(into));
     } catch (TopicExistsException | AuthorizationException mayExist) {
       return describe(admin, into).topicId();
@@ -118,12 +130,6 @@ final class ExportCommand implements Runnable {
   /** Ends the command on a failure that trying again would not mend. */
   private void requirePassing(KafkaException failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof ProducerFencedException) {
-        throw new SetupException(
-            "Another export to %s has taken over, or this one stalled for too long."
-                .formatted(into),
-            failure);
-      }
       if (cause instanceof AuthorizationException) {
         throw new SetupException("Kafka refused the export: " + cause.getMessage(), failure);
       }

@@ -8,6 +8,7 @@ import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.SoundCopies;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.HashMap;
@@ -72,7 +73,7 @@ public final class JobHistory {
       consumer.assign(List.of(partition));
       long end = consumer.endOffsets(List.of(partition)).get(partition);
       while (consumer.position(partition) < end) {
-        for (var record : consumer.poll(Duration.ofMillis(100))) {
+        for (var record : new SoundCopies(kafka).poll(consumer, Duration.ofMillis(100))) {
           history = history.plus(record.value(), topics);
         }
       }

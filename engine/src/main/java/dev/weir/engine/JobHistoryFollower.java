@@ -5,6 +5,7 @@ import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.SoundCopies;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -93,7 +94,7 @@ public final class JobHistoryFollower implements WorkerThread.Task, Supplier<Job
                 Map.of("fetch.max.wait.ms", WAIT_MS, "request.timeout.ms", WAIT_MS + 2000));
         consumer.assign(List.of(new TopicPartition(topics.job(), 0)));
       }
-      for (var record : consumer.poll(Duration.ofMillis(WAIT_MS))) {
+      for (var record : new SoundCopies(kafka).poll(consumer, Duration.ofMillis(WAIT_MS))) {
         update(known -> known.plus(record.value(), topics));
       }
     } catch (WakeupException stopping) {

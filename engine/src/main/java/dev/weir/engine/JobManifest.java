@@ -8,6 +8,7 @@ import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.SetupException;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.WeakHashMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
 /**
@@ -62,6 +64,8 @@ public record JobManifest(
   /** The first format in which a job may have more than one version. */
   public static final int FORMAT_WITH_VERSIONS = 2;
 
+  private static final int FORMAT_WITH_JOB_IDS = 3;
+
   /** By job file, since an id is asked for each record and a file may be large. */
   private static final Map<String, String> DIGESTS =
       Collections.synchronizedMap(new WeakHashMap<>());
@@ -94,6 +98,17 @@ public record JobManifest(
   public String id() {
     String file = DIGESTS.computeIfAbsent(jobFile, JobManifest::digest);
     return digest(List.of(jobVersion, firstWindowMs, seed, shards, file) + inputId);
+  }
+
+  /**
+   * Whether a record in one of this version's own topics is from a node of another job. Older
+   * builds name no job, which shows that they are not running this one only if its format is beyond
+   * them.
+   */
+  public boolean isForeign(ConsumerRecord<byte[], byte[]> record) {
+    return JobIdHeader.of(record)
+        .map(named -> !named.equals(id()))
+        .orElse(format >= FORMAT_WITH_JOB_IDS);
   }
 
   private static String digest(String text) {

@@ -92,7 +92,7 @@ public record NodeContext(
 
   /** Whether a record in one of this version's topics is from a node of another job. */
   public boolean isForeign(ConsumerRecord<byte[], byte[]> record) {
-    return JobIdHeader.isForeign(record, manifest.id());
+    return manifest.isForeign(record);
   }
 
   /** What a use may take of the heap, beside all that the job's latest version needs. */

@@ -29,14 +29,18 @@ public final class DamagedBatches {
     try {
       return consumer.poll(timeout);
     } catch (KafkaException e) {
-      TopicPartition damaged =
-          consumer.assignment().stream().filter(p -> blames(e, p)).findAny().orElseThrow(() -> e);
+      TopicPartition damaged = blamedBy(e, consumer);
       long offset = consumer.position(damaged);
       LOG.warn("The record at offset {} of {} is damaged, and is passed over", offset, damaged);
       consumer.seek(damaged, offset + 1);
       skipped.accept(damaged, offset);
       return ConsumerRecords.empty();
     }
+  }
+
+  /** The partition whose damage a poll has failed on. Any other failure is thrown again. */
+  public static TopicPartition blamedBy(KafkaException e, Consumer<?, ?> consumer) {
+    return consumer.assignment().stream().filter(p -> blames(e, p)).findAny().orElseThrow(() -> e);
   }
 
   /** The consumer has no class for this exception, and names the partition only in its text. */

@@ -13,7 +13,7 @@ import org.apache.kafka.common.header.Header;
  */
 public final class JobIdHeader {
 
-  private static final String NAME = "weir.job.id";
+  public static final String NAME = "weir.job.id";
 
   private JobIdHeader() {}
 

@@ -18,6 +18,8 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Metric;
+import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -144,11 +146,15 @@ public final class KafkaSettings {
   /**
    * A producer with one request in flight, unless told otherwise. A broker takes any sequence
    * number from a producer that it does not know. So if a new topic refuses the first batch and
-   * takes the second, the first is out of order until it expires.
+   * takes the second, the first is out of order until it expires. A transactional one gives its
+   * records a {@link CommitLabel}.
    */
   public KafkaProducer<byte[], byte[]> producer(Map<String, ?> required) {
     Map<String, Object> settings = with(required);
     settings.putIfAbsent("max.in.flight.requests.per.connection", 1);
+    if (settings.get("transactional.id") instanceof String id) {
+      return new LabellingProducer(settings, id);
+    }
     return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
   }
 
@@ -166,6 +172,14 @@ public final class KafkaSettings {
     all.remove("group.id");
     all.putAll(required);
     return all;
+  }
+
+  /** How many connections a client has lost or closed so far, given its metrics. */
+  public static double connectionsClosed(Map<MetricName, ? extends Metric> metrics) {
+    return metrics.entrySet().stream()
+        .filter(metric -> metric.getKey().name().equals("connection-close-total"))
+        .mapToDouble(metric -> (Double) metric.getValue().metricValue())
+        .sum();
   }
 
   /** Closes without waiting for a broker that may be gone. */

@@ -52,6 +52,17 @@ public final class PartitionTail {
                 "isolation.level", level.name().toLowerCase(Locale.ROOT), "fetch.max.wait.ms", 10));
   }
 
+  /** Makes it read only what is before an offset. */
+  public PartitionTail endingAt(long offset) {
+    end = offset;
+    return this;
+  }
+
+  /** The offset from which it reads back, once it has begun. */
+  public long end() {
+    return end;
+  }
+
   /** Hands over records, and stops after the stretch in which one of them was enough. */
   public void read(IsolationLevel level, Predicate<ConsumerRecord<byte[], byte[]>> isEnough) {
     Consumer<byte[], byte[]> consumer = consumers.apply(level);

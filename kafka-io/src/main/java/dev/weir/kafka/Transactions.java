@@ -34,8 +34,15 @@ public final class Transactions {
     end(producer, producer::commitTransaction);
   }
 
+  /**
+   * Before {@code transaction.version} 2, a producer can outlive a power cut in its last commit,
+   * and this would abort what was left of that too. A new epoch begins by completing such a commit.
+   */
   public static void abort(Producer<?, ?> producer) {
     end(producer, producer::abortTransaction);
+    if (producer instanceof LabellingProducer own && own.hasDisconnectedSinceACommit()) {
+      throw new StrayRequestException();
+    }
   }
 
   /**
@@ -71,17 +78,10 @@ public final class Transactions {
 
   /** The client gives up on an unanswered request only by closing its connection. */
   private static void end(Producer<?, ?> producer, Runnable request) {
-    double closedBefore = connectionsClosed(producer);
+    double closedBefore = KafkaSettings.connectionsClosed(producer.metrics());
     request.run();
-    if (connectionsClosed(producer) > closedBefore) {
+    if (KafkaSettings.connectionsClosed(producer.metrics()) > closedBefore) {
       throw new StrayRequestException();
     }
-  }
-
-  private static double connectionsClosed(Producer<?, ?> producer) {
-    return producer.metrics().entrySet().stream()
-        .filter(metric -> metric.getKey().name().equals("connection-close-total"))
-        .mapToDouble(metric -> (Double) metric.getValue().metricValue())
-        .sum();
   }
 }

@@ -2,22 +2,23 @@ package dev.weir.cli.export;
 
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
+import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
+import dev.weir.kafka.log.SoundCopies;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,13 +33,17 @@ public final class FlatRowExporter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FlatRowExporter.class);
   private static final Duration POLL = Duration.ofMillis(500);
 
+  private final KafkaSettings kafka;
   private final TopicNames topics;
   private final FlattenersByJobVersion rows;
   private final String into;
   private final Producer<byte[], byte[]> producer;
   private final Consumer<byte[], byte[]> consumer;
 
-  /** The offsets of the {@code group} say what is done. */
+  /** For each source that has lost a batch since its last window, the rows that came after that. */
+  private final Map<TopicPartition, Integer> rowsSinceLoss = new HashMap<>();
+
+  /** The offsets of the {@code group} say what is done, where the rows themselves do not. */
   public FlatRowExporter(
       KafkaSettings kafka,
       TopicNames topics,
@@ -46,6 +51,7 @@ public final class FlatRowExporter implements AutoCloseable {
       String into,
       String group,
       String transactionalId) {
+    this.kafka = kafka;
     this.topics = topics;
     this.rows = rows;
     this.into = into;
@@ -72,14 +78,20 @@ public final class FlatRowExporter implements AutoCloseable {
       sources.add(new TopicPartition(topics.recounts(), shard));
     }
     consumer.assign(sources);
-    warnOfGaps(sources);
-    int partitions = producer.partitionsFor(into).size();
+    String group = consumer.groupMetadata().groupId();
+    var progress =
+        new ExportProgress(kafka, group, sources, into, producer.partitionsFor(into).size());
+    sources.forEach(source -> consumer.seek(source, progress.next(source)));
+    progress
+        .cutShort()
+        .forEach(source -> LOG.warn("Some of {} was deleted before it could be exported", source));
+    var sound = new SoundCopies(kafka, (source, offset) -> rowsSinceLoss.put(source, 0));
     LOG.info("Exporting to {}", into);
     while (true) {
-      ConsumerRecords<byte[], byte[]> records = consumer.poll(POLL);
+      List<ConsumerRecord<byte[], byte[]>> records = sound.poll(consumer, POLL);
       if (!records.isEmpty()) {
         producer.beginTransaction();
-        records.forEach(record -> copy(record, record.partition() % partitions));
+        records.forEach(record -> copy(record, progress));
         // Every partition is committed each time, since Kafka forgets an offset that is left alone.
         Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
         sources.forEach(each -> done.put(each, new OffsetAndMetadata(consumer.position(each))));
@@ -89,29 +101,32 @@ public final class FlatRowExporter implements AutoCloseable {
     }
   }
 
-  private void copy(ConsumerRecord<byte[], byte[]> record, int partition) {
+  private void copy(ConsumerRecord<byte[], byte[]> record, ExportProgress progress) {
     Source source = record.topic().equals(topics.results()) ? Source.RESULT : Source.RECOUNT;
     rows.of(record)
         .flatMap(own -> own.flatten(record.value(), source))
-        .ifPresent(row -> send(row, partition));
+        .filter(row -> !endsAWindowWithLostRows(record))
+        .ifPresent(row -> send(row, record, progress));
+  }
+
+  /** A window's own row says that all its other rows have arrived. */
+  private boolean endsAWindowWithLostRows(ConsumerRecord<byte[], byte[]> record) {
+    var source = new TopicPartition(record.topic(), record.partition());
+    if (!rowsSinceLoss.containsKey(source)) {
+      return false;
+    }
+    RawResultRecord result = RawResultRecord.parse(record.value(), 0).orElseThrow();
+    if (result.isRow()) {
+      rowsSinceLoss.merge(source, 1, Integer::sum);
+    }
+    return result.json().has("rows")
+        && rowsSinceLoss.remove(source) < result.json().get("rows").asInt();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
-  private void send(Row row, int partition) {
+  private void send(Row row, ConsumerRecord<byte[], byte[]> origin, ExportProgress progress) {
     byte[] key = row.key().getBytes(StandardCharsets.UTF_8);
-    producer.send(new ProducerRecord<>(into, partition, key, JsonRecords.write(row.value())));
-  }
-
-  private void warnOfGaps(Set<TopicPartition> sources) {
-    Map<TopicPartition, Long> oldest = consumer.beginningOffsets(sources);
-    consumer
-        .committed(sources)
-        .forEach(
-            (source, done) -> {
-              if (done != null && done.offset() < oldest.get(source)) {
-                LOG.warn("Some of {} was deleted before it could be exported", source);
-              }
-            });
+    producer.send(progress.rowFrom(origin, key, JsonRecords.write(row.value())));
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.weir.cli.watch;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.SoundCopies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,7 @@ public final class CommittedRecordReader<T> implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(200);
 
   private final KafkaConsumer<byte[], byte[]> consumer;
+  private final SoundCopies sound;
   private final BiFunction<byte[], Long, Optional<T>> parser;
   private final Map<TopicPartition, Long> endAtOpening;
 
@@ -31,6 +33,7 @@ public final class CommittedRecordReader<T> implements AutoCloseable {
       long fromMs,
       BiFunction<byte[], Long, Optional<T>> parser) {
     this.parser = parser;
+    sound = new SoundCopies(kafka, (partition, offset) -> {});
     consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 100, "max.poll.records", 10_000));
     List<TopicPartition> partitions =
         consumer.partitionsFor(topic).stream()
@@ -49,7 +52,7 @@ public final class CommittedRecordReader<T> implements AutoCloseable {
   /** Waits a moment for more records. */
   public List<T> poll() {
     List<T> records = new ArrayList<>();
-    for (var record : consumer.poll(POLL)) {
+    for (var record : sound.poll(consumer, POLL)) {
       parser.apply(record.value(), record.timestamp()).ifPresent(records::add);
     }
     return records;

@@ -315,6 +315,9 @@ public final class MergerReplica {
     // already backed off.
     if (hasReadLedgerTo(offset + 1) && state == CLAIMING) {
       become(LEADER);
+      if (setup.settings().waitsForAll()) {
+        log.announce(merger.plan()); // Or readers might never hear which window to read again.
+      }
     }
   }
 

@@ -22,6 +22,8 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
   /** The most by which a slow log widens that margin. */
   public static final long MOST_COMMIT_ALLOWANCE_MS = 300;
 
+  private static final int BACKLOG_WINDOWS_AHEAD = 30;
+
   private static final long SETTLING_IN_MS = 4000;
   private static final long SHORTEST_ROUND_MS = 100;
   private static final long LONGEST_ROUND_MS = 500;
@@ -95,5 +97,13 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
   /** The oldest window that could still be published on time. */
   public long liveWindow(long nowMs) {
     return windowOf(nowMs - (abandonMs(0) - windowLengthMs));
+  }
+
+  /**
+   * The window at which cursors that work off a backlog wait, given the oldest unpublished one.
+   * That spares their own memory and the mergers'.
+   */
+  public long backlogHeldAtMs(long oldestMs) {
+    return oldestMs + BACKLOG_WINDOWS_AHEAD * windowLengthMs();
   }
 }

@@ -55,6 +55,16 @@ final class AwaitedPartials {
     return IntStream.range(0, partitions).allMatch(p -> passedMs.getOrDefault(p, -1L) >= windowMs);
   }
 
+  /** Whether any reader has read a window as late as this to its end. */
+  boolean hasAnyReaderPassed(long windowMs) {
+    return passedMs.values().stream().anyMatch(passed -> passed >= windowMs);
+  }
+
+  /** Whether some of a window's partials did not fit, even with all the memory that it can have. */
+  boolean isTooLarge(long windowMs) {
+    return windowMs == readAgainForMs && droppedFrom.containsKey(windowMs);
+  }
+
   /** No dropped partial of an unpublished window is before this offset. */
   long firstDropped() {
     return droppedFrom.values().stream().reduce(Long.MAX_VALUE, Math::min);

@@ -267,7 +267,7 @@ public final class Merger {
     boolean isQuiet = quietMs > PATIENCE_MS && isCounted;
     boolean givesUp =
         settings.waitsForAll()
-            ? isQuiet && awaited.haveReadersPassed(oldest, partitions)
+            ? isQuiet && awaited.haveReadersPassed(oldest, partitions) && cannotBeFilled(oldest)
             : isQuiet || isFull();
     return givesUp && schedule.isLate(oldest, nowMs)
         ? Optional.of(markDue(oldest, nowMs))
@@ -282,6 +282,17 @@ public final class Merger {
             || hasLostInput(windowMs)
             || window.isCounted(partitions, before(windowMs))
             || (window.askedMs > 0 && nowMs >= window.askedMs + LATE_EDGES_WAIT_MS));
+  }
+
+  /**
+   * Whether waiting would not make a window whole. Readers that wait for all read it again until it
+   * is published, and never get far beyond it, so one that has is of the other kind.
+   */
+  private boolean cannotBeFilled(long windowMs) {
+    return hasLostInput(windowMs)
+        || pending(windowMs).isLeftToRecount()
+        || awaited.isTooLarge(windowMs)
+        || awaited.hasAnyReaderPassed(schedule.backlogHeldAtMs(windowMs));
   }
 
   /**

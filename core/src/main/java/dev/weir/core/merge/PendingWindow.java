@@ -104,6 +104,13 @@ final class PendingWindow {
     return closed.nextClearBit(0) >= partitions;
   }
 
+  /** Whether a reader has lost or doubted some of its input, which no later reading undoes. */
+  boolean isLeftToRecount() {
+    return partials.stream()
+        .flatMap(partial -> partial.spans().stream())
+        .anyMatch(span -> span.lossy() || span.doubt() != OffsetSpan.Doubt.NONE);
+  }
+
   void hear(Map<Integer, LeaderWindowOffsets> found) {
     relayed.removeAll(found.keySet());
     take(found);

@@ -83,12 +83,6 @@ public final class Reader {
   private static final long LATE_TRICKLE_MS = 400;
 
   /**
-   * Cursors that work off a backlog stay this close to the oldest unpublished window, to spare
-   * their own memory and the mergers'.
-   */
-  private static final int LATE_WINDOWS_AHEAD = 30;
-
-  /**
    * Late windows that are more than so many windows old are hurried. Otherwise a busy reader would
    * take about as long to work off an outage as the outage lasted.
    */
@@ -100,10 +94,10 @@ public final class Reader {
    */
   private static final int MOST_SPANS_PAST = 50;
 
-  /**
-   * The wait before a stuck window is read again. Mergers wait much longer for a window with a gap.
-   */
+  /** The first wait before a stuck window is read again. */
   private static final long REREAD_AFTER_MS = 6000;
+
+  private static final long REREADING = Long.MAX_VALUE;
 
   private final Setup setup;
   private final DeadlineSchedule schedule;
@@ -130,6 +124,9 @@ public final class Reader {
 
   /** When to read the oldest unpublished window again; 0 if the wait has not begun. */
   private long rereadAtMs;
+
+  /** It doubles with each reading, since mergers keep the partials of all of them. */
+  private long rereadWaitMs = REREAD_AFTER_MS;
 
   public Reader(Setup setup) {
     this.setup = setup;
@@ -227,7 +224,10 @@ public final class Reader {
    */
   public void follow(SampleAllocation allocation, long newSettledBeforeMs) {
     scanners.allocation = allocation;
-    rereadAtMs = newSettledBeforeMs == settledBeforeMs ? rereadAtMs : 0;
+    if (newSettledBeforeMs != settledBeforeMs) {
+      rereadAtMs = 0;
+      rereadWaitMs = REREAD_AFTER_MS;
+    }
     settledBeforeMs = newSettledBeforeMs;
   }
 
@@ -318,7 +318,7 @@ public final class Reader {
   private void holdBacklog() {
     long oldestMs = settledBeforeMs == 0 ? firstOwedMs : settledBeforeMs;
     for (PartitionCursor cursor : (setup.keepsOrder() ? live : late).cursors()) {
-      cursor.holdAt(oldestMs + LATE_WINDOWS_AHEAD * schedule.windowLengthMs());
+      cursor.holdAt(schedule.backlogHeldAtMs(oldestMs));
     }
   }
 
@@ -429,18 +429,22 @@ public final class Reader {
   }
 
   /**
-   * Reads the oldest unpublished window once more if it stays unpublished. A takeover can leave
-   * overlapping partials of which no choice covers it, and a reader that never sheds must not let
-   * that gap stand. Every reader does the same, so together their new partials cover the window.
+   * Reads the oldest unpublished window again for as long as it stays unpublished. A takeover can
+   * leave overlapping partials of which no choice covers it, and a reader that never sheds must not
+   * let that gap stand. Every reader does the same, so together their new partials cover the
+   * window.
    */
   private void rereadIfStuck(long nowMs) {
     if (settledBeforeMs == 0
         || live.cursors().stream().anyMatch(cursor -> cursor.windowMs() <= settledBeforeMs)) {
       rereadAtMs = 0;
     } else if (rereadAtMs == 0) {
-      rereadAtMs = nowMs + REREAD_AFTER_MS;
+      rereadAtMs = nowMs + rereadWaitMs;
+    } else if (rereadAtMs == REREADING) {
+      rereadAtMs = rescue.cursors().stream().allMatch(PartitionCursor::isDone) ? 0 : REREADING;
     } else if (nowMs >= rereadAtMs) {
-      rereadAtMs = Long.MAX_VALUE;
+      rereadAtMs = REREADING;
+      rereadWaitMs *= 2;
       Map<Integer, Checkpoint> all = new TreeMap<>();
       partitions().forEach(partition -> all.put(partition, Checkpoint.startOf(settledBeforeMs)));
       rescue.remove(cursor -> true);

@@ -35,19 +35,23 @@ class MergerReplicaTest {
 
   private final List<Long> corruptOffsets = new ArrayList<>();
   private final List<Long> publishedAfterAll = new ArrayList<>();
+  private final List<SamplePlan> announced = new ArrayList<>();
   private final Log log = new Log();
   private final List<ReplicaState> states = new ArrayList<>();
-  private final MergerReplica replica =
-      new MergerReplica(
-          new MergerReplica.Setup(
-              "me", Toy.COMPILED, new Merger.Settings(0, false, 16, 1 << 20), window(0), 0, 1),
-          List.of("me", "other"),
-          log,
-          new Observer());
+  private MergerReplica replica = replica(false);
 
   private long clockMs = -3000;
   private long logAheadMs;
   private long writingMs = 20;
+
+  private MergerReplica replica(boolean waitsForAll) {
+    var settings = new Merger.Settings(0, waitsForAll, 16, 1 << 20);
+    return new MergerReplica(
+        new MergerReplica.Setup("me", Toy.COMPILED, settings, window(0), 0, 1),
+        List.of("me", "other"),
+        log,
+        new Observer());
+  }
 
   @BeforeEach
   void theSeniorReplicaClaimsAVacantShard() {
@@ -66,6 +70,13 @@ class MergerReplicaTest {
     finish(1);
     runUntil(60_000);
     assertThat(log.visible).containsExactly("on time");
+  }
+
+  @Test
+  void aLeaderThatWaitsForAllSaysWhichWindowItOwesBeforeItHasPublishedAny() {
+    replica = replica(true);
+    runUntil(-1000);
+    assertThat(announced).extracting(SamplePlan::settledBeforeMs).containsExactly(window(0));
   }
 
   @Test
@@ -391,6 +402,8 @@ class MergerReplicaTest {
     public void resign() {}
 
     @Override
-    public void announce(SamplePlan plan) {}
+    public void announce(SamplePlan plan) {
+      announced.add(plan);
+    }
   }
 }

@@ -207,7 +207,60 @@ class MergerTest {
     assertThat(due(window(100) + 5000)).isEmpty();
 
     send(1, 1, 10, 15, true, false);
-    assertThat(due(window(100) + 5000)).as("once they have passed the gap").contains(window(0));
+    assertThat(due(window(100) + 5000)).as("since they will read it again").isEmpty();
+
+    send(0, 1, 0, 10, true, true);
+    assertThat(due(window(100) + 5000)).contains(window(0));
+    assertThat(sum(0)).isEqualTo(Bound.exact(2 * Toy.sum(0, 10)));
+  }
+
+  @Test
+  void aMergerThatWaitsForAllDoesNotWaitForAReaderThatWillNotComeBack() {
+    merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 0, 5, true, false);
+    send(29, 1, 10, 15, true, true);
+    assertThat(due(window(100) + 5000)).isEmpty();
+
+    send(30, 1, 15, 20, true, true);
+    assertThat(due(window(100) + 5000)).contains(window(0));
+  }
+
+  @Test
+  void aMergerThatWaitsForAllDoesNotWaitForInputThatIsGone() {
+    merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
+    send(0, 0, 0, 10, true, true);
+    OffsetSpan rest = new OffsetSpan(1, 8, 20, false, true, true);
+    merger.accept(Toy.partial(99, window(0), rest), 1, window(1));
+
+    assertThat(due(window(100) + 5000)).contains(window(0));
+  }
+
+  /** Readers send nothing after a version's last window. */
+  @Test
+  void aMergerThatWaitsForAllPublishesALastWindowWhoseLastPartialNeverFits() {
+    sendMoreThanFits();
+
+    assertThat(due(window(100) + 5000)).contains(window(0));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-21, under --exact a window that outgrows the merger is given up",
+      withExceptions = AssertionError.class)
+  void aMergerThatWaitsForAllPublishesAWindowOfAnySizeWhole() {
+    sendMoreThanFits();
+
+    assertThat(answer(0).reasons()).isEmpty();
+  }
+
+  private void sendMoreThanFits() {
+    merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
+    send(0, 0, 0, 10, true, true);
+    IntStream.range(0, 400).forEach(n -> send(0, 1, n, n + 1, n == 0, n == 399));
+    int from = (int) merger.rewind(window(2)).orElseThrow();
+    IntStream.range(from, topic.size()).forEach(i -> merger.accept(topic.get(i), i, window(2)));
+    assertThat(merger.rewind(window(2))).isEmpty();
   }
 
   @Test
@@ -229,10 +282,6 @@ class MergerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Known issue: KNOWN-21, under --exact a gap that outlasts a second reading is given up",
-      withExceptions = AssertionError.class)
   void aMergerThatWaitsForAllNeverPublishesAGapThatTheLogCouldFill() {
     merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
     send(0, 0, 0, 10, true, true);

@@ -143,6 +143,27 @@ class RescueTest {
     assertThat(again.cursors()).allMatch(PartitionCursor::isDone);
   }
 
+  @Test
+  void aReaderThatNeverShedsGoesOnReadingAnUnpublishedWindowAtGrowingIntervals() {
+    Reader exact = reader(true);
+    exact.assign(0, new Checkpoint(window(1), 30, true, window(1)));
+    exact.follow(new LatestSamplePlans(Toy.COMPILED, 1), window(0));
+    CursorGroup again = exact.cursorGroups().get(RESCUE);
+    int readings = 0;
+    for (long nowMs = CLOSE_MS; nowMs < CLOSE_MS + 300_000; nowMs += 1000) {
+      exact.tick(nowMs, 0);
+      if (again.cursors().stream().anyMatch(cursor -> !cursor.isLocated())) {
+        readings++;
+        again.cursors().get(0).located(0, 0, nowMs);
+        Delivery.to(
+            exact, again.cursors().get(0), List.of(FIRST, SECOND, THIRD, NEXT_WINDOW), nowMs);
+      }
+    }
+
+    assertThat(readings).isEqualTo(5);
+    assertWhole();
+  }
+
   private Reader reader() {
     return reader(false);
   }

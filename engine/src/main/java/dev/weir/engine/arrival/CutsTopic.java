@@ -8,6 +8,7 @@ import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.SoundCopies;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Future;
@@ -73,7 +74,7 @@ final class CutsTopic implements WorkerThread.Task {
   private CutsTopicReader reader(KafkaSettings kafka, int cutsAtATime) {
     Map<String, Object> settings =
         Map.of("fetch.min.bytes", 1, "fetch.max.wait.ms", 500, "max.poll.records", cutsAtATime);
-    return new CutsTopicReader(kafka.consumer(settings), partition);
+    return new CutsTopicReader(kafka.consumer(settings), new SoundCopies(kafka), partition);
   }
 
   /**

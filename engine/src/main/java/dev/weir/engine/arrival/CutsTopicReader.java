@@ -2,6 +2,7 @@ package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.SoundCopies;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +14,7 @@ final class CutsTopicReader implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(500);
 
   private final Consumer<byte[], byte[]> consumer;
+  private final SoundCopies sound;
   private final TopicPartition partition;
   private long endAtStart;
 
@@ -24,7 +26,8 @@ final class CutsTopicReader implements AutoCloseable {
 
   private long firstBoundaryMs;
 
-  CutsTopicReader(Consumer<byte[], byte[]> consumer, TopicPartition partition) {
+  CutsTopicReader(Consumer<byte[], byte[]> consumer, SoundCopies sound, TopicPartition partition) {
+    this.sound = sound;
     this.consumer = consumer;
     this.partition = partition;
     consumer.assign(List.of(partition));
@@ -47,7 +50,7 @@ final class CutsTopicReader implements AutoCloseable {
 
   List<WindowBoundaryCut> poll() {
     List<WindowBoundaryCut> cuts = new ArrayList<>();
-    for (var record : consumer.poll(POLL)) {
+    for (var record : sound.poll(consumer, POLL)) {
       CutJson.parse(record.value()).filter(this::counts).ifPresent(cuts::add);
     }
     return cuts;

@@ -87,6 +87,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     consumer = new ComposerConsumer(context.kafka(), topics, context.history());
     id =
         new TransactionalId(
+            context.kafka(),
             context.admin(),
             topics.transactionalId(),
             List.of(topics.ledger(), topics.decisions(), topics.output(), topics.snapshots()));

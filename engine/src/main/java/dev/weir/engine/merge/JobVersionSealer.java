@@ -57,7 +57,8 @@ public final class JobVersionSealer {
     topics = new TopicNames(job.namespace(), version.jobVersion());
     publishers =
         IntStream.range(0, version.shards())
-            .mapToObj(shard -> TransactionalId.ofMergers(admin, topics, version.format(), shard))
+            .mapToObj(
+                shard -> TransactionalId.ofMergers(kafka, admin, topics, version.format(), shard))
             .map(TransactionalId::current)
             .toList();
     readings = IntStream.range(0, version.shards()).mapToObj(this::read).toList();

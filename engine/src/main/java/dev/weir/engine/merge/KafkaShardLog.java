@@ -79,11 +79,17 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
     decisionLookups = new DecisionLookups(context, shard);
+    changersId =
+        TransactionalId.ofChangers(
+            context.kafka(), context.admin(), context.topics(), context.manifest().shards());
     id =
         TransactionalId.ofMergers(
-            context.admin(), context.topics(), context.manifest().format(), shard);
-    changersId =
-        TransactionalId.ofChangers(context.admin(), context.topics(), context.manifest().shards());
+                context.kafka(),
+                context.admin(),
+                context.topics(),
+                context.manifest().format(),
+                shard)
+            .after(changersId);
   }
 
   /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */

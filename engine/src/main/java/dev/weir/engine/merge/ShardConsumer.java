@@ -11,7 +11,6 @@ import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.DamagedBatches;
-import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.KafkaInternalRules;
@@ -59,8 +58,7 @@ final class ShardConsumer implements AutoCloseable {
   private final Function<String, Consumer<byte[], byte[]>> consumerFrom;
   private final TopicPartition ledger;
   private final TopicPartition partials;
-  private final int format;
-  private final String jobId;
+  private final JobManifest version;
 
   /** For each partition that it follows, the offset after the last record heard. */
   private final Map<TopicPartition, Long> heardTo = new HashMap<>();
@@ -82,8 +80,7 @@ final class ShardConsumer implements AutoCloseable {
       TopicNames topics,
       int shard,
       JobManifest version) {
-    format = version.format();
-    jobId = version.id();
+    this.version = version;
     this.consumerFrom = consumerFrom;
     ledger = new TopicPartition(topics.ledger(), shard);
     partials = new TopicPartition(topics.partials(), shard);
@@ -193,7 +190,7 @@ final class ShardConsumer implements AutoCloseable {
         hearLedger(record, listener);
       } else {
         heardTo.put(partials, record.offset() + 1);
-        if (!JobIdHeader.isForeign(record, jobId)) {
+        if (!version.isForeign(record)) {
           hearAmongPartials(record, listener);
         }
       }
@@ -223,13 +220,13 @@ final class ShardConsumer implements AutoCloseable {
   private void hearLedger(ConsumerRecord<byte[], byte[]> record, ShardLog.Listener listener) {
     newLedgerIn(record).ifPresent(listener::published);
     if (isKeyed(record, TransactionalPublisher.CLAIM_KEY)) {
-      LedgerClaimRecord.parse(record.value(), format)
+      LedgerClaimRecord.parse(record.value(), version.format())
           .ifPresent(claim -> listener.claimed(claim.node(), record.offset()));
     }
   }
 
   private Optional<PublicationLedger> newLedgerIn(ConsumerRecord<byte[], byte[]> record) {
-    boolean isForeign = JobIdHeader.isForeign(record, jobId);
+    boolean isForeign = version.isForeign(record);
     inDoubt |= record.offset() < heardTo.put(ledger, record.offset() + 1) || isForeign;
     if (isForeign || !isKeyed(record, TransactionalPublisher.LEDGER_KEY)) {
       return Optional.empty();

@@ -165,7 +165,7 @@ public final class JobChanger {
     long likelyMs = boundaryMs(history, nextJob, last.firstWindowMs() + 1);
     createTopics(last.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), nextJob);
     String id =
-        TransactionalId.ofChangers(admin, topics.ofVersion(last.jobVersion()), last.shards())
+        TransactionalId.ofChangers(kafka, admin, topics.ofVersion(last.jobVersion()), last.shards())
             .current();
     awaitQuietMoment(job);
     // Looking first spares a rival that is just committing from being fenced.

@@ -85,7 +85,9 @@ final class JobTopicRangeReader implements AutoCloseable {
         reached = position;
         progressNs = System.nanoTime();
       } else if (System.nanoTime() - progressNs > PATIENCE.toNanos()) {
-        throw new TimeoutException("Cannot read " + partition + " at offset " + reached);
+        throw new TimeoutException(
+            "Cannot read %s at offset %d. Is a broker down? After a power cut, start a node first."
+                .formatted(partition, reached));
       }
     }
   }

@@ -109,7 +109,9 @@ final class RecountPublisher implements AutoCloseable {
             topics.recounts(),
             topics.corrections(),
             topics.paneRecounts());
-    var id = new TransactionalId(context.admin(), topics.recountTransactionalId(), written);
+    var id =
+        new TransactionalId(
+            context.kafka(), context.admin(), topics.recountTransactionalId(), written);
     settings.put("transactional.id", id.current());
     producer = context.kafka().producer(settings);
     follower =

@@ -22,6 +22,7 @@ import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputLossWatcher;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.engine.transaction.ForgottenTransactions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.Decoders;
@@ -44,7 +45,7 @@ import org.apache.kafka.common.KafkaException;
  * Does the work of {@code weir recount}: adds up one query over a run of whole windows, in this
  * process and on all its cores. The input is judged as it is for a node's recount.
  *
- * <p>A window may have a result and no decision, since the decisions topic is not flushed and can
+ * <p>A window may have a result and no decision, since a decisions topic that is not flushed can
  * lose its tail together with the input. The log must then hold as many offsets for that window as
  * the result had events.
  */
@@ -146,6 +147,7 @@ public final class TimeRangeRecount {
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try {
         awaitEnd(clock);
+        ForgottenTransactions.end(kafka, admin, history);
         var settings = new InputSettingsWatcher(kafka, admin, job.topic(), manifest, clock);
         settings.look();
         var setup =

@@ -1,12 +1,18 @@
 package dev.weir.engine.transaction;
 
 import static dev.weir.kafka.KafkaFutures.await;
+import static java.util.stream.Collectors.toSet;
 
+import dev.weir.kafka.CommitLabel;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.log.KafkaInternalRules;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
+import java.util.Set;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeFeaturesOptions;
@@ -16,7 +22,9 @@ import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.ProducerState;
 import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
@@ -37,34 +45,40 @@ final class TransactionSurvey {
     boolean isOpen() {
       return producer.currentTransactionStartOffset().isPresent();
     }
+
+    AbortTransactionSpec abort(int epochsLater) {
+      return new AbortTransactionSpec(
+          partition,
+          producer.producerId(),
+          (short) (producer.producerEpoch() + epochsLater),
+          producer.coordinatorEpoch().orElse(0));
+    }
   }
 
+  private final Admin admin;
   private final List<String> ids;
-  private final Map<String, TransactionDescription> known;
+  private final Map<String, TransactionDescription> known = new HashMap<>();
   private final List<Entry> entries;
-  private final BooleanSupplier endingRaisesEpoch;
+  private final Map<TopicPartition, LabelledPartition> readable = new LinkedHashMap<>();
 
-  private TransactionSurvey(
-      List<String> ids,
-      Map<String, TransactionDescription> known,
-      List<Entry> entries,
-      BooleanSupplier endingRaisesEpoch) {
-    this.ids = ids;
-    this.known = known;
-    this.entries = entries;
-    this.endingRaisesEpoch = endingRaisesEpoch;
-  }
+  /** The open transactions of these ids under a producer id that the coordinator has forgotten. */
+  private final List<Entry> orphans;
 
   /** The ids come oldest first. They and the probe have one coordinator, and go in one request. */
-  static TransactionSurvey take(
-      Admin admin, List<String> ids, String probe, List<TopicPartition> partitions) {
+  TransactionSurvey(
+      KafkaSettings kafka,
+      Admin admin,
+      List<String> ids,
+      String probe,
+      List<TopicPartition> partitions) {
+    this.admin = admin;
+    this.ids = ids;
     List<String> asked = new ArrayList<>(ids);
     asked.add(probe);
-    List<TopicPartition> existing = existing(admin, partitions);
-    List<Entry> entries = entries(admin, existing);
+    findExisting(kafka, partitions);
+    entries = entries();
     var described =
         admin.describeTransactions(asked, new DescribeTransactionsOptions().timeoutMs(ANSWER_MS));
-    Map<String, TransactionDescription> known = new HashMap<>();
     for (String id : asked) {
       try {
         known.put(id, await(described.description(id)));
@@ -72,46 +86,66 @@ final class TransactionSurvey {
         // No writer has used it, or none may.
       }
     }
-    entries.retainAll(entries(admin, existing));
-    return new TransactionSurvey(ids, known, entries, () -> endingRaisesEpoch(admin));
+    entries.retainAll(entries());
+    orphans = entries.stream().filter(this::isOrphan).toList();
   }
 
-  /** Kafka's client would wait for the others to be created. */
-  private static List<TopicPartition> existing(Admin admin, List<TopicPartition> partitions) {
+  private boolean isOrphan(Entry entry) {
+    ProducerState producer = entry.producer();
+    return entry.isOpen()
+        && known.values().stream().noneMatch(each -> each.producerId() == producer.producerId())
+        && readable.containsKey(entry.partition())
+        && readable
+            .get(entry.partition())
+            .isOwn(producer.currentTransactionStartOffset().orElseThrow());
+  }
+
+  /**
+   * Kafka's client would wait for the others to be created. Each is read at its leader, since other
+   * brokers may be frozen.
+   */
+  private void findExisting(KafkaSettings kafka, List<TopicPartition> partitions) {
+    Set<Long> writers = ids.stream().map(CommitLabel::writerOf).collect(toSet());
     List<String> names = partitions.stream().map(TopicPartition::topic).distinct().toList();
     var options = new DescribeTopicsOptions().timeoutMs(ANSWER_MS);
     var topics = admin.describeTopics(names, options).topicNameValues();
-    List<TopicPartition> existing = new ArrayList<>();
     for (TopicPartition each : partitions) {
       try {
-        if (each.partition() < await(topics.get(each.topic())).partitions().size()) {
-          existing.add(each);
+        List<TopicPartitionInfo> existing = await(topics.get(each.topic())).partitions();
+        if (each.partition() < existing.size()) {
+          Node leader = existing.get(each.partition()).leader();
+          KafkaSettings entry =
+              leader == null || leader.isEmpty()
+                  ? kafka
+                  : kafka.at(KafkaInternalRules.address(leader));
+          readable.put(
+              each, new LabelledPartition(PartitionTail.consumersOf(entry), each, writers));
         }
       } catch (UnknownTopicOrPartitionException absent) {
         // It holds no transaction.
       }
     }
-    return existing;
   }
 
-  private static List<Entry> entries(Admin admin, List<TopicPartition> partitions) {
-    List<Entry> entries = new ArrayList<>();
+  private List<Entry> entries() {
+    List<TopicPartition> partitions = List.copyOf(readable.keySet());
+    List<Entry> found = new ArrayList<>();
     var options = new DescribeProducersOptions().timeoutMs(ANSWER_MS);
     var states = admin.describeProducers(partitions, options);
     for (TopicPartition partition : partitions) {
       try {
         await(states.partitionResult(partition))
             .activeProducers()
-            .forEach(each -> entries.add(new Entry(partition, each)));
+            .forEach(each -> found.add(new Entry(partition, each)));
       } catch (TopicAuthorizationException hidden) {
-        // An export may have the right only to write to its topic.
+        readable.remove(partition); // An export may have the right only to write to its topic.
       }
     }
-    return entries;
+    return found;
   }
 
   /** It does from version 2 of Kafka's transaction protocol on. */
-  private static boolean endingRaisesEpoch(Admin admin) {
+  private boolean endingRaisesEpoch() {
     var options = new DescribeFeaturesOptions().timeoutMs(ANSWER_MS);
     var version =
         await(admin.describeFeatures(options).featureMetadata())
@@ -123,6 +157,11 @@ final class TransactionSurvey {
   /** The last id that has been used, or else the first. */
   String latestId() {
     return ids.stream().filter(known::containsKey).reduce(ids.get(0), (earlier, later) -> later);
+  }
+
+  /** Those that exist and may be read, in the order in which they were given. */
+  List<LabelledPartition> partitions() {
+    return List.copyOf(readable.values());
   }
 
   boolean isSound() {
@@ -147,8 +186,7 @@ final class TransactionSurvey {
 
   private boolean hasPassed(Entry entry, int markerEpoch) {
     int epoch = entry.producer().producerEpoch();
-    return epoch > markerEpoch
-        || (epoch == markerEpoch && entry.isOpen() && endingRaisesEpoch.getAsBoolean());
+    return epoch > markerEpoch || (epoch == markerEpoch && entry.isOpen() && endingRaisesEpoch());
   }
 
   /** The transactions that are open in a partition, and that no coordinator will ever end. */
@@ -161,18 +199,12 @@ final class TransactionSurvey {
                 (isEnding(transaction) || transaction.state() == TransactionState.ONGOING)
                     && transaction.topicPartitions().contains(entry.partition());
             if (entry.isOpen() && (!isTracked || isStuck(id))) {
-              ProducerState producer = entry.producer();
               // With a later epoch, the partition goes on refusing the marker of a stuck id.
-              int epoch = producer.producerEpoch() + (isStuck(id) ? 1 : 0);
-              abandoned.add(
-                  new AbortTransactionSpec(
-                      entry.partition(),
-                      producer.producerId(),
-                      (short) epoch,
-                      producer.coordinatorEpoch().orElse(0)));
+              abandoned.add(entry.abort(isStuck(id) ? 1 : 0));
             }
           }
         });
+    orphans.forEach(entry -> abandoned.add(entry.abort(0)));
     return abandoned;
   }
 

@@ -2,9 +2,11 @@ package dev.weir.engine.transaction;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -17,6 +19,7 @@ import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.FenceProducersResult;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
@@ -32,7 +35,8 @@ import org.slf4j.LoggerFactory;
  * this class aborts. Or it may try to end one that the partitions have long passed. They refuse its
  * marker, and nobody can use the id again. So an id has <i>generations</i>, and writers use the
  * last that Kafka knows. The next is begun only on proof that this one is stuck, which fences its
- * writers as surely as a claim would.
+ * writers as surely as a claim would. A commit that the cut has torn is {@linkplain TornCommits
+ * completed} before the id is given out again.
  *
  * <p>A takeover has no time to ask, so an answer is kept for a while. A writer with a stale answer
  * only fails to claim, since an id stays stuck until its coordinator is next elected, and usually
@@ -70,10 +74,16 @@ public final class TransactionalId {
     }
   }
 
+  private final KafkaSettings kafka;
   private final Admin admin;
   private final List<String> generations;
   private final String probe;
   private final List<TopicPartition> partitions;
+
+  private volatile Runnable afterDisconnect = () -> {};
+
+  /** How many connections had been lost when the last commit was found whole. */
+  private volatile double wholeAfterDisconnects = -1;
 
   private volatile Answer answer;
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
@@ -83,9 +93,11 @@ public final class TransactionalId {
    * Asks Kafka nothing yet.
    *
    * @param name the first generation
-   * @param partitions all that its transactions may write to
+   * @param partitions all that its transactions may write to, beginning with their ledger
    */
-  public TransactionalId(Admin admin, String name, Collection<TopicPartition> partitions) {
+  public TransactionalId(
+      KafkaSettings kafka, Admin admin, String name, Collection<TopicPartition> partitions) {
+    this.kafka = kafka;
     this.admin = admin;
     this.partitions = List.copyOf(partitions);
     generations =
@@ -96,8 +108,10 @@ public final class TransactionalId {
   }
 
   /** The id of a shard's mergers. */
-  public static TransactionalId ofMergers(Admin admin, TopicNames topics, int format, int shard) {
+  public static TransactionalId ofMergers(
+      KafkaSettings kafka, Admin admin, TopicNames topics, int format, int shard) {
     return new TransactionalId(
+        kafka,
         admin,
         nameOfMergers(topics, format, shard),
         Stream.of(topics.ledger(), topics.decisions(), topics.results(), topics.panes())
@@ -114,14 +128,15 @@ public final class TransactionalId {
   }
 
   /** The id of those who change a job from the given version to the next. */
-  public static TransactionalId ofChangers(Admin admin, TopicNames topics, int shards) {
+  public static TransactionalId ofChangers(
+      KafkaSettings kafka, Admin admin, TopicNames topics, int shards) {
     List<TopicPartition> written =
         partitionsOf(
             shards,
             topics.ledger(),
             topics.ofVersion(topics.jobVersion() + 1).ledger(),
             topics.job());
-    return new TransactionalId(admin, topics.changeTransactionalId(), written);
+    return new TransactionalId(kafka, admin, topics.changeTransactionalId(), written);
   }
 
   /** The first so many partitions of each of some topics. */
@@ -147,6 +162,23 @@ public final class TransactionalId {
       digits[i] = (char) ('A' + rest % 31);
     }
     return stem + new String(digits);
+  }
+
+  /** Makes it wait, after a power cut, for what another id was writing to this one's ledger. */
+  public TransactionalId after(TransactionalId other) {
+    afterDisconnect = () -> other.askIfUncommittedIn(partitions.get(0));
+    return this;
+  }
+
+  private void askIfUncommittedIn(TopicPartition ledger) {
+    boolean hasUncommitted =
+        survey(List.of(ledger)).partitions().stream()
+            .map(each -> each.tail(0, TornCommits.MOST_OFFSETS_IN_LEDGER))
+            .flatMap(tail -> tail.outcomes().values().stream())
+            .anyMatch(outcome -> outcome != LabelledPartition.Outcome.COMMITTED);
+    if (hasUncommitted) {
+      ask();
+    }
   }
 
   /** Asks again in the background, if that is due. Call it often. */
@@ -184,10 +216,43 @@ public final class TransactionalId {
 
   private String ask() {
     long askedNs = System.nanoTime();
-    TransactionSurvey survey = TransactionSurvey.take(admin, generations, probe, partitions);
+    TransactionSurvey survey = survey(partitions);
     String id = survey.isSound() ? survey.latestId() : repair();
+    // No connection outlives a power cut.
+    double disconnects = KafkaSettings.connectionsClosed(admin.metrics());
+    if (disconnects != wholeAfterDisconnects) {
+      afterDisconnect.run();
+      new TornCommits(survey.partitions()).complete(() -> producer(id));
+      wholeAfterDisconnects = disconnects;
+    }
     answer = new Answer(id, askedNs);
     return id;
+  }
+
+  /** For one who is no writer, and need not know all its partitions. */
+  void abortForgotten() {
+    if (!survey(partitions).isSound()) {
+      repair();
+    }
+  }
+
+  private TransactionSurvey survey(List<TopicPartition> of) {
+    return new TransactionSurvey(kafka, admin, generations, probe, of);
+  }
+
+  private Producer<byte[], byte[]> producer(String id) {
+    return kafka
+        .patient()
+        .producer(
+            Map.of(
+                "transactional.id",
+                id,
+                "max.block.ms",
+                10_000,
+                "compression.type",
+                "lz4",
+                "max.request.size",
+                TopicNames.LARGEST_RECORD_BYTES));
   }
 
   /**
@@ -196,7 +261,7 @@ public final class TransactionalId {
    */
   private String repair() {
     FenceProducersResult written = fence(probe);
-    TransactionSurvey survey = TransactionSurvey.take(admin, generations, probe, partitions);
+    TransactionSurvey survey = survey(partitions);
     if (!survey.knows(probe, await(written.producerId(probe)), await(written.epochId(probe)))) {
       throw new TimeoutException("The coordinator of " + generations.get(0) + " is out of date.");
     }

@@ -6,6 +6,8 @@ import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.PartitionCuts;
 import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.SoundCopies;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -109,7 +111,9 @@ class PastCutsTest {
   private CutsTopicReader reader() {
     readings++;
     MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest");
-    CutsTopicReader reader = new CutsTopicReader(consumer, CUTS);
+    CutsTopicReader reader =
+        new CutsTopicReader(
+            consumer, new SoundCopies(new KafkaSettings("unused:9092", Map.of())), CUTS);
     consumer.updateBeginningOffsets(Map.of(CUTS, 0L));
     consumer.updateEndOffsets(Map.of(CUTS, (long) topic.size()));
     for (int offset = 0; offset < topic.size(); offset++) {

@@ -24,7 +24,6 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ShardConsumerTest {
 
@@ -122,17 +121,25 @@ class ShardConsumerTest {
 
   /** No older build can run a job of this format, so such a partial is always another job's. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: PUBLISH-3, an older build's partials are believed",
-      withExceptions = AssertionError.class)
   void aPartialThatNamesNoJobIsPassedOverInAJobOfTheNewestFormat() {
-    log.followPartials(0);
-    consumers
-        .get("any:9092")
-        .addRecord(new ConsumerRecord<>(TOPICS.partials(), 0, 0, null, new byte[1]));
-    log.poll(0, new Ear());
+    assertThat(hearsAPartialThatNamesNoJob(JobManifest.FORMAT)).isFalse();
+  }
 
-    assertThat(partialOffsets).isEmpty();
+  @Test
+  void aPartialThatNamesNoJobIsBelievedWhileOlderBuildsCanRunTheJob() {
+    assertThat(hearsAPartialThatNamesNoJob(2)).isTrue();
+  }
+
+  private boolean hearsAPartialThatNamesNoJob(int format) {
+    JobManifest version = VERSION.next("", 0, format, false);
+    try (var shard = new ShardConsumer(this::consumerFrom, "new:9092", TOPICS, 0, version)) {
+      shard.followPartials(0);
+      consumers
+          .get("new:9092")
+          .addRecord(new ConsumerRecord<>(TOPICS.partials(), 0, 0, null, new byte[1]));
+      shard.poll(0, new Ear());
+    }
+    return !partialOffsets.isEmpty();
   }
 
   private void hearFrom(String jobId, String topic, long offset, byte[] key, byte[] value) {

@@ -42,6 +42,7 @@ final class RecountFollower implements RetryingThread.Work {
   private record Seen(ShardResult recount, long atMs) {}
 
   private final KafkaSettings kafka;
+  private final LastEpochs epochs = new LastEpochs();
   private final ResultStore store;
   private final ResultReaderFactory readers;
   private final LongSupplier resultsCompleteAsOfMs;
@@ -87,7 +88,7 @@ final class RecountFollower implements RetryingThread.Work {
       positions = start();
       resultReader = readers.open(ResultTopic.RECOUNTS, positions, all -> all.forEach(this::queue));
     }
-    try (TopicTailer tail = new TopicTailer(kafka, topic, positions, resultReader::take);
+    try (TopicTailer tail = new TopicTailer(kafka, topic, positions, epochs, resultReader::take);
         StragglerNoticeReader notices = readers.openNotices(kafka);
         CorrectionReader corrections = new CorrectionReader(kafka, store, readers)) {
       while (true) {

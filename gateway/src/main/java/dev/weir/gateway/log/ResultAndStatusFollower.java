@@ -42,6 +42,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   private static final long DELIVERY_MS = 600;
 
   private final KafkaSettings kafka;
+  private final LastEpochs epochs = new LastEpochs();
   private final ResultTopicIds origin;
   private final TopicNames topics;
   private final ResultStore store;
@@ -142,7 +143,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
       statusPosition = new OffsetsByTime(admin, topics.status(), 1).at(sinceMs);
     }
     try (TopicTailer results =
-            new TopicTailer(kafka, topics.results(), positions, resultReader::take);
+            new TopicTailer(kafka, topics.results(), positions, epochs, resultReader::take);
         TopicTailer statuses =
             new TopicTailer(kafka, topics.status(), statusPosition, this::takeStatuses)) {
       while (true) {

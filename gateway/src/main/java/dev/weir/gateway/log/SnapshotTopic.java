@@ -6,6 +6,7 @@ import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardQuarterHourSums;
+import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
@@ -244,7 +245,7 @@ final class SnapshotTopic {
       if (next > consumer.position(partition)) {
         consumer.seek(partition, next);
       }
-      for (var record : consumer.poll(Duration.ofMillis(TopicTailer.WAIT_MS))) {
+      for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(TopicTailer.WAIT_MS))) {
         progressMs = TopicTailer.nowMs();
         if (offsets.contains(record.offset())) {
           onRecord.accept(record.offset(), record.value());

@@ -48,6 +48,7 @@ final class TopicTailer implements AutoCloseable {
   private final Fetcher fetcher;
   private final ObjIntConsumer<FetchedBatch> onBatch;
   private final long[] positions;
+  private final LastEpochs epochs;
   private final PartitionEnd[] ends;
   private final Set<Node> asking = new HashSet<>();
 
@@ -62,6 +63,17 @@ final class TopicTailer implements AutoCloseable {
   /** Advances {@code positions}, one for each partition, in place. */
   TopicTailer(
       KafkaSettings kafka, String topic, long[] positions, ObjIntConsumer<FetchedBatch> onBatch) {
+    this(kafka, topic, positions, new LastEpochs(), onBatch);
+  }
+
+  /** For positions that outlive it, as their epochs then must. */
+  TopicTailer(
+      KafkaSettings kafka,
+      String topic,
+      long[] positions,
+      LastEpochs epochs,
+      ObjIntConsumer<FetchedBatch> onBatch) {
+    this.epochs = epochs;
     this.brokers = new BrokerClient(kafka, topic);
     this.fetcher = Fetcher.ofUncommitted(brokers);
     this.onBatch = onBatch;
@@ -88,7 +100,12 @@ final class TopicTailer implements AutoCloseable {
       if (leader.isPresent() && wanted.test(partition) && isConfirmed(leader.get(), nowMs)) {
         wants
             .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
-            .add(new Want(partition, leader.get().epoch(), positions[partition], Optional.empty()));
+            .add(
+                new Want(
+                    partition,
+                    leader.get().epoch(),
+                    positions[partition],
+                    epochs.before(partition, positions[partition])));
       }
     }
     wants.forEach((broker, itsWants) -> ask(broker, itsWants, nowMs));
@@ -155,7 +172,9 @@ final class TopicTailer implements AutoCloseable {
     if (positions[partition] != want.offset()) {
       return; // A new leader has answered meanwhile.
     }
-    if (fetched != null && fetched.outcome() == Outcome.OUT_OF_RANGE) {
+    if (fetched != null
+        && (fetched.outcome() == Outcome.OUT_OF_RANGE || fetched.outcome() == Outcome.DIVERGED)) {
+      epochs.forget(partition);
       throw new OffsetOutOfRangeException(
           "%s-%d has no offset %d".formatted(brokers.topic(), partition, want.offset()));
     }
@@ -166,6 +185,7 @@ final class TopicTailer implements AutoCloseable {
     for (FetchedBatch batch : fetched.batches()) {
       onBatch.accept(batch, partition);
       positions[partition] = batch.nextOffset();
+      epochs.read(partition, batch);
     }
     if (fetched
         .endsInCorruption()) { // A result that loses rows is left out, and counts as missing.

@@ -4,13 +4,21 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.JobVersionHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /** A Kafka record batch as it came off the wire, still compressed. */
@@ -123,6 +131,35 @@ public final class FetchedBatch implements EventBatch {
     try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
       return JobVersionHeader.of(List.of(all.next().headers()));
     }
+  }
+
+  /** Its records as a consumer of committed ones would give them. They outlive the batch. */
+  List<ConsumerRecord<byte[], byte[]>> records(TopicPartition in) {
+    List<ConsumerRecord<byte[], byte[]>> all = new ArrayList<>();
+    if (visible) {
+      header.forEach(
+          each ->
+              all.add(
+                  new ConsumerRecord<>(
+                      in.topic(),
+                      in.partition(),
+                      each.offset(),
+                      each.timestamp(),
+                      header.timestampType(),
+                      each.keySize(),
+                      each.valueSize(),
+                      Utils.toNullableArray(each.key()),
+                      Utils.toNullableArray(each.value()),
+                      copyOf(each.headers()),
+                      Optional.of(leaderEpoch()))));
+    }
+    return all;
+  }
+
+  private static Headers copyOf(Header[] headers) {
+    Headers copy = new RecordHeaders();
+    List.of(headers).forEach(each -> copy.add(each.key(), each.value()));
+    return copy;
   }
 
   public long producerId() {

@@ -2,6 +2,7 @@ package dev.weir.lab.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.rig.TopicSubscription;
@@ -12,12 +13,15 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
 
 /** Writes records that should not be there. Each method says how many the log acknowledged. */
 final class ForgedRecordWriter {
@@ -56,7 +60,8 @@ final class ForgedRecordWriter {
   synchronized int junk(String topic, Random dice) {
     TopicPartition in = new TopicPartition(topic, 0);
     Map<String, byte[]> latestByKey = new HashMap<>(Map.of(TopicSubscription.JUNK, new byte[1]));
-    latest(in, LATEST, Duration.ZERO).stream()
+    List<ProducerRecord<byte[], byte[]>> latest = latest(in, LATEST, Duration.ZERO);
+    latest.stream()
         .filter(record -> record.value() != null && record.value().length > 0)
         .forEach(
             r -> latestByKey.put(r.key() == null ? "" : new String(r.key(), UTF_8), r.value()));
@@ -74,6 +79,13 @@ final class ForgedRecordWriter {
                           new ProducerRecord<>(
                               topic, 0, key.isEmpty() ? null : key.getBytes(UTF_8), v)));
         });
+    // Without the name of the job, it would be passed over unread.
+    Optional<Header> job =
+        latest.stream()
+            .map(r -> r.headers().lastHeader(JobIdHeader.NAME))
+            .filter(Objects::nonNull)
+            .findAny();
+    junk.forEach(record -> job.ifPresent(record.headers()::add));
     junk.forEach(record -> record.headers().add(TopicSubscription.JUNK, new byte[0]));
     int written = write(junk);
     junkByTopic.merge(topic, written, Integer::sum);
@@ -86,21 +98,25 @@ final class ForgedRecordWriter {
 
   private int corrupt(TopicPartition in, int count, Random dice) {
     List<ProducerRecord<byte[], byte[]>> damaged = new ArrayList<>();
-    for (var record : latest(in, count)) {
+    List<ProducerRecord<byte[], byte[]>> real = latest(in, count);
+    for (var record : real) {
       byte[] bytes = record.value();
       if (bytes != null && bytes.length > 0) {
-        damaged.add(record(in, Arrays.copyOf(bytes, dice.nextInt(bytes.length))));
+        damaged.add(like(record, Arrays.copyOf(bytes, dice.nextInt(bytes.length))));
         bytes[dice.nextInt(bytes.length)] ^= (byte) (1 << dice.nextInt(Byte.SIZE));
-        damaged.add(record(in, bytes));
+        damaged.add(like(record, bytes));
       }
     }
-    damaged.add(record(in, new byte[0]));
-    damaged.add(record(in, null));
+    damaged.add(like(real.get(0), new byte[0]));
+    damaged.add(like(real.get(0), null));
     return write(damaged);
   }
 
-  private static ProducerRecord<byte[], byte[]> record(TopicPartition in, byte[] bytes) {
-    return new ProducerRecord<>(in.topic(), in.partition(), null, bytes);
+  /** It has the headers of a real one, or mergers would pass it over unread. */
+  private static ProducerRecord<byte[], byte[]> like(
+      ProducerRecord<byte[], byte[]> real, byte[] bytes) {
+    return new ProducerRecord<>(
+        real.topic(), real.partition(), (byte[]) null, bytes, real.headers());
   }
 
   private List<ProducerRecord<byte[], byte[]>> latest(TopicPartition from, int count) {
@@ -117,7 +133,8 @@ final class ForgedRecordWriter {
           patience,
           () -> {
             for (ConsumerRecord<byte[], byte[]> r : consumer.poll(Duration.ofSeconds(1))) {
-              copies.add(new ProducerRecord<>(r.topic(), r.partition(), r.key(), r.value()));
+              copies.add(
+                  new ProducerRecord<>(r.topic(), r.partition(), r.key(), r.value(), r.headers()));
             }
             return !copies.isEmpty();
           });

@@ -17,6 +17,7 @@ import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.Transactions;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.PowerCutEmulator;
 import dev.weir.lab.faults.rig.TestCluster;
@@ -79,16 +80,7 @@ class PowerCutIT {
 
   @BeforeAll
   void start(@TempDir Path folder) throws IOException, InterruptedException {
-    String job = JobFile.defaultText().replace("'10' SECOND", "'4' SECOND");
-    Path file = Files.writeString(folder.resolve("job.yaml"), job);
-    cluster =
-        new TestCluster(
-            new TestCluster.Spec(
-                folder, file, 1, 2, false, 0, false, false, false, false, Map.of()),
-            new TestCluster.Placement(
-                1, folder, List.of("-Xmx400m"), (number, command) -> command));
-    cluster.startBrokers();
-    new InputTopicSpec(INPUT, 1, 0, 0).ensure(cluster.kafka());
+    cluster = loneBroker(folder);
     admin = new TopicAdmin(cluster.kafka());
     power = new PowerCutEmulator(cluster, admin);
     node = cluster.nodes().get(0);
@@ -107,6 +99,21 @@ class PowerCutIT {
                         .map(ends -> ends.byPartition().get(0))
                         .ifPresent(end -> savedEnd = end.offset())));
     awaitANodeThatPublishes();
+  }
+
+  /** It has started the broker and made the input, but not started the node. */
+  static TestCluster loneBroker(Path folder) throws IOException, InterruptedException {
+    String job = JobFile.defaultText().replace("'10' SECOND", "'4' SECOND");
+    Path file = Files.writeString(folder.resolve("job.yaml"), job);
+    TestCluster cluster =
+        new TestCluster(
+            new TestCluster.Spec(
+                folder, file, 1, 2, false, 0, false, false, false, false, Map.of()),
+            new TestCluster.Placement(
+                1, folder, List.of("-Xmx400m"), (number, command) -> command));
+    cluster.startBrokers();
+    new InputTopicSpec(INPUT, 1, 0, 0).ensure(cluster.kafka());
+    return cluster;
   }
 
   private void hear(byte[] value) {
@@ -224,9 +231,6 @@ class PowerCutIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: AUDIT-1, a transaction of an id that Kafka has wholly forgotten",
-      withExceptions = AssertionError.class)
   void aTransactionIsAbortedThoughItsIdWasMadeJustBeforeTheCut() throws InterruptedException {
     TopicPartition partition = output("new", true);
     power.writeBack();
@@ -241,9 +245,6 @@ class PowerCutIT {
 
   /** The unflushed topic stands for one whose marker was yet to be written. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: AUDIT-1, a power cut between the markers of one commit",
-      withExceptions = AssertionError.class)
   void aCommitThatReachedOnePartitionIsCompletedInTheOthers() throws InterruptedException {
     List<TopicPartition> both = List.of(output("marked", true), output("unmarked", false));
     try (var writer = new Writer("torn")) {
@@ -257,6 +258,39 @@ class PowerCutIT {
     new Writer(usableId("torn", both)).close();
     await().atMost(PATIENCE).until(() -> both.stream().noneMatch(this::hasOpenTransaction));
     assertThat(committedIn(both.get(1))).isEqualTo(committedIn(both.get(0)));
+  }
+
+  @Test
+  void aWriterThatAbortsAfterAnOutageMustFenceAgain() throws InterruptedException {
+    TopicPartition partition = output("aborter", true);
+    try (var writer = new Writer("aborter")) {
+      writer.begin(partition);
+      writer.producer.commitTransaction();
+      cluster.brokers().get(0).kill();
+      cluster.startBrokers();
+      writer.begin(partition);
+
+      assertThatThrownBy(() -> Transactions.abort(writer.producer))
+          .isInstanceOf(Transactions.StrayRequestException.class);
+    }
+  }
+
+  @Test
+  void aBillNeedsNoNodeToAbortWhatKafkaForgot() {
+    awaitANodeThatPublishes();
+    node.kill();
+    var decisions = new TopicPartition(TOPICS.decisions(), 0);
+    long windowMs;
+    try (var publisher = new Writer(usableId(TOPICS.transactionalId(0), List.of(decisions)))) {
+      Wait.untilTime(windowOf(System.currentTimeMillis()) + WINDOW_MS); // Clear of any loss.
+      windowMs = windowOf(send().timestamp());
+      power.writeBack();
+      Wait.untilTime(windowMs + WINDOW_MS);
+      publisher.begin(decisions);
+    }
+    power.cut(0);
+
+    assertThat(bill(windowMs)).isEqualTo(1);
   }
 
   /**
@@ -291,7 +325,7 @@ class PowerCutIT {
   void aWriterThatOutlivesAShortCutDoesNotCommitWhatKafkaForgot() throws InterruptedException {
     TopicPartition partition = output("survivor", true);
     try (Admin client = cluster.kafka().admin()) {
-      var id = new TransactionalId(client, "survivor", List.of(partition));
+      var id = new TransactionalId(cluster.kafka(), client, "survivor", List.of(partition));
       try (var writer = new Writer("survivor")) {
         power.writeBack();
         writer.begin(partition);
@@ -313,9 +347,6 @@ class PowerCutIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: AUDIT-1, an export takes a power cut for a rival",
-      withExceptions = AssertionError.class)
   void anExportThatOutlivesACutGoesOn(@TempDir Path folder) {
     node.kill();
     List<String> command =
@@ -396,7 +427,7 @@ class PowerCutIT {
 
   private String usableId(String name, List<TopicPartition> partitions) {
     try (Admin client = cluster.kafka().admin()) {
-      var id = new TransactionalId(client, name, partitions);
+      var id = new TransactionalId(cluster.kafka(), client, name, partitions);
       return await().atMost(PATIENCE).ignoreExceptions().until(id::current, Objects::nonNull);
     }
   }

@@ -9,8 +9,10 @@ import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.merge.ResultJson;
+import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.TopicNames;
 import java.lang.management.ManagementFactory;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -193,8 +195,9 @@ final class StreamsMergerProcessor
   }
 
   private void send(String topic, byte[] key, byte[] value) {
-    context.forward(
-        new Record<>(key, new Output(shard, Bytes.wrap(value)), context.currentSystemTimeMs()),
-        topic);
+    var record =
+        new Record<>(key, new Output(shard, Bytes.wrap(value)), context.currentSystemTimeMs());
+    record.headers().add(JobIdHeader.NAME, manifest.id().getBytes(StandardCharsets.US_ASCII));
+    context.forward(record, topic);
   }
 }

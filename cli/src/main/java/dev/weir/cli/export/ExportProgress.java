@@ -1,0 +1,136 @@
+package dev.weir.cli.export;
+
+import static dev.weir.kafka.KafkaFutures.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.PartitionTail;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.header.Header;
+
+/**
+ * How far an export has got. A power cut can take rows and leave their group's offsets, or the
+ * reverse. So the rows are the truth: each has a header with the offset reached in every source of
+ * its partition. The group's offsets serve only where no row says.
+ */
+final class ExportProgress {
+  private static final String HEADER = "weir.exported";
+  private static final int ENTRY_BYTES = 2 * Long.BYTES;
+
+  private final KafkaSettings kafka;
+  private final String into;
+  private final int partitions;
+
+  /** Each source's name in a header. It changes if the source's topic is made again. */
+  private final Map<TopicPartition, Long> keys = new HashMap<>();
+
+  private final Map<TopicPartition, Long> next = new HashMap<>();
+  private final Set<TopicPartition> cutShort = new HashSet<>();
+
+  /** Finds out where to go on, once every earlier export is fenced. */
+  ExportProgress(
+      KafkaSettings kafka, String group, Set<TopicPartition> sources, String into, int partitions) {
+    this.kafka = kafka;
+    this.into = into;
+    this.partitions = partitions;
+    try (Admin admin = kafka.admin()) {
+      var names = sources.stream().map(TopicPartition::topic).distinct().toList();
+      var topics = await(admin.describeTopics(names).allTopicNames());
+      // A consumer would wait for ever if Kafka has forgotten a transaction among the offsets.
+      var saved = await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+      for (TopicPartition source : sources) {
+        String name = group + topics.get(source.topic()).topicId() + source.partition();
+        keys.put(source, UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits());
+        next.put(source, saved.get(source) == null ? 0 : saved.get(source).offset());
+        if (next.get(source) > 0 && next.get(source) < start(admin, source)) {
+          cutShort.add(source);
+        }
+      }
+      followRows(admin);
+    } catch (TopicAuthorizationException mayOnlyWrite) {
+      // The group's offsets are all that it has.
+    }
+  }
+
+  private void followRows(Admin admin) {
+    Map<TopicPartition, Long> found = new HashMap<>();
+    boolean saysAll = true;
+    for (int p = 0; p < partitions; p++) {
+      var output = new TopicPartition(into, p);
+      Optional<Map<TopicPartition, Long>> said = lastRowOf(output).map(this::offsetsIn);
+      said.ifPresent(
+          offsets -> offsets.forEach((source, at) -> found.merge(source, at, Math::max)));
+      saysAll &= said.isPresent() ? !said.get().isEmpty() : start(admin, output) == 0;
+    }
+    if (saysAll) {
+      next.replaceAll((source, offset) -> 0L); // No row was ever made from the others.
+    }
+    next.putAll(found);
+  }
+
+  private static long start(Admin admin, TopicPartition partition) {
+    var offsets = admin.listOffsets(Map.of(partition, OffsetSpec.earliest()));
+    return await(offsets.partitionResult(partition)).offset();
+  }
+
+  private Optional<ConsumerRecord<byte[], byte[]>> lastRowOf(TopicPartition output) {
+    var tail = new PartitionTail(PartitionTail.consumersOf(kafka), output, 0);
+    tail.read(IsolationLevel.READ_UNCOMMITTED, any -> true);
+    List<ConsumerRecord<byte[], byte[]>> rows = new ArrayList<>();
+    tail.read(IsolationLevel.READ_COMMITTED, rows::add);
+    return rows.stream().max(Comparator.comparingLong(ConsumerRecord::offset));
+  }
+
+  private Map<TopicPartition, Long> offsetsIn(ConsumerRecord<byte[], byte[]> row) {
+    Header header = row.headers().lastHeader(HEADER);
+    var in =
+        ByteBuffer.wrap(header == null || header.value() == null ? new byte[0] : header.value());
+    Map<Long, Long> byKey = new HashMap<>();
+    while (in.remaining() >= ENTRY_BYTES) {
+      byKey.put(in.getLong(), in.getLong());
+    }
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    keys.forEach((source, key) -> offsets.compute(source, (any, none) -> byKey.get(key)));
+    return offsets;
+  }
+
+  /** The first offset of a source that is not yet copied. */
+  long next(TopicPartition source) {
+    return next.get(source);
+  }
+
+  /** The sources from which records were deleted before they could be copied. */
+  Set<TopicPartition> cutShort() {
+    return cutShort;
+  }
+
+  /** The record for a row that was made from another. They must come in their sources' order. */
+  ProducerRecord<byte[], byte[]> rowFrom(
+      ConsumerRecord<byte[], byte[]> origin, byte[] key, byte[] value) {
+    next.put(new TopicPartition(origin.topic(), origin.partition()), origin.offset() + 1);
+    int partition = origin.partition() % partitions;
+    var feeding =
+        keys.keySet().stream().filter(s -> s.partition() % partitions == partition).toList();
+    ByteBuffer header = ByteBuffer.allocate(feeding.size() * ENTRY_BYTES);
+    feeding.forEach(source -> header.putLong(keys.get(source)).putLong(next.get(source)));
+    var row = new ProducerRecord<>(into, partition, key, value);
+    row.headers().add(HEADER, header.array());
+    return row;
+  }
+}

@@ -1,0 +1,119 @@
+package dev.weir.engine.transaction;
+
+import static dev.weir.kafka.KafkaFutures.await;
+import static java.util.stream.Collectors.toSet;
+
+import dev.weir.engine.transaction.LabelledPartition.Outcome;
+import dev.weir.engine.transaction.LabelledPartition.Tail;
+import dev.weir.kafka.CommitLabel;
+import dev.weir.kafka.Transactions;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Completes a commit that a power cut has torn. A coordinator writes a commit's marker to each
+ * partition in turn. If it forgets halfway that it had decided, the rest are aborted. A client may
+ * not write those markers, but the aborted records are still in the log, and were all acknowledged
+ * before the commit was asked for. So they are written again, as they are.
+ */
+final class TornCommits {
+  private static final Logger LOG = LoggerFactory.getLogger(TornCommits.class);
+
+  /** No more than this is written to a ledger between two of its writer's transactions. */
+  static final int MOST_OFFSETS_IN_LEDGER = 4096;
+
+  /** Partitions may have seen epochs that the coordinator has forgotten, and a fence adds one. */
+  private static final int MOST_FENCES = 50;
+
+  private final List<LabelledPartition> partitions;
+
+  /** Every transaction that writes to several of the partitions must write to the first. */
+  TornCommits(List<LabelledPartition> partitions) {
+    this.partitions = partitions;
+  }
+
+  /**
+   * Fences the writer only if there is something to complete.
+   *
+   * @param producers makes a producer with the writer's id
+   * @throws org.apache.kafka.common.KafkaException if a commit may still be torn
+   */
+  void complete(Supplier<Producer<byte[], byte[]>> producers) {
+    if (partitions.size() < 2) {
+      return;
+    }
+    // One that is merely being committed differs between partitions for only a moment.
+    Set<CommitLabel> suspects = differing(tails());
+    if (suspects.isEmpty() || Collections.disjoint(suspects, differing(tails()))) {
+      return;
+    }
+    for (int fences = 1; ; fences++) {
+      Producer<byte[], byte[]> producer = producers.get();
+      try {
+        producer.initTransactions();
+        List<Tail> tails = tails();
+        differing(tails).forEach(label -> copy(label, tails, producer));
+        return;
+      } catch (InvalidProducerEpochException stale) {
+        if (fences == MOST_FENCES) {
+          throw stale;
+        }
+      } finally {
+        producer.close(Duration.ZERO);
+      }
+    }
+  }
+
+  private List<Tail> tails() {
+    List<Tail> tails = new ArrayList<>();
+    for (LabelledPartition each : partitions) {
+      if (tails.isEmpty()) {
+        tails.add(each.tail(0, MOST_OFFSETS_IN_LEDGER));
+      } else if (!tails.get(0).outcomes().isEmpty()) {
+        tails.add(each.tail(tails.get(0).oldestMs(), Long.MAX_VALUE));
+      }
+    }
+    return tails;
+  }
+
+  private static Set<CommitLabel> differing(List<Tail> tails) {
+    return tails.stream()
+        .flatMap(tail -> tail.outcomes().keySet().stream())
+        .filter(label -> outcomes(label, tails).size() > 1)
+        .collect(toSet());
+  }
+
+  private static Set<Outcome> outcomes(CommitLabel label, List<Tail> tails) {
+    return tails.stream()
+        .map(tail -> tail.outcomes().get(label))
+        .filter(Objects::nonNull)
+        .collect(toSet());
+  }
+
+  private static void copy(CommitLabel torn, List<Tail> tails, Producer<byte[], byte[]> producer) {
+    if (outcomes(torn, tails).contains(Outcome.UNKNOWN)) {
+      throw new TimeoutException("Another writer's open transaction hides the end of a commit.");
+    }
+    producer.beginTransaction();
+    var sent =
+        tails.stream()
+            .flatMap(tail -> tail.abortedOf(torn).stream())
+            .map(record -> producer.send(CommitLabel.copyOf(record)))
+            .toList();
+    sent.forEach(each -> await(each));
+    Transactions.commit(producer);
+    LOG.warn(
+        "A commit had reached only some of its partitions, as in a power cut. Its {} other records are written again",
+        sent.size());
+  }
+}

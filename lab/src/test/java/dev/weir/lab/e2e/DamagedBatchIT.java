@@ -1,0 +1,132 @@
+package dev.weir.lab.e2e;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.InstallDirectory;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.cli.watch.CommittedRecordReader;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Batches of the job topic and of the results are damaged on some of three replicas, or on all. */
+class DamagedBatchIT {
+  private static final TopicNames TOPICS = new TopicNames("weir");
+  private static final JobManifest JOB = new JobManifest(JobFile.defaultText(), 0, 7, 1, "id");
+  private static final String ROW =
+      "{\"kind\":\"row\",\"query\":\"pacing\",\"window_start\":%d,\"window_end\":%d,\"shard\":0,\"group\":{\"region\":\"%s\"}}";
+  private static final String WINDOW =
+      "{\"kind\":\"window\",\"query\":\"pacing\",\"window_start\":%d,\"window_end\":%d,\"shard\":0,\"rows\":2}";
+
+  @TempDir private Path folder;
+
+  @Test
+  void aSoundReplicaIsReadAndWhatNoneHasIsNeverTakenForWhole() throws Exception {
+    try (LocalKafka kafka = LocalKafka.in(folder).brokers(3).heap("400m").start();
+        Admin admin = kafka.settings().admin()) {
+      for (String topic : List.of(TOPICS.job(), TOPICS.results(), TOPICS.recounts())) {
+        admin.createTopics(List.of(new NewTopic(topic, Map.of(0, List.of(0, 1, 2))))).all().get();
+      }
+      write(kafka.settings());
+      damage(kafka, TOPICS.job(), "job_file", 0, 1);
+      damage(kafka, TOPICS.results(), "first-10000", 0);
+      damage(kafka, TOPICS.results(), "first-20000", 0, 1, 2);
+
+      assertThat(JobManifest.read(kafka.settings(), TOPICS)).contains(JOB);
+      assertThat(exported(kafka))
+          .containsExactly(
+              "10000 row",
+              "10000 row",
+              "10000 window",
+              "20000 row",
+              "30000 row",
+              "30000 row",
+              "30000 window");
+
+      damage(kafka, TOPICS.job(), "job_file", 2);
+      assertThatThrownBy(() -> JobManifest.read(kafka.settings(), TOPICS))
+          .hasMessageContaining("damaged on every replica");
+    }
+  }
+
+  private static void write(KafkaSettings kafka) {
+    try (var producer = kafka.producer(Map.of("acks", "all", "linger.ms", 0))) {
+      KafkaFutures.await(producer.send(JOB.toRecord(JOB.job())));
+      for (long start = 10_000; start <= 30_000; start += 10_000) {
+        long end = start + 10_000;
+        for (String record :
+            List.of(
+                ROW.formatted(start, end, "first-" + start),
+                ROW.formatted(start, end, "second"),
+                WINDOW.formatted(start, end))) {
+          KafkaFutures.await(
+              producer.send(new ProducerRecord<>(TOPICS.results(), record.getBytes(UTF_8))));
+        }
+      }
+    }
+  }
+
+  private static void damage(LocalKafka kafka, String topic, String text, int... brokers)
+      throws IOException {
+    for (int broker : brokers) {
+      Path log = kafka.broker(broker).dataDir().resolve(topic + "-0/" + "0".repeat(20) + ".log");
+      int at =
+          await()
+              .atMost(Site.PATIENCE)
+              .ignoreExceptions()
+              .until(() -> Files.readString(log, ISO_8859_1).indexOf(text), found -> found >= 0);
+      try (var file = new RandomAccessFile(log.toFile(), "rw")) {
+        file.seek(at);
+        file.write('?');
+      }
+    }
+  }
+
+  private List<String> exported(LocalKafka kafka) {
+    List<String> command = InstallDirectory.weir("export", "--bootstrap", kafka.bootstrap());
+    List<String> rows = new ArrayList<>();
+    try (ChildProcess export = ChildProcess.start(command, folder.resolve("export.log"))) {
+      await().atMost(Site.PATIENCE).until(() -> export.output().contains("Exporting to"));
+      try (var feed =
+          new CommittedRecordReader<>(
+              kafka.settings(),
+              "weir.rows.pacing",
+              0,
+              (value, stamp) -> JsonRecords.parse(value, JsonNode.class))) {
+        await()
+            .atMost(Site.PATIENCE)
+            .pollInSameThread()
+            .until(
+                () -> {
+                  feed.poll()
+                      .forEach(
+                          row ->
+                              rows.add(row.get("window_start") + " " + row.get("kind").asText()));
+                  return rows.contains("30000 window");
+                });
+      }
+    }
+    return rows;
+  }
+}
