@@ -91,6 +91,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     receipts = new ReceiptWriter(context.kafka(), topics.output(), this::nowMs);
     id =
         new TransactionalId(
+            context.kafka(),
             context.admin(),
             topics.transactionalId(),
             List.of(topics.ledger(), topics.decisions(), topics.output(), topics.snapshots()));

@@ -88,11 +88,17 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     var results = new TopicPartition(context.topics().results(), shard);
     receipts = new ReceiptWriter(context.kafka(), results, this::nowMs);
     decisionLookups = new DecisionLookups(context, shard);
+    changersId =
+        TransactionalId.ofChangers(
+            context.kafka(), context.admin(), context.topics(), context.manifest().shards());
     id =
         TransactionalId.ofMergers(
-            context.admin(), context.topics(), context.manifest().format(), shard);
-    changersId =
-        TransactionalId.ofChangers(context.admin(), context.topics(), context.manifest().shards());
+                context.kafka(),
+                context.admin(),
+                context.topics(),
+                context.manifest().format(),
+                shard)
+            .after(changersId);
   }
 
   /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
