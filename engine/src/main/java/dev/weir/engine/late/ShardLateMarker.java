@@ -54,7 +54,9 @@ final class ShardLateMarker {
     this.context = context;
     this.partition = partition;
     position = fromOffset;
-    id = TransactionalId.ofLateMarkers(context.admin(), context.topics(), partition.partition());
+    id =
+        TransactionalId.ofLateMarkers(
+            context.kafka(), context.admin(), context.topics(), partition.partition());
   }
 
   /**

@@ -128,8 +128,10 @@ public final class TransactionalId {
   }
 
   /** The id of those who mark a shard's late results, beside the coordinator of its mergers. */
-  public static TransactionalId ofLateMarkers(Admin admin, TopicNames topics, int shard) {
+  public static TransactionalId ofLateMarkers(
+      KafkaSettings kafka, Admin admin, TopicNames topics, int shard) {
     return new TransactionalId(
+        kafka,
         admin,
         sibling(topics.ofVersion(1).transactionalId(shard), "late"),
         List.of(new TopicPartition(topics.results(), shard)));
