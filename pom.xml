@@ -397,14 +397,16 @@
   </build>
 
   <profiles>
-    <!-- Flink is a large download, so only scripts/flink-baseline and scripts/test build it. -->
+    <!-- Builds the Flink job that Weir is compared with (journal/flink-baseline.md). Off because Flink is a
+         large download; scripts/flink-baseline and scripts/test turn it on. No gain was measured. -->
     <profile>
       <id>flink</id>
       <modules>
         <module>lab/flink</module>
       </modules>
     </profile>
-    <!-- Off by default so that a first `./weir demo` builds quickly; scripts/test turns it on. -->
+    <!-- Makes warnings and Error Prone's findings fail the build. Off so that a first `./weir demo` builds
+         quickly; scripts/test turns it on. No gain was measured, and there is no journal entry. -->
     <profile>
       <id>strict</id>
       <build>

@@ -28,6 +28,9 @@ final class ApplyCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   private Change change;
 
+  // Makes a change take effect at once, where it could otherwise wait up to an hour or be refused;
+  // the gain was not measured. Off because it cuts the open windows of changed queries short. Turn
+  // it on when those windows do not matter. See journal/bug-window-cut-by-change.md.
   @Option(
       names = "--cut-windows",
       description = "Do not wait for the open windows of changed or removed queries to end.")
@@ -46,11 +49,16 @@ final class ApplyCommand implements Callable<Integer> {
         description = "Bring an earlier version's file back, as a new version.")
     private Integer backTo;
 
+    // Lets the job use this build's format; no gain in speed was measured. Off because older builds
+    // cannot run the job afterwards. Turn it on once every node is upgraded and you will not roll
+    // back. See journal/changing-a-job.md.
     @Option(
         names = "--raise-format",
         description = "End an upgrade: move the job to this build's format. There is no way back.")
     private boolean raisesFormat;
 
+    // Shows the versions that --back-to can name. Off because it changes nothing; turn it on to
+    // look before a change. No gain was measured; see journal/changing-a-job.md.
     @Option(names = "--list", description = "Change nothing, and list the job's versions.")
     private boolean lists;
   }

@@ -16,6 +16,9 @@ final class AuthOptions {
 
   @Mixin private JwtSigningOptions token = new JwtSigningOptions();
 
+  // A source of keys (this, the next, --oidc-issuer or --jwt-secret-file) limits each caller to its
+  // own groups. Off because it needs keys, and the default address is loopback. Any other address
+  // requires one. No gain was measured; see journal/sign-in.md.
   @Option(
       names = "--jwt-jwks-file",
       paramLabel = "FILE",
@@ -41,6 +44,8 @@ final class AuthOptions {
       description = "Require access tokens from this OpenID Connect provider.")
   private URI issuer;
 
+  // Spares people pasting a token into each tab. Off because a provider must know the dashboard
+  // first; turn it on once one does. No gain was measured; see journal/sign-in.md.
   @Option(
       names = "--oidc-client-id",
       paramLabel = "ID",

@@ -38,6 +38,8 @@ final class DoctorCommand implements Callable<Integer> {
       description = "The input topic. Default: that of the running job, or of the pacing example.")
   private String topic;
 
+  // Gives output that a program can read. Off because people read the default; turn it on in
+  // scripts. No gain was measured, and there is no journal entry.
   @Option(names = "--json", description = "Print the findings as a JSON array.")
   private boolean json;
 

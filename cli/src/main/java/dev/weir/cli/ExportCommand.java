@@ -52,6 +52,9 @@ final class ExportCommand implements Runnable {
       description = "Created if absent. Default: NAMESPACE.rows.QUERY.")
   private String into;
 
+  // Lets Kafka Connect's JDBC sinks load the rows. Off because it repeats the types in every row,
+  // which other consumers do not need. Turn it on for such a sink. Neither gain nor cost was
+  // measured; see journal/export.md.
   @Option(
       names = "--with-schema",
       description = "Send the columns' types with each row, as Kafka Connect's JDBC sinks need.")

@@ -29,6 +29,9 @@ public final class HttpOptions {
       description = "Where to listen. Anything but loopback needs tokens. Default: 127.0.0.1.")
   private String host = "127.0.0.1";
 
+  // Lets probes and Prometheus in without a token. Off because anyone who reaches the port can read
+  // the metrics. Turn it on where the main port needs tokens and the network keeps others out. No
+  // gain was measured, and there is no journal entry.
   @Option(
       names = "--monitoring-port",
       paramLabel = "N",
@@ -41,6 +44,9 @@ public final class HttpOptions {
       description = "Where the monitoring port listens. Default: 127.0.0.1.")
   private String monitoringHost = "127.0.0.1";
 
+  // Keeps tokens and results secret on the network. Off because it needs a certificate, and the
+  // default address is loopback. Turn it on for any other address, unless a proxy provides TLS. Its
+  // cost was not measured; journal/gateway-fairness.md notes that nothing limits handshakes.
   @Option(
       names = "--tls-keystore",
       paramLabel = "FILE",
@@ -68,12 +74,16 @@ public final class HttpOptions {
       description = "The CPU for reading old results after a start. Default: 0.1.")
   private double rebuildCpus = Gateway.Options.DEFAULT_REBUILD_CPUS;
 
+  // Lets the dashboard start a burst or kill a node. Off because only the demo, which turns it on,
+  // has anything to receive those requests. No gain was measured, and there is no journal entry.
   @Option(
       names = "--demo-control",
       paramLabel = "URL",
       description = "Show the demo's buttons, and pass them on to URL/burst and URL/kill-node.")
   private URI demoControl;
 
+  // Makes amounts readable on the dashboard. Off because Weir cannot know the currency; turn it on
+  // if every *_micros field is money in one. No gain was measured, and there is no journal entry.
   @Option(
       names = "--currency",
       paramLabel = "CODE",

@@ -53,6 +53,9 @@ final class RecountCommand implements Callable<Integer> {
   @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
   private String queryName;
 
+  // Gives a bill that junk schema ids would otherwise get refused; the gain was not measured. Off
+  // because the bill is short if such a schema is real but lost or late. Turn it on once you know
+  // that the ids are junk. See journal/bug-unknown-schema.md.
   @Option(
       names = "--unknown-schemas-are-invalid",
       description =

@@ -22,6 +22,8 @@ final class StatusCommand implements Callable<Integer> {
   @Mixin private KafkaOptions kafkaOptions;
   @Mixin private RunningJobOptions jobOptions;
 
+  // Gives output that a program can read. Off because people read the default; turn it on in
+  // scripts. No gain was measured, and there is no journal entry.
   @Option(names = "--json", description = "Print one JSON object.")
   private boolean json;
 

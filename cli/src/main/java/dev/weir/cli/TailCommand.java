@@ -32,6 +32,8 @@ final class TailCommand implements Runnable {
   @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
   private String queryName;
 
+  // Shows each group's values. Off because a window can have thousands of rows; turn it on, with
+  // --where, to follow some groups. No gain was measured, and there is no journal entry.
   @Option(names = "--rows", description = "Print rows.")
   private boolean rows;
 
@@ -41,12 +43,16 @@ final class TailCommand implements Runnable {
       description = "Print the rows of these groups only. May be repeated.")
   private Map<String, String> where = new LinkedHashMap<>();
 
+  // Shows past windows too. Off because they can be many; turn it on to look back. No gain was
+  // measured, and there is no journal entry.
   @Option(names = "--from-start", description = "Begin with the oldest result, not the latest.")
   private boolean fromStart;
 
   @Option(names = "--windows", paramLabel = "N", description = "Stop after this many windows.")
   private long windows = Long.MAX_VALUE;
 
+  // Gives output that a program can read. Off because people read the default; turn it on in
+  // scripts. No gain was measured, and there is no journal entry.
   @Option(names = "--json", description = "Print the records as they are in the topic, one a line.")
   private boolean json;
 

@@ -32,9 +32,15 @@ final class TokenCommand implements Runnable {
       description = "Grant the groups with this value, such as campaign_id=c0042. May be repeated.")
   private List<String> only = new ArrayList<>();
 
+  // Lets one token read every group. Off so that a token grants only what was asked for; turn it on
+  // for callers that may see everyone's figures. No gain was measured, and there is no journal
+  // entry.
   @Option(names = "--all-groups", description = "Grant every group.")
   private boolean allGroups;
 
+  // Lets a token see the cluster view and the metrics. Off so that a token grants only what was
+  // asked for; turn it on for those who run Weir. No gain was measured, and there is no journal
+  // entry.
   @Option(names = "--operator", description = "Grant the cluster view and the metrics.")
   private boolean operator;
 

@@ -72,7 +72,11 @@ public record Job(
   public enum Bounds {
     /** That they resemble what was read. */
     LEARNED,
-    /** Nothing: any skipped block may be all one group's, at the cap. */
+    /**
+     * Nothing: any skipped block may be all one group's, at the cap. Its bounds hold on any
+     * traffic. Off because skipping then took the median bound from ±0.75% to ±6,500%. Turn it on
+     * if one unseen event can outweigh the rest. See journal/learned-bounds.md.
+     */
     WORST_CASE
   }
 

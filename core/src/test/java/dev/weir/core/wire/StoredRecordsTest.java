@@ -30,6 +30,8 @@ class StoredRecordsTest {
   @Test
   void everyRecordHasAStoredExampleOfItsCurrentVersion() throws IOException {
     for (RecordKind kind : RecordKind.all()) {
+      // Records what this build writes. Off because the test would then accept any change; turn it
+      // on after raising a version. No gain was measured, and there is no journal entry.
       if (Boolean.getBoolean("weir.record") && !hasCurrentExample(kind)) {
         String line = kind.name() + ":" + HEX.formatHex(kind.sample()) + "\n";
         Files.writeString(FILE, line, StandardOpenOption.APPEND);

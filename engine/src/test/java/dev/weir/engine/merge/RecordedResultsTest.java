@@ -84,6 +84,8 @@ class RecordedResultsTest {
         .contains("\"exact\"", "\"sampled\"", "\"extrapolated\"", "invalid_input", "missing_input");
 
     Path recorded = FOLDER.resolve("results.jsonl");
+    // Records what this build writes. Off because the test would then accept any change; turn it on
+    // after raising a version. No gain was measured, and there is no journal entry.
     if (Boolean.getBoolean("weir.record")) {
       Files.write(recorded, results);
     }

@@ -72,6 +72,9 @@ final class BenchOptions {
   @Option(names = "--flink-java-opts", paramLabel = "FLAGS", description = "More for Flink's JVM.")
   String flinkJavaOptions = "";
 
+  // Shows that the trial's results can be made again. Off because it reads the input once more;
+  // turn it on after a change to sampling or merging. No gain was measured; runs with it are in
+  // journal/earlier-benchmarks.md.
   @Option(
       names = "--replay",
       description = "After a trial, delete each Weir's results and partials, replay, and compare.")
@@ -102,6 +105,9 @@ final class BenchOptions {
           "For output and Kafka's log, which takes about 200 bytes an event while a trial lasts. Default: .weir/bench.")
   private Path workDir;
 
+  // Shows what a node in a small container meets from its start. Off because the JIT then takes
+  // part of the quota, which hides the steady cost. Turn it on to measure starting up. No gain was
+  // measured; runs with it are in journal/fixed-costs.md.
   @Option(
       names = "--cold",
       description =
@@ -115,6 +121,9 @@ final class BenchOptions {
           "For the generator and the broker. Default: one for 200,000 events/s, or for 1,000,000 with --firehose.")
   private Integer loadCores;
 
+  // Sends an event in 120 to 170 ns, where generate and its broker need a core for 200,000
+  // events/s. Off because its events repeat, so it says little about coverage. Turn it on for rates
+  // that the machine cannot otherwise send. See journal/firehose.md.
   @Option(
       names = "--firehose",
       description =

@@ -84,6 +84,9 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "For each node. Default: 0.12, or 0.4 for RECOUNTS.")
   private Double cpus;
 
+  // Makes the limit real: without it, nodes that were told 0.15 CPUs used 0.19. Off because it
+  // needs root and cgroups; turn it on to test under a container's throttling. See
+  // journal/fault-harness.md.
   @Option(
       names = "--quota",
       description = "Hold each node to --cpus by a cgroup too, once it has started. Needs root.")
@@ -103,11 +106,17 @@ public final class FaultsCommand implements Callable<Integer> {
           "With 1, a machine can carry twice the load, but no broker may fail. Default: ${DEFAULT-VALUE}.")
   private int inputReplicas = InputTopicSpec.REPLICAS;
 
+  // Also checks that every estimate is recounted. Off because most profiles leave nodes no CPU for
+  // that; turn it on with a larger --cpus. No gain was measured; a run with it is in
+  // journal/recounts.md.
   @Option(
       names = "--wait-for-recounts",
       description = "At the end, demand every recount, as RECOUNTS does. Nodes need CPU to spare.")
   private boolean waitForRecounts;
 
+  // Shows what the same faults cost without shedding. Off because the profiles are there to test
+  // shedding; turn it on for that comparison. No gain was measured; the profiles are in
+  // journal/fault-harness.md.
   @Option(names = "--exact", description = "As for run, to measure what exact answers cost.")
   private boolean exact;
 
@@ -131,6 +140,8 @@ public final class FaultsCommand implements Callable<Integer> {
       description = "Run nothing: judge the logbooks of earlier runs together.")
   private List<Path> logbookFiles = List.of();
 
+  // Set by the command itself when it starts again in a network namespace, so that it does so only
+  // once. Never turn it on by hand. No gain was measured; see journal/fault-harness.md.
   @Option(names = NetworkNamespaceRelauncher.FLAG, hidden = true)
   private boolean inNamespace;
 

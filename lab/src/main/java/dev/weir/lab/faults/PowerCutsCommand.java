@@ -62,6 +62,9 @@ final class PowerCutsCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "For the cuts' times and depths. Default: 1.")
   private long seed = 1;
 
+  // Tests power cuts on a cluster that is not tuned for Weir. Off because the usual run tests the
+  // settings that Weir recommends; turn it on after a change to commits. No gain was measured; see
+  // journal/bug-power-cut-transactions.md.
   @Option(names = "--stock", description = "Keep Kafka's own default settings.")
   private boolean stock;
 

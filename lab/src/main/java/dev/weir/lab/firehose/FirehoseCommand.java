@@ -46,6 +46,9 @@ public final class FirehoseCommand {
     @Mixin private KafkaOptions kafka = new KafkaOptions();
     @Mixin private LoadOptions load = new LoadOptions();
 
+    // Spares the brokers that lead the hottest partitions, which were saturated without it. Off
+    // because it is not how Kafka places partitions; turn it on for hashed keys on many brokers.
+    // Its gain was not measured alone; see journal/full-size.md.
     @Option(
         names = "--balance",
         description = "Give the brokers equal loads, and not equal numbers of partitions.")
@@ -115,9 +118,14 @@ public final class FirehoseCommand {
     @Option(names = "--seconds", paramLabel = "N", description = "Stop by then. Default: a day.")
     private long seconds = 86_400;
 
+    // Turns a late or incomplete window into a failure. Off because both are allowed, if flagged,
+    // under faults; turn it on for a run that has none. No gain was measured; see
+    // journal/firehose.md.
     @Option(names = "--strict", description = "Fail also if a window is late or misses input.")
     private boolean strict;
 
+    // Gives output that a program can read. Off because people read the default; turn it on in
+    // scripts. No gain was measured, and there is no journal entry.
     @Option(names = "--json", description = "Print a JSON object on each line.")
     private boolean json;
 

@@ -64,6 +64,8 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "About how much a new topic keeps, over all partitions of one replica.")
   private long retentionMb;
 
+  // Makes the first window whole, so that runs can be compared. Off because it waits up to a window
+  // before it starts; turn it on to measure. No gain was measured, and there is no journal entry.
   @Option(names = "--align", description = "Start on the next window boundary.")
   private boolean align;
 
@@ -92,6 +94,9 @@ public final class GenerateCommand implements Callable<Integer> {
       description = "Fail on falling this far behind the schedule. Default: 3.")
   private double maxLag = 3;
 
+  // Sends the batches that an ordinary producer would. Off because it takes 5.1 µs of CPU an event,
+  // against 3.3; turn it on to rule the generator's own batching out. No gain was measured; see
+  // journal/generator.md.
   @Option(
       names = "--stock-producer",
       description = "Send through KafkaProducer, which costs more CPU. Transactions always do.")

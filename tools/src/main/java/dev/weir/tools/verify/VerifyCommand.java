@@ -77,6 +77,9 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Leave out windows that end after this, and demand all the others.")
   private OptionalLong to = OptionalLong.empty();
 
+  // Lets results be checked that have no meaningful timing or counts. Off because it leaves
+  // promises unchecked; turn it on for a replay or another engine. No gain was measured; see
+  // journal/verifier.md.
   @Option(
       names = "--values-only",
       description =
@@ -95,6 +98,8 @@ public final class VerifyCommand implements Callable<Integer> {
       description = "Demand every recount that is due, and wait this long for them.")
   private Optional<Long> recountSeconds = Optional.empty();
 
+  // Saves a second reading of the input; the gain was not measured. Off because bills then go
+  // unchecked. Turn it on for a very large log. There is no journal entry.
   @Option(
       names = "--no-bill",
       description = "Do not check what recount makes of the windows, which reads the input again.")

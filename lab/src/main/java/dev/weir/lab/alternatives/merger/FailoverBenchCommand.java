@@ -53,6 +53,9 @@ public final class FailoverBenchCommand implements Callable<Integer> {
       description = "Fencing is Weir's. Classic, hasty and streams are settings of Kafka Streams.")
   private List<MergerDesign> designs;
 
+  // Compares the designs on an untuned cluster, where fencing was on time after 20 of 20 kills and
+  // Kafka Streams after none. Off because Streams deserves its best settings; turn it on to see
+  // what a cluster that you cannot tune costs. See journal/merger.md.
   @Option(names = "--stock", description = "Leave Kafka's settings as they come.")
   private boolean stock;
 

@@ -77,6 +77,8 @@ public final class SlownessCommand implements Callable<Integer> {
           "Disturbances that must have fired. Default: 200 with --judge, else nine tenths of those asked for.")
   private Integer atLeast;
 
+  // Set by the command itself when it starts again in a network namespace, so that it does so only
+  // once. Never turn it on by hand. No gain was measured; see journal/fault-harness.md.
   @Option(names = NetworkNamespaceRelauncher.FLAG, hidden = true)
   private boolean inNamespace;
 

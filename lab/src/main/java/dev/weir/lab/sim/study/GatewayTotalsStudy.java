@@ -36,6 +36,9 @@ public final class GatewayTotalsStudy extends Study {
   @Option(names = "--rate", description = "Events a second. Default: ${DEFAULT-VALUE}.")
   private int rate = 50_000;
 
+  // Tests totals on traffic that bounds were not tuned on: a group's total held 99.6% of the time,
+  // against 99.7%. Off so that it stays unused in tuning; turn it on to check a finished change.
+  // See journal/gateway-totals.md.
   @Option(names = "--hostile", description = "Use the traffic that bounds were not tuned on.")
   private boolean hostile;
 

@@ -64,6 +64,9 @@ public final class SkippingStudy extends Study {
           "Events a second before the burst. Default: ${DEFAULT-VALUE}, a tenth of the reference load's for each group, since small samples are the hard case.")
   private int rate = 40_000;
 
+  // Tests bounds on 20 other kinds of traffic, where 6 of 880 cells fell short at first. Off so
+  // that it stays unused in tuning; turn it on to check a finished change. See
+  // journal/learned-bounds.md.
   @Option(names = "--hostile", description = "Use the traffic that the method was not tuned on.")
   private boolean hostile;
 

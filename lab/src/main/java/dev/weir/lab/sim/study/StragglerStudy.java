@@ -98,6 +98,8 @@ public final class StragglerStudy extends Study {
       description = "Of events, campaigns, cores and links. Default: ${DEFAULT-VALUE}.")
   private double scale = 0.025;
 
+  // Shows which disturbance did what. Off because it is long; turn it on to trace a missed goal. No
+  // gain was measured; the study is in journal/disturbances.md.
   @Option(names = "--verbose", description = "Print each disturbance and what it did.")
   private boolean verbose;
 
