@@ -8,9 +8,10 @@ import java.util.OptionalLong;
 /**
  * How far a node's readers saw each partition reach before its next boundary. They may have put all
  * of that in a partial, and a merger may be publishing it, so a missed boundary must not be cut any
- * earlier. Only this node knows that offset, so the others let it cut first. For any thread.
+ * earlier. Only this node knows that offset, so the others let it cut first. For one thread at a
+ * time.
  */
-public final class NodeSightings {
+public class NodeSightings {
 
   /** Time for the reader's own node to cut, or else for what it sent to be checkpointed. */
   private static final long HEAD_START_MS = 1500;
@@ -20,13 +21,13 @@ public final class NodeSightings {
   private final Map<Integer, Sighting> latest = new HashMap<>();
   private final Map<Integer, Long> missedSinceMs = new HashMap<>();
 
-  synchronized void note(int partition, long boundaryMs, long end) {
+  public void note(int partition, long boundaryMs, long end) {
     long known = before(partition, boundaryMs).orElse(0);
     latest.put(partition, new Sighting(boundaryMs, Math.max(known, end)));
   }
 
   /** Empty if no reader here looked at the partition in the window that ends at a boundary. */
-  public synchronized OptionalLong before(int partition, long boundaryMs) {
+  public OptionalLong before(int partition, long boundaryMs) {
     Sighting seen = latest.get(partition);
     return seen != null && seen.boundaryMs == boundaryMs
         ? OptionalLong.of(seen.end)
@@ -38,7 +39,7 @@ public final class NodeSightings {
    *
    * @param missedMs for every partition that has missed a boundary, the oldest such
    */
-  public synchronized List<Integer> mayCut(Map<Integer, Long> missedMs, long nowMs) {
+  public List<Integer> mayCut(Map<Integer, Long> missedMs, long nowMs) {
     missedSinceMs.keySet().retainAll(missedMs.keySet());
     missedMs.keySet().forEach(partition -> missedSinceMs.putIfAbsent(partition, nowMs));
     return missedMs.keySet().stream()

@@ -36,7 +36,7 @@ final class CutsTopic implements WorkerThread.Task {
   private final PastCuts past;
   private final Producer<byte[], byte[]> producer;
   private final CutSchedule schedule;
-  private final NodeSightings sightings = new NodeSightings();
+  private final NodeSightings sightings = new SharedSightings();
   private volatile AcceptedCuts accepted;
 
   CutsTopic(InputSourceContext setup) {

@@ -1,0 +1,25 @@
+package dev.weir.engine.arrival;
+
+import dev.weir.core.cut.NodeSightings;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** The sightings that a node's reader threads and its cutter share. */
+final class SharedSightings extends NodeSightings {
+
+  @Override
+  public synchronized void note(int partition, long boundaryMs, long end) {
+    super.note(partition, boundaryMs, end);
+  }
+
+  @Override
+  public synchronized OptionalLong before(int partition, long boundaryMs) {
+    return super.before(partition, boundaryMs);
+  }
+
+  @Override
+  public synchronized List<Integer> mayCut(Map<Integer, Long> missedMs, long nowMs) {
+    return super.mayCut(missedMs, nowMs);
+  }
+}
