@@ -138,8 +138,8 @@ class ArchitectureTest {
         Pattern.compile(
             "dev\\.weir\\.(core\\.(?!job\\.)|core\\.job\\.(Event"
                 + notEventTimeSettings
-                + "|Decoder|CompiledJob|Stratum)|query\\.(?!JobFile)"
-                + "|engine\\.(?!JobManifest|JobHistory)|kafka\\.(?!(JobVersionHeader|JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
+                + "|Decoder|CompiledJob|Stratum)|query\\.(?!JobFile|binary\\.(ProtoSchemaParser|SavedSchema)\\.)"
+                + "|engine\\.(?!JobManifest|JobHistory|SchemaArchive)|kafka\\.(?!(JobVersionHeader|JsonRecords|KafkaSettings|TopicNames)\\.)).*|.*Condition.*\\.test\\(.*");
     noClasses()
         .that()
         .resideInAPackage("dev.weir.tools.verify..")

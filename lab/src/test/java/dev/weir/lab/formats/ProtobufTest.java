@@ -1,5 +1,6 @@
 package dev.weir.lab.formats;
 
+import dev.weir.query.binary.SavedSchema;
 import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The events are written out in bytes, so that no parser of schemas has a hand in them. */
 class ProtobufTest {
@@ -194,13 +194,26 @@ class ProtobufTest {
       String problem = events.decode(framed(1, bytes("00" + hex)), event);
 
       assertThat(problem == null ? "" + event.text(0) : problem).isEqualTo(expected);
+      events.read(framed(1, bytes("00" + hex))); // The verifier must agree.
     }
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-26, verify cannot read editions or groups",
-      withExceptions = AssertionError.class)
+  void theVerifierReadsByTheCopyOfASchemaThatTheRegistryHasLost() throws Exception {
+    try (LocalRegistry registry = new LocalRegistry()) {
+      registry.register(7001, "PROTOBUF", "syntax = 'proto3'; message O { int32 v = 1; }");
+      String settings = "format: protobuf\nregistry: " + registry.address();
+      byte[] event = framed(7001, bytes("000805"));
+      new Events(settings, "v: {type: integer}").read(event);
+      SavedSchema.unsavedAt(registry.address()).forEach(SavedSchema::restore);
+
+      registry.forget(7001);
+
+      assertThat(new Events(settings, "v: {type: integer}").verifies(event)).isTrue();
+    }
+  }
+
+  @Test
   void theVerifierReadsAnEditionToo() {
     String schema = "edition = '2023'; message Order { int32 v = 1; }";
 

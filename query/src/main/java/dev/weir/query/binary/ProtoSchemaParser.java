@@ -23,7 +23,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** Turns the texts of a .proto file and of its imports into a descriptor. */
-final class ProtoSchemaParser {
+public final class ProtoSchemaParser {
 
   private static final Map<String, FileDescriptor> WELL_KNOWN =
       Stream.of(
@@ -59,7 +59,7 @@ final class ProtoSchemaParser {
    *
    * @param imports the files that it imports, directly or not, by the paths that it uses for them
    */
-  static FileDescriptor parse(Map<String, String> imports, String text) {
+  public static FileDescriptor parse(Map<String, String> imports, String text) {
     return new ProtoSchemaParser(imports).build("weir-event.proto", text);
   }
 

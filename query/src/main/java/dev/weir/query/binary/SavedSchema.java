@@ -38,6 +38,21 @@ public final class SavedSchema {
     SchemaCache.at(address).noteSaved(id, schema);
   }
 
+  /** The copy that has been restored in this process, if it is of this kind. */
+  public static Optional<SavedSchema> restored(String address, int id, String kind) {
+    return SchemaCache.at(address)
+        .saved(id)
+        .filter(schema -> schema.kind().equals(kind))
+        .map(schema -> new SavedSchema(address, id, schema));
+  }
+
+  /** The texts that it refers to by their names, and last its own by the name given. */
+  public Map<String, String> texts(String ownName) {
+    Map<String, String> texts = new LinkedHashMap<>(schema.references());
+    texts.put(ownName, schema.text());
+    return texts;
+  }
+
   public String name() {
     return id + "@" + address;
   }

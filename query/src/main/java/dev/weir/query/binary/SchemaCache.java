@@ -118,6 +118,10 @@ final class SchemaCache {
     }
   }
 
+  Optional<Registered> saved(int id) {
+    return Optional.ofNullable(saved.get(id));
+  }
+
   Map<Integer, Registered> unsaved() {
     Map<Integer, Registered> unsaved = new TreeMap<>(known);
     unsaved.keySet().removeAll(saved.keySet());
@@ -218,7 +222,7 @@ final class SchemaCache {
   private boolean ask(int id) {
     try {
       Optional<Registered> schema =
-          registry.schema(id).or(() -> Optional.ofNullable(saved.get(id)));
+          registry.schema(id).or(() -> saved(id));
       long now = nanos.getAsLong();
       if (schema.isPresent()) {
         known.putIfAbsent(id, schema.get());

@@ -90,7 +90,9 @@ class JunkSchemaIdsTest {
   @ExpectedToFail(
       value = "Known issue: QUERY-10, a recount or a bill asks about every junk id",
       withExceptions = AssertionError.class)
-  void aRecountDoesNotWaitForARoundTripForEachId() {
+  void aRecountDoesNotAskAboutEveryId() {
+    new SchemaReadyBatchGate(address).expect(BatchOfValues.ofSchemaIds(0, IDS));
+
     IntStream.range(0, IDS).forEach(SchemaCache.at(address)::find);
 
     assertThat(questions.get()).isLessThan(IDS);

@@ -1,5 +1,6 @@
 package dev.weir.tools.verify;
 
+import dev.weir.engine.SchemaArchive;
 import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -130,8 +131,11 @@ public final class Verifier {
         .toList();
   }
 
+  /** It also reads the job's copies of schemas, for those that a registry has lost. */
   private static Optional<JobHistory> history(KafkaSettings kafka, Job given) {
-    return JobHistory.read(kafka, new TopicNames(given.namespace()));
+    Optional<JobHistory> history = JobHistory.read(kafka, new TopicNames(given.namespace()));
+    history.ifPresent(found -> SchemaArchive.restore(kafka, found));
+    return history;
   }
 
   /** Both steps, on this machine. */

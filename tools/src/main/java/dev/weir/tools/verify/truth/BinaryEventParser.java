@@ -39,6 +39,9 @@ final class BinaryEventParser {
   /** Under this name, a message that stands for one value has that value. */
   private static final String ITSELF = "";
 
+  /** In place of a member whose type no file defines. No field allows it. */
+  private static final Object UNREADABLE = new Object();
+
   private static final int HEADER_BYTES = 5;
   private static final GenericData AVRO = new GenericData();
 
@@ -100,6 +103,9 @@ final class BinaryEventParser {
     Object found = event;
     for (String name : field.path()) {
       found = found instanceof Map<?, ?> object ? object.get(name) : null;
+      if (UNREADABLE.equals(found)) {
+        return found;
+      }
     }
     if (found instanceof LocalDate day) {
       return field.type() == Field.Type.TIMESTAMP
@@ -163,6 +169,11 @@ final class BinaryEventParser {
   private static Object ofMessage(Message message) {
     Map<String, Object> members = new HashMap<>();
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+          && field.getMessageType().isPlaceholder()) {
+        members.put(field.getName(), UNREADABLE);
+        continue;
+      }
       Object value = message.getField(field);
       boolean absent = field.hasPresence() ? !message.hasField(field) : value.equals("");
       members.put(field.getName(), absent ? null : ofField(field, value));

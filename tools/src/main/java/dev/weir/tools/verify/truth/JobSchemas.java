@@ -1,5 +1,7 @@
 package dev.weir.tools.verify.truth;
 
+import dev.weir.query.binary.SavedSchema;
+import dev.weir.query.binary.ProtoSchemaParser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -49,15 +51,18 @@ final class JobSchemas {
         OWN, unused -> parse(Map.of(MAIN, encoding.schema().orElseThrow())));
   }
 
-  /** Empty if the registry has none that is usable. */
+  /** Empty if neither the registry nor the job's copies have one that is usable. */
   Optional<Object> withId(int id) {
     return id < 0 ? Optional.empty() : byId.computeIfAbsent(id, this::fetch);
   }
 
   private Optional<Object> fetch(int id) {
     JsonNode found = get("/schemas/ids/" + id);
-    if (!found.has("schema")
-        || !found.path("schemaType").asText("AVRO").equals(encoding.kind().name())) {
+    String kind = encoding.kind().name();
+    if (!found.has("schema")) {
+      return SavedSchema.restored(encoding.registry().orElseThrow(), id, kind)
+          .flatMap(copy -> parse(copy.texts(MAIN)));
+    } else if (!found.path("schemaType").asText("AVRO").equals(kind)) {
       return Optional.empty();
     }
     Map<String, String> texts = new LinkedHashMap<>();
@@ -105,13 +110,24 @@ final class JobSchemas {
         }
         return Optional.ofNullable(last);
       }
-      Loader files = new Texts(texts);
-      return Optional.of(
-          describe(
-              new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN))),
-              MAIN));
-    } catch (IOException | DescriptorValidationException | RuntimeException illFormed) {
+      return Optional.of(parseProto(texts));
+    } catch (RuntimeException illFormed) {
       return Optional.empty();
+    }
+  }
+
+  /**
+   * Wire knows no editions, groups or imports that a registry has built in. Such a schema is taken
+   * from Weir's own parser, as the job is, and its events are still read by Google's library.
+   */
+  private static FileDescriptor parseProto(Map<String, String> texts) {
+    Loader files = new Texts(texts);
+    try {
+      return describe(
+          new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN))),
+          MAIN);
+    } catch (IOException | DescriptorValidationException | RuntimeException beyondWire) {
+      return ProtoSchemaParser.parse(texts, texts.get(MAIN));
     }
   }
 
