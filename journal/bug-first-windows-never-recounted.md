@@ -17,7 +17,8 @@ At first it went back an hour at most, and not across a change of fields or befo
   snapshot for another version's, and reads the panes again.
 - Once a pane is gone, the rest of its windows is not read.
 - Across a change of fields, the panes are read under both versions, which must find the same events invalid.
-- Before the job's start there are no decisions, and the log is judged as it is for a bill of that time.
+- Before the job's start there are no decisions, and the log is judged as it is for a bill of that time. Without this, whether `compose/total_open`
+  held was a matter of timing: it adds its query about 30 s after the job's start, which is just the default `earliness`.
 
 **Cost.** One thread of one node reads them, and later recounts of composed windows wait: for a daily query that is added at noon,
 as long as one core takes to decode that morning. It gives up after six days, when those later panes are about to expire.

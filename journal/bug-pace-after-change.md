@@ -38,8 +38,9 @@ the estimate lacks the morning. The tests are `PaceTest.aNewMeasureHasTheMostTha
 `ChangedJobTest.aSumWhoseFieldBecomesOptionalIsStillExact`.
 
 **Random changes.** `RandomChangesTotalsTest` gives a gateway the results and recounts of `RandomChangesTest`'s sequences, and after each
-asks for the day's total. Its windows must follow on from each other, its bounds must hold the log's sum, and `pace` must not be below that
-unless it says `uncounted_windows`. The suite runs 40 sequences, and `-Dweir.sequences=600` passed. Panes are exact, with one shard and one group.
+asks for the day's total. Its windows must follow on from each other, its bounds must hold the log's sum, and `pace` must not be below that,
+unless the query has just begun and the total says both `clipped_by_change` and `uncounted_windows`. The suite runs 200 sequences. Panes are exact, with one
+shard and one group. At first the test excused every uncounted window, which hid [a bug](bug-pace-beside-a-change.md).
 
 **Still open.** In event time a window's `events` are those that arrived during it, and its own may have arrived in windows that are not yet
 published. So in the table's last row nothing that a gateway holds limits the sum, and `pace` is null. So it is over sums that an older

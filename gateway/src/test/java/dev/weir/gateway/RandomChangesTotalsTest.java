@@ -32,7 +32,7 @@ class RandomChangesTotalsTest {
   private long nextOffset;
 
   static IntStream seeds() {
-    return IntStream.range(0, Integer.getInteger("weir.sequences", 40));
+    return IntStream.range(0, Integer.getInteger("weir.sequences", 200));
   }
 
   @AfterEach
@@ -118,7 +118,9 @@ class RandomChangesTotalsTest {
           .as(label)
           .isBetween(bound.get("low").asDouble(), orNoLimit(bound.get("high")));
       assertThat(pace.getValue().isNumber() || last.query().isInEventTime()).as(label).isTrue();
-      if (totals.get("uncounted_windows").asInt() == 0) {
+      // A query that has just begun has no window whose count could stand for what its first lack.
+      if (totals.get("uncounted_windows").asInt() == 0
+          || !totals.get("clipped_by_change").asBoolean()) {
         assertThat(orNoLimit(pace.getValue())).as(label).isGreaterThanOrEqualTo(spent);
       }
     }

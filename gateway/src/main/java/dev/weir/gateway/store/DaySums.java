@@ -166,6 +166,14 @@ final class DaySums {
         .outOf((int) ((toMs - fromMs) / windowMs));
   }
 
+  /** How many windows in a range lack what came before their version, and are not yet recounted. */
+  private int cutByChange(long fromMs, long toMs) {
+    long untilMs = Math.min(toMs, rules.predatesChangeUntilMs());
+    return fromMs < untilMs
+        ? QuarterHourSums.counts(windows(fromMs, untilMs), shards).uncounted()
+        : 0;
+  }
+
   boolean lacksStragglers(long fromMs, long toMs) {
     return !shortIn(fromMs, toMs).isEmpty();
   }
@@ -210,6 +218,7 @@ final class DaySums {
       }
       span.count(QuarterHourSums.counts(edge, shards));
       span.count(RangeEvents.of(edge));
+      span.count(RangeEvents.ofCutByChange(cutByChange(fromMs, toMs)));
       List<List<WindowIndexEntry>> lacking = shortIn(fromMs, toMs);
       if (!lacking.isEmpty()) {
         span.add(List.of(new UnboundedContribution(rules)));

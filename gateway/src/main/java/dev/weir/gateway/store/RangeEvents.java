@@ -10,11 +10,12 @@ import java.util.List;
  * @param mostInClosed the events of the busiest window that is not open
  * @param mostInOpen the same of those that are open
  * @param missing the counted events that open windows lack
+ * @param cutByChange how many windows lack the events that came before a change of the job
  * @param isKnown whether every window's events were kept
  */
-record RangeEvents(long mostInClosed, long mostInOpen, double missing, boolean isKnown) {
+record RangeEvents(long mostInClosed, long mostInOpen, double missing, int cutByChange, boolean isKnown) {
 
-  static final RangeEvents NONE = new RangeEvents(0, 0, 0, true);
+  static final RangeEvents NONE = new RangeEvents(0, 0, 0, 0, true);
 
   /** Traffic that is merely rising sets a new record in every window. */
   private static final double ORDINARY_GROWTH = 1.1;
@@ -22,6 +23,10 @@ record RangeEvents(long mostInClosed, long mostInOpen, double missing, boolean i
   /** Each window is the entries of the shards that have published it. */
   static RangeEvents of(Collection<List<WindowIndexEntry>> windows) {
     return windows.stream().map(RangeEvents::ofWindow).reduce(NONE, RangeEvents::plus);
+  }
+
+  static RangeEvents ofCutByChange(int windows) {
+    return new RangeEvents(0, 0, 0, windows, true);
   }
 
   private static RangeEvents ofWindow(List<WindowIndexEntry> shards) {
@@ -35,7 +40,7 @@ record RangeEvents(long mostInClosed, long mostInOpen, double missing, boolean i
       isOpen |= shard.certainty() == Certainty.OPEN;
       isKnown &= shard.events().isKnown();
     }
-    return new RangeEvents(isOpen ? 0 : all, isOpen ? all : 0, (double) missing, isKnown);
+    return new RangeEvents(isOpen ? 0 : all, isOpen ? all : 0, (double) missing, 0, isKnown);
   }
 
   RangeEvents plus(RangeEvents other) {
@@ -43,15 +48,18 @@ record RangeEvents(long mostInClosed, long mostInOpen, double missing, boolean i
         Math.max(mostInClosed, other.mostInClosed),
         Math.max(mostInOpen, other.mostInOpen),
         missing + other.missing,
+        cutByChange + other.cutByChange,
         isKnown && other.isKnown);
   }
 
   /**
    * The missing events that other windows say nothing about. Once an open window is busier than all
-   * the rest, those cannot show whose its events were.
+   * the rest, those cannot show whose its events were. Nobody has counted what a window lacks from
+   * before a change, so that is taken to be a whole window's.
    */
   double missingWithoutPrecedent() {
-    return mostInOpen > ORDINARY_GROWTH * mostInClosed ? missing : 0;
+    double most = PowerOfTen.above((double) Math.max(mostInClosed, mostInOpen));
+    return (mostInOpen > ORDINARY_GROWTH * mostInClosed ? missing : 0) + cutByChange * most;
   }
 
   /** No fewer than any one window had. It is a power of ten, since the count is for operators. */

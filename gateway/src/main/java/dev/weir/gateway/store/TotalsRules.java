@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.job.EventTime;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.job.Aggregate;
@@ -38,6 +39,7 @@ public final class TotalsRules {
   private final String key;
   private final Job job;
   private final long jobStartMs;
+  private final long changedMs;
   private final Query query;
   private final ResultSchedule schedule;
   private final List<ResultColumn> columns;
@@ -57,6 +59,7 @@ public final class TotalsRules {
   TotalsRules(Job job, Query query, int jobVersion, long firstWindowMs) {
     this.job = job;
     jobStartMs = jobVersion == 1 ? firstWindowMs : 0;
+    changedMs = jobVersion == 1 ? 0 : firstWindowMs;
     key = QueryHistoryCatalog.key(query.name(), jobVersion);
     this.query = query;
     schedule = ResultSchedule.of(job, query);
@@ -111,6 +114,16 @@ public final class TotalsRules {
 
   double cap(int slot) {
     return job.mostPerEvent(measure(slot).numerator());
+  }
+
+  /** The windows that start before this time take events from before the version began. */
+  long predatesChangeUntilMs() {
+    return changedMs == 0
+        ? 0
+        : query
+            .composition()
+            .map(its -> changedMs + its.eventTime().map(EventTime::earlinessMs).orElse(0L))
+            .orElse(0L);
   }
 
   /** A job's first composed windows lack what came before it, as a range that is clipped does. */
