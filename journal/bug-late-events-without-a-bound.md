@@ -12,4 +12,7 @@ over which runs of panes were cut by timestamps.
 
 **Cost.** Arms are added plainly, so the error is wide. It is capped at the number of events. `weir export` has no column for it.
 
+**Left as it is.** A total takes the rows of a window that only some shards have published, and counts that window as missing. Its `low` is true
+and its `high` is null. Leaving those rows out would only lower `low` and `pace`. The API's page now says so, and `PaceTest` checks it.
+
 **Tests.** `LateEventCountTest`, `ComposerTest.aWindowThatIsOpenWhenItsQueryIsReplacedSaysThatItWasCutByTimestamps`.

@@ -10,7 +10,8 @@ to start with that audience.
 
 **Cost.** One more signature check when a stream opens. A provider must give access tokens an audience of their own.
 
-**Left.** A gateway still does not ask whether one token was revoked, as [sign-in](sign-in.md) decided.
+**Left.** A gateway still does not ask whether one token was revoked, as [sign-in](sign-in.md) decided. Remembering sign-outs would hold
+only on the gateway that saw one, and asking would put the provider in the path of every request. `SignInTest` has an expected failure.
 
 **Tests.** `SignInTest.aStreamEndsWhenItsTokensKeyIsWithdrawn` and `anAudienceThatIdTokensHaveIsRefusedAtTheStart`.
 The case is `gateway/stream-outlives-withdrawn-key`.

@@ -99,6 +99,17 @@ class PaceTest {
   }
 
   @Test
+  void aWindowThatOnlyOneShardHasPublishedIsMissingAndItsRowsStillCount() throws Exception {
+    publish(0, 1000, 100);
+    served.add(log.window(1, 0).with("events", 1000).row("c1", "east", 50).commit());
+    publish(2, 1000, 100);
+
+    assertThat(totals(3).get("missing_windows").asInt()).isOne();
+    assertThat(totals(3).at("/rows/0/measures/spend/low").asInt()).isEqualTo(250);
+    assertThat(totals(3).at("/rows/0/measures/spend/high").isNull()).isTrue();
+  }
+
+  @Test
   void itAllowsForAGroupThatAFullTableLeftWithoutARow() throws Exception {
     served.add(log.window(0, 0).unlisted(700).commit(), log.window(0, 1).commit());
 

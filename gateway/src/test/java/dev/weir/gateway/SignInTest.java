@@ -1,5 +1,6 @@
 package dev.weir.gateway;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -119,6 +120,19 @@ class SignInTest {
 
     assertThat(latest(token(key, "weir", null))).isEqualTo(200);
     assertThat(latest(old)).isEqualTo(401);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-29, an access token is valid until it expires",
+      withExceptions = AssertionError.class)
+  void aTokenIsRefusedOnceItsHolderHasSignedOut() throws Exception {
+    String token = token(key, "weir", null);
+
+    served.send(
+        "POST", "/auth/sign-out", "", "Authorization", "Bearer " + token, "X-Requested-With", "x");
+
+    assertThat(latest(token)).isEqualTo(401);
   }
 
   @Test
