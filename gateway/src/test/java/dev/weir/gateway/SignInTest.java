@@ -1,6 +1,5 @@
 package dev.weir.gateway;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -41,6 +40,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A provider that misbehaves on request. {@link KeycloakCheck} has a real one. */
 class SignInTest {

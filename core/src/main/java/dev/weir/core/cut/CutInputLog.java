@@ -88,6 +88,12 @@ public final class CutInputLog implements InputLog {
   }
 
   @Override
+  public boolean isBeforeKnownCuts(int partition, long offset) {
+    PartitionCuts cuts = log.cuts().of(partition);
+    return !cuts.isEmpty() && offset < cuts.first().offset();
+  }
+
+  @Override
   public OptionalLong recordedOffset(int partition, long boundaryMs) {
     return log.cuts().of(partition).offsetAt(boundaryMs);
   }

@@ -352,6 +352,8 @@ final class FetchScheduler {
             log.recordedOffset(cursor.partition(), cursor.windowEndMs()).orElse(Long.MAX_VALUE);
         if (cursor.position() > endsAt) {
           withdraw(cursor, endsAt);
+        } else if (log.isBeforeKnownCuts(cursor.partition(), cursor.position())) {
+          cursor.leaveToRecount(); // That reads the forgotten cuts again.
         } else if (isStartRight(cursor, fetched.batches())
             && skips.allows(cursor, fetched.batches())
             && deliver(arrival, meanwhile, untilMs)

@@ -137,6 +137,11 @@ public interface InputLog {
   /** False for a topic that has replaced the one on which the job began. */
   boolean isOriginal(String topicId);
 
+  /** Whether an offset lies before the oldest cut that is remembered, and so in no known window. */
+  default boolean isBeforeKnownCuts(int partition, long offset) {
+    return false;
+  }
+
   /** Where a window starts in a partition, if windows are cut at recorded offsets and it is. */
   default OptionalLong recordedOffset(int partition, long boundaryMs) {
     return OptionalLong.empty();

@@ -517,7 +517,7 @@ public final class PartitionCursor {
   }
 
   /** Withdraws the window's partials, and goes on from the next window's start. */
-  void leaveToRecount() {
+  public void leaveToRecount() {
     withdraw(0); // It does not know the end, and a leader that is asked would be wrong again.
   }
 

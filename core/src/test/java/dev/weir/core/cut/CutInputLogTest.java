@@ -132,6 +132,22 @@ class CutInputLogTest {
   }
 
   @Test
+  void aBacklogWhoseCutsAreForgottenIsLeftToRecountsAndNotTakenForLost() {
+    log.end = 5000;
+    log.nowMs = window(5);
+    log.cuts = Cuts.table(read(3, 3000), read(4, 4000), read(5, 5000));
+    reader.assign(0, new Checkpoint(window(0), 500, false, window(0)));
+    runUntil(window(5) + 5000, 0);
+
+    for (int window = 0; window < 3; window++) {
+      assertThat(used(window))
+          .isEqualTo(new MergeDecision.Used(0, false, PartitionWindowOffsets.UNKNOWN, false));
+    }
+    assertThat(used(3).lossy()).isFalse();
+    assertThat(used(4)).isEqualTo(whole(4000, 5000));
+  }
+
+  @Test
   void aWindowThatBeginsWhereTheLogDoesHasLostNothing() {
     log.start = log.end = 50;
     log.cuts = Cuts.table(read(0, 50));

@@ -240,6 +240,7 @@ class InputFeedTest {
                 switch (method.getName()) {
                   case "nowMs", "passedMs" -> nowMs;
                   case "mayTrustUnseen", "isOriginal" -> true;
+                  case "isBeforeKnownCuts" -> false;
                   case "refresh", "doubt" -> null;
                   case "recordedOffset" -> OptionalLong.empty();
                   case "leaderOf" -> Optional.of(new InputLog.Leader(0, epoch, List.of(0), "id"));

@@ -13,7 +13,8 @@ import java.util.List;
  * @param cutByChange how many windows lack the events that came before a change of the job
  * @param isKnown whether every window's events were kept
  */
-record RangeEvents(long mostInClosed, long mostInOpen, double missing, int cutByChange, boolean isKnown) {
+record RangeEvents(
+    long mostInClosed, long mostInOpen, double missing, int cutByChange, boolean isKnown) {
 
   static final RangeEvents NONE = new RangeEvents(0, 0, 0, 0, true);
 

@@ -1,9 +1,9 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.job.EventTime;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.job.Aggregate;
+import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;

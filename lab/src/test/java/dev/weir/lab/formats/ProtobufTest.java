@@ -1,12 +1,12 @@
 package dev.weir.lab.formats;
 
-import dev.weir.query.binary.SavedSchema;
 import static dev.weir.lab.formats.LocalRegistry.framed;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import dev.weir.core.job.Event;
+import dev.weir.query.binary.SavedSchema;
 import java.lang.management.ManagementFactory;
 import java.util.HexFormat;
 import org.junit.jupiter.api.Test;

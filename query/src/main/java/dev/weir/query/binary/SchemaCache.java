@@ -221,8 +221,7 @@ final class SchemaCache {
   /** Asks once, and says whether there was an answer. */
   private boolean ask(int id) {
     try {
-      Optional<Registered> schema =
-          registry.schema(id).or(() -> saved(id));
+      Optional<Registered> schema = registry.schema(id).or(() -> saved(id));
       long now = nanos.getAsLong();
       if (schema.isPresent()) {
         known.putIfAbsent(id, schema.get());

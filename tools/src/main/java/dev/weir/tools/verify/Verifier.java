@@ -1,6 +1,5 @@
 package dev.weir.tools.verify;
 
-import dev.weir.engine.SchemaArchive;
 import dev.weir.cli.KafkaOptions;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -8,6 +7,7 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.SchemaArchive;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.tools.common.WorkShare;

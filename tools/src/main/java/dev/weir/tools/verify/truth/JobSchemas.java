@@ -1,7 +1,5 @@
 package dev.weir.tools.verify.truth;
 
-import dev.weir.query.binary.SavedSchema;
-import dev.weir.query.binary.ProtoSchemaParser;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +17,8 @@ import com.squareup.wire.schema.internal.SchemaEncoder;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.SetupException;
+import dev.weir.query.binary.ProtoSchemaParser;
+import dev.weir.query.binary.SavedSchema;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
