@@ -79,7 +79,7 @@ public final class JobFile {
   /** The same by some build's rules. */
   public static Job parse(String yaml, JobFileRules rules) {
     JobFileYamlNode file = JobFileYamlNode.parse(requireSmall(yaml));
-    if (rules == JobFileRules.CURRENT) {
+    if (rules != JobFileRules.UP_TO_FORMAT_2) {
       YamlPitfalls.check(yaml);
     }
     file.allowOnly(

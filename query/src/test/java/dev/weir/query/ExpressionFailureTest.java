@@ -64,6 +64,8 @@ class ExpressionFailureTest {
           SUM(-big - 1)                                 | zero <> 0                  | ~~
           COUNT(TRY_CAST(word AS BIGINT))               | TRUE                       | ~~
           COUNT(TRY_CAST(huge AS DECIMAL(9, 2)))        | TRUE                       | ~~
+          COUNT(*)                                      | zero = 0 OR 1 / zero > 0   | ~~
+          COUNT(*)                                      | TO_TIMESTAMP(word) > '2027-01-01 00:00:00' | ~~
           COUNT(*)                                      | 1 / zero > 0 AND zero <> 0 | ~~
           COUNT(*)                                      | REGEXP(word, '^[0-9]+$')   | , CAST(word AS INT)
           """)
@@ -115,6 +117,21 @@ class ExpressionFailureTest {
 
     assertThatThrownBy(() -> JobFile.parse(file)).hasMessageContaining("Write");
     assertThat(decode(JobFile.parse(file, JobFileRules.UP_TO_FORMAT_2))).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TO_TIMESTAMP(word) >= '2027-01-01T00:00:00Z'",
+        "TO_TIMESTAMP(word) IN ('2027-01-01 00:00:00', '2027-01-15T08:00:00')",
+        "CAST(TO_TIMESTAMP(word) AS DATE) = CAST('soon' AS DATE)",
+        "(zero > 0) = CAST('perhaps' AS BOOLEAN)"
+      })
+  void aConstantThatWouldFailOnEveryEventIsRefusedOnlyInANewFile(String where) {
+    String file = file("COUNT(*)", where, "");
+
+    assertThatThrownBy(() -> JobFile.parse(file)).hasMessageContaining("a constant in it");
+    assertThat(JobFile.parse(file, JobFileRules.ofFormat(3))).isNotNull();
   }
 
   @Test

@@ -8,9 +8,11 @@ package dev.weir.core.job;
 public enum JobFileRules {
   /** A variance has one sum of squares, and some misleading files and expressions are accepted. */
   UP_TO_FORMAT_2,
+  /** As a new file is read, except that an expression may have a constant which fails. */
+  STORED_FORMAT_3,
   CURRENT;
 
   public static JobFileRules ofFormat(int format) {
-    return format <= 2 ? UP_TO_FORMAT_2 : CURRENT;
+    return format <= 2 ? UP_TO_FORMAT_2 : STORED_FORMAT_3;
   }
 }

@@ -1,5 +1,7 @@
 package dev.weir.query.expression;
 
+import java.math.BigDecimal;
+import java.math.RoundingMode;
 import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.util.Objects;
@@ -77,6 +79,12 @@ public final class CastFunctions {
     return epochMs == null
         ? text
         : ScalarFunctionImplementations.dateFormat(epochMs, "uuuu-MM-dd HH:mm:ss.SSS");
+  }
+
+  /** With every digit of its type after the point, and at least one before. */
+  @Strict
+  public static String decimalText(BigDecimal number, long scale) {
+    return number.setScale(Math.toIntExact(scale), RoundingMode.HALF_UP).toPlainString();
   }
 
   /** Drops the digits of a time that a lower precision does not have. */

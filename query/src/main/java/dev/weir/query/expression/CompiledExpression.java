@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.calcite.DataContext;
 import org.apache.calcite.adapter.enumerable.RexToLixTranslator;
 import org.apache.calcite.linq4j.function.Function1;
@@ -18,6 +19,7 @@ import org.apache.calcite.linq4j.tree.Expression;
 import org.apache.calcite.linq4j.tree.Expressions;
 import org.apache.calcite.linq4j.tree.ParameterExpression;
 import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgramBuilder;
 import org.codehaus.commons.compiler.CompileException;
@@ -39,17 +41,45 @@ final class CompiledExpression implements FieldFormula {
     digest = node + ":" + node.getType().getFullTypeString();
     inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
     this.scale = scale;
-    code = load(source(translator, node, fields));
+    code = load(source(translator, List.of(node), fields));
   }
 
+  /** Throws if a part that reads no field fails, since that would make every event invalid. */
+  static void checkConstants(CalciteExpressionParser translator, RexNode node)
+      throws CompileException, ReflectiveOperationException {
+    List<RexNode> constants = constantCalls(node).distinct().toList();
+    if (constants.isEmpty()) {
+      return;
+    }
+    Function1<Object, Object> all = load(source(translator, constants, List.of()));
+    try {
+      all.apply(new Object[0]);
+    } catch (RuntimeException e) {
+      throw new ExpressionException(
+          ("a constant in it cannot be computed (%s). Write a time as '2027-01-01 00:00:00', and a"
+                  + " date as '2027-01-01'.")
+              .formatted(e.getMessage()));
+    }
+  }
+
+  private static Stream<RexNode> constantCalls(RexNode node) {
+    if (!(node instanceof RexCall call)) {
+      return Stream.empty();
+    }
+    return RelOptUtil.InputFinder.bits(call).isEmpty()
+        ? Stream.of(call)
+        : call.getOperands().stream().flatMap(CompiledExpression::constantCalls);
+  }
+
+  /** The code gives the value of a single node, and otherwise an array of them. */
   private static String source(
-      CalciteExpressionParser translator, RexNode node, List<Field> fields) {
+      CalciteExpressionParser translator, List<RexNode> nodes, List<Field> fields) {
     RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
-    program.addProject(
-        node.accept(new FlinkCallRewriter(translator.builder, translator.rules)), "value");
+    var rewriter = new FlinkCallRewriter(translator.builder, translator.rules);
+    nodes.forEach(node -> program.addProject(node.accept(rewriter), null));
     ParameterExpression row = Expressions.parameter(Object.class, "row");
     BlockBuilder body = new BlockBuilder();
-    Expression value =
+    List<Expression> values =
         RexToLixTranslator.translateProjects(
                 program.getProgram(false),
                 translator.types,
@@ -60,8 +90,13 @@ final class CompiledExpression implements FieldFormula {
                 Expressions.constant(null, DataContext.class),
                 (block, index, storage) -> input(row, index, fields.get(index)),
                 null)
-            .get(0);
-    body.add(Expressions.return_(null, Expressions.box(value)));
+            .stream()
+            .map(Expressions::box)
+            .toList();
+    body.add(
+        Expressions.return_(
+            null,
+            values.size() == 1 ? values.get(0) : Expressions.newArrayInit(Object.class, values)));
     // Inside a class, Calcite moves constants into static fields.
     BlockBuilder outer = new BlockBuilder();
     var apply =

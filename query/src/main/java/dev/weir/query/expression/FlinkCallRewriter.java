@@ -2,7 +2,9 @@ package dev.weir.query.expression;
 
 import dev.weir.core.job.JobFileRules;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.apache.calcite.avatica.util.TimeUnitRange;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
@@ -12,11 +14,13 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.fun.SqlLikeOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.fun.SqlTrimFunction;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.util.Util;
 
 /**
  * Replaces the calls whose code in Calcite gives another answer than Flink's, or takes more than
@@ -25,6 +29,9 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 final class FlinkCallRewriter extends RexShuttle {
 
   private static final int MILLISECOND_DIGITS = 3;
+
+  private static final Set<String> NEVER_FAIL =
+      Set.of("AND", "OR", "NOT", "IS NULL", "IS NOT NULL", "LIKE", "ILIKE", "LOWER", "UPPER");
 
   private final RexBuilder builder;
   private final JobFileRules rules;
@@ -40,6 +47,10 @@ final class FlinkCallRewriter extends RexShuttle {
     List<RexNode> operands = call.getOperands();
     if (call.getKind() == SqlKind.CAST || call.getKind() == SqlKind.SAFE_CAST) {
       return cast(call);
+    } else if (call.getKind() == SqlKind.AND || call.getKind() == SqlKind.OR) {
+      boolean needsGuards =
+          original.getOperands().stream().skip(1).anyMatch(FlinkCallRewriter::mayFail);
+      return needsGuards ? shortCircuited(call) : call;
     }
     return switch (call.getOperator().getName()) {
       case "LIKE", "ILIKE" -> like(call);
@@ -73,6 +84,36 @@ final class FlinkCallRewriter extends RexShuttle {
     };
   }
 
+  /** Calcite evaluates every operand of AND and OR, so that none would guard a later one. */
+  private RexNode shortCircuited(RexCall call) {
+    boolean isAnd = call.getKind() == SqlKind.AND;
+    SqlOperator decides = isAnd ? SqlStdOperatorTable.IS_FALSE : SqlStdOperatorTable.IS_TRUE;
+    List<RexNode> branches = new ArrayList<>();
+    List<RexNode> undecided = new ArrayList<>();
+    for (RexNode operand : Util.skipLast(call.getOperands())) {
+      branches.add(builder.makeCall(decides, operand));
+      branches.add(builder.makeLiteral(!isAnd));
+      if (operand.getType().isNullable()) {
+        undecided.add(operand);
+      }
+    }
+    undecided.add(Util.last(call.getOperands()));
+    branches.add(undecided.size() == 1 ? undecided.get(0) : call.clone(call.getType(), undecided));
+    return builder.makeCall(call.getType(), SqlStdOperatorTable.CASE, branches);
+  }
+
+  /** Guards can double the code, and a long list of comparisons must still fit one method. */
+  private static boolean mayFail(RexNode node) {
+    if (!(node instanceof RexCall call) || RexUtil.isLiteral(call, true)) {
+      return false;
+    }
+    boolean isSafe =
+        call.isA(SqlKind.COMPARISON)
+            || NEVER_FAIL.contains(call.getOperator().getName())
+            || RexUtil.isLosslessCast(call);
+    return !isSafe || call.getOperands().stream().anyMatch(FlinkCallRewriter::mayFail);
+  }
+
   private RexNode like(RexCall call) {
     List<RexNode> operands = call.getOperands();
     // Any other constant is null, or a number that is cast to text, and neither has a wildcard.
@@ -87,7 +128,7 @@ final class FlinkCallRewriter extends RexShuttle {
               ((SqlLikeOperator) call.getOperator()).isCaseSensitive());
       return text(call, "like", operands.get(0), builder.makeLiteral(regex));
     } catch (ExpressionException badEscape) {
-      if (rules == JobFileRules.CURRENT) {
+      if (rules != JobFileRules.UP_TO_FORMAT_2) {
         throw badEscape;
       }
       return call; // A stored version must still be read. As before, this fails on each event.
@@ -158,6 +199,14 @@ final class FlinkCallRewriter extends RexShuttle {
           "dateFormat",
           operand,
           builder.makeLiteral("uuuu-MM-dd HH:mm:ss" + fraction));
+    }
+    if (SqlTypeUtil.isDecimal(from) && SqlTypeUtil.isCharacter(to)) {
+      return own(
+          typeLike(operand, SqlTypeName.VARCHAR),
+          CastFunctions.class,
+          "decimalText",
+          operand,
+          number(from.getScale()));
     }
     return operand;
   }

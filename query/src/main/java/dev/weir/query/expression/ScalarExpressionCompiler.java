@@ -53,6 +53,9 @@ public final class ScalarExpressionCompiler {
       }
       Field field = fieldFor(name, node, fields);
       var formula = new CompiledExpression(translator, node, fields, field.scale());
+      if (rules == JobFileRules.CURRENT) {
+        CompiledExpression.checkConstants(translator, node);
+      }
       return (node.getType().isNullable() ? field.asOptional() : field)
           .computedBy(new FieldComputation(formula, needed));
     } catch (SqlParseException e) {

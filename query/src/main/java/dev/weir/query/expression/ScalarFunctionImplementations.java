@@ -39,7 +39,10 @@ public final class ScalarFunctionImplementations {
           ChronoField.YEAR,
           ChronoField.MONTH_OF_YEAR,
           ChronoField.DAY_OF_MONTH,
-          ChronoField.NANO_OF_DAY);
+          ChronoField.HOUR_OF_DAY,
+          ChronoField.MINUTE_OF_HOUR,
+          ChronoField.SECOND_OF_MINUTE,
+          ChronoField.NANO_OF_SECOND);
 
   // Patterns and formats are constants of the job, so these cannot grow with the input.
   private static final Map<String, BoundedRegex> PATTERNS = new ConcurrentHashMap<>();
@@ -103,13 +106,17 @@ public final class ScalarFunctionImplementations {
   /** A time as SQL writes it, in UTC, or null if the text is none. */
   @SemiStrict
   public static Long parseTime(String text) {
-    return parse(text, SQL_TIME);
+    return parse(text.trim(), SQL_TIME);
   }
 
-  /** A time in one of the JDK's formats, in UTC unless it has a zone, or null. */
+  /**
+   * A time in one of the JDK's formats, in UTC unless it has a zone. As in Flink, text that does
+   * not fit the format may still be a time as SQL writes it. Otherwise it is null.
+   */
   @SemiStrict
   public static Long parseTimeAs(String text, String format) {
-    return parse(text, formatter(format));
+    Long epochMs = parse(text, formatter(format));
+    return epochMs != null ? epochMs : parseTime(text);
   }
 
   /** What the text does not say is as at the start of 1970. */

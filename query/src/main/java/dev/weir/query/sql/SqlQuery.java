@@ -42,7 +42,7 @@ public record SqlQuery(
    */
   public static SqlQuery parse(String sql, SqlTableSchema schema) {
     FlatSelect select = new SubqueryFlattener(schema).flatten(SqlParsing.parse(sql));
-    if (schema.rules() == JobFileRules.CURRENT) {
+    if (schema.rules() != JobFileRules.UP_TO_FORMAT_2) {
       FlinkSyntaxRewriter.refuseSample(sql);
     }
     TopNTranslator.checkOverCalls(select);

@@ -97,7 +97,7 @@ final class SubqueryFlattener {
   private FlatSelect rowsOf(Object source, String alias, List<Join> joins) {
     List<String> names = List.copyOf(views.keySet());
     int view = names.indexOf(nameOf(source));
-    if (schema.rules() == JobFileRules.CURRENT
+    if (schema.rules() != JobFileRules.UP_TO_FORMAT_2
         && view >= 0
         && view < names.indexOf(schema.topic())) {
       views.remove(schema.topic()); // A view does not see a later one, and so reads the topic.
