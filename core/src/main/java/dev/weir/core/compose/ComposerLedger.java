@@ -1,28 +1,66 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * What a composer has published. It is written in the same transaction as the windows, and since
  * they are published in the order in which they close, one time identifies them all.
  *
  * @param closedMs every window that closes by this time is published
- * @param lateQueries those whose window that closed at that time was marked late, for replay
+ * @param notes for replay, on the windows that closed at that time: the name of each query whose
+ *     window was marked late, and a fingerprint of each window that may have lacked a pane. They
+ *     share a list because older builds refuse a longer record, and pass over what names no query.
  */
-public record ComposerLedger(long closedMs, List<String> lateQueries) {
+public record ComposerLedger(long closedMs, List<String> notes) {
 
   private static final int VERSION = 1;
 
+  /** No query's name has it. */
+  private static final String FINGERPRINT = "#";
+
+  static ComposerLedger of(
+      long closedMs, List<ComposedWindow> windows, Predicate<ComposedWindow> isLate) {
+    Stream<String> late = windows.stream().filter(isLate).map(ComposedWindow::query);
+    Stream<String> fingerprints =
+        windows.stream()
+            .filter(window -> window.result().eventsMissing().isEmpty())
+            .map(ComposerLedger::fingerprintOf);
+    return new ComposerLedger(closedMs, Stream.concat(late, fingerprints).toList());
+  }
+
   public boolean marksLate(ComposedWindow window) {
-    return lateQueries.contains(window.query());
+    return notes.contains(window.query());
+  }
+
+  /** False if the published window lacked a pane that this one, composed again, has. */
+  public boolean agreesWith(ComposedWindow window) {
+    return notes.stream()
+        .filter(note -> note.startsWith(window.query() + FINGERPRINT))
+        .allMatch(fingerprintOf(window)::equals);
+  }
+
+  private static String fingerprintOf(ComposedWindow window) {
+    long estimates =
+        window.answer().rows().stream()
+            .flatMap(row -> row.measures().stream())
+            .mapToLong(bound -> Double.doubleToLongBits(bound.estimate()))
+            .sum();
+    Result result = window.result();
+    return window.query()
+        + FINGERPRINT
+        + List.of(
+            result.eventsMissing().orElse(-1), result.events(), result.eventsDecoded(), estimates);
   }
 
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).number(closedMs);
-    return out.list(lateQueries, (name, to) -> to.text(name)).seal();
+    return out.list(notes, (name, to) -> to.text(name)).seal();
   }
 
   public static Optional<ComposerLedger> parse(byte[] bytes) {

@@ -339,12 +339,8 @@ public final class ComposerReplica {
   }
 
   private ComposerLedger ledgerAt(long commitMs) {
-    List<String> late =
-        inHand.stream()
-            .filter(window -> !setup.ofRecounts() && window.isLate(commitMs))
-            .map(ComposedWindow::query)
-            .toList();
-    return new ComposerLedger(inHandClosedMs, late);
+    return ComposerLedger.of(
+        inHandClosedMs, inHand, window -> !setup.ofRecounts() && window.isLate(commitMs));
   }
 
   private void resign() {

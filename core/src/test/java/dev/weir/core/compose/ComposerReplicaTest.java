@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComposerReplicaTest {
 
@@ -37,6 +38,7 @@ class ComposerReplicaTest {
   private CountingJob nextJob = job;
   private long changedMs = Long.MAX_VALUE;
   private final PublicationLedger[] ledgers = new PublicationLedger[SHARDS];
+  private final List<ComposerLedger> written = new ArrayList<>();
 
   private final class Node implements ComposerReplica.Observer {
     private final ComposerReplica replica;
@@ -72,7 +74,9 @@ class ComposerReplicaTest {
     public void claimed() {}
 
     @Override
-    public void published(List<ComposedWindow> windows, ComposerLedger ledger) {}
+    public void published(List<ComposedWindow> windows, ComposerLedger ledger) {
+      written.add(ComposerLedger.parse(ledger.toBytes()).orElseThrow());
+    }
   }
 
   private void begin(int feeds, long seed) {
@@ -210,6 +214,56 @@ class ComposerReplicaTest {
       assertThat(each.window().answer().rows())
           .allMatch(row -> Double.isInfinite(row.measures().get(0).high()) == drawsOnIt);
     }
+  }
+
+  @Test
+  void theLedgerTellsAReplayWhichWindowsWerePublishedWithoutAPane() {
+    List<ComposedWindow> whole = composeWithout(-1);
+    List<ComposedWindow> published = composeWithout(9);
+
+    assertThat(published).allMatch(window -> ledgerOf(window).agreesWith(window));
+    assertThat(whole.stream().filter(window -> !ledgerOf(window).agreesWith(window)))
+        .extracting(window -> window.endMs() - FIRST_PANE_MS)
+        .containsExactly(10_000L, 12_000L, 14_000L);
+  }
+
+  private List<ComposedWindow> composeWithout(int lostPane) {
+    begin(SHARDS, 1);
+    written.clear();
+    for (int pane = 0; pane < 20; pane++) {
+      merge(result(pane, 0, true), true);
+      merge(result(pane, 1, true), pane != lostPane);
+    }
+    run(5000, new Node(true));
+    return topics.published.stream().map(Published::window).toList();
+  }
+
+  private ComposerLedger ledgerOf(ComposedWindow window) {
+    return written.stream()
+        .filter(each -> each.closedMs() == window.closeMs())
+        .findAny()
+        .orElseThrow();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: a window whose pane was deleted is not recounted",
+      withExceptions = AssertionError.class)
+  void aPaneThatIsGoneIsReadAgainFromTheInput() {
+    begin(2 * SHARDS, 1);
+    topics.leadIn =
+        paneMs ->
+            IntStream.range(0, SHARDS)
+                .mapToObj(shard -> PaneResult.ofRecount(result(9, shard, true)))
+                .toList();
+    IntStream.range(0, 20 * SHARDS)
+        .forEach(i -> merge(result(i / SHARDS, i % SHARDS, true), i != 19));
+
+    run(60_000, new Node(true));
+
+    assertThat(topics.published)
+        .hasSize(3)
+        .allMatch(each -> each.window().unrecountable().isEmpty());
   }
 
   @Test

@@ -106,6 +106,9 @@ final class ComposedReplay {
       }
       if (window.obstacle().isPresent()) {
         listener.impossible(startMs, "a pane that query '" + window.query() + "' draws on is gone");
+      } else if (!ledger.agreesWith(window)) {
+        listener.impossible(
+            startMs, "query '" + window.query() + "' was published without one of its panes");
       } else {
         listener.replayed(startMs, 0, ResultJson.composed(job, window, ledger.marksLate(window)));
       }

@@ -1,0 +1,15 @@
+# Replay gave other rows for a window that had lost a pane
+
+**How it showed.** A tester of operators' tools deleted `panes` and `composer-snapshots` while the node was stopped. The composed windows that were open
+were published as `missing_input`. `weir replay` wrote them whole and exact, and exited 0: 13 and 16 of 72 windows differed, against P24.
+
+**Cause.** The composer stands a placeholder in for a pane that is gone, and recorded that nowhere. Replay makes every pane again from its decision.
+
+**Fix.** The composer's ledger has a fingerprint of each window whose missing input is uncounted. Replay names a window that does not match, and exits 1.
+Recording which panes were lost would let replay reproduce such a window, but would add to the snapshot's format for the sake of a result that is flagged anyway.
+
+**Cost.** About 60 bytes for each such window. The fingerprints are in the list of late queries, since older builds refuse a longer record.
+
+**Still open.** Those windows are not recounted either, though their input is whole, so totals over them stay open. Their bill is exact.
+
+**Tests.** `ComposerReplicaTest.theLedgerTellsAReplay…`, and `aPaneThatIsGoneIsReadAgainFromTheInput`, which is expected to fail.
