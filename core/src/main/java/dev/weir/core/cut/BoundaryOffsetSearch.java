@@ -38,6 +38,28 @@ public final class BoundaryOffsetSearch {
   }
 
   /**
+   * The same, but a run of records that are stamped after {@code nowMs} is judged by the records
+   * that follow it. They cannot have arrived then, and one batch of them would otherwise draw every
+   * later cut to itself.
+   */
+  public BoundaryOffsetSearch(LongFunction<List<Stamp>> records, long end, long nowMs) {
+    this(at -> believable(records, at, end, nowMs), end);
+  }
+
+  private static List<Stamp> believable(
+      LongFunction<List<Stamp>> records, long at, long end, long nowMs) {
+    List<Stamp> first = records.apply(at);
+    List<Stamp> next = first;
+    for (long step = NEIGHBOURS; typicalMs(next) > nowMs; step *= 2) {
+      if (next.isEmpty() || step >= end - at) {
+        return first;
+      }
+      next = records.apply(at + step);
+    }
+    return next;
+  }
+
+  /**
    * The first offset, from a given one on, that seems to have arrived at or after a boundary. Every
    * later boundary up to the returned timestamp has the same answer, and so needs no search.
    *

@@ -70,6 +70,28 @@ class BoundaryOffsetSearchTest {
   }
 
   @Test
+  void aBatchFromTheFutureDoesNotDrawAnOutagesCutsToItself() {
+    for (int batch : new int[] {17, 1500, 4950, 5500, 9900}) {
+      Arrays.setAll(stampsMs, offset -> offset >= batch && offset < batch + 100 ? WILD_MS : offset);
+      var search = new BoundaryOffsetSearch(this::read, stampsMs.length, 10_000);
+      Stamp at = new Stamp(0, -1);
+
+      for (long boundaryMs = 1000; boundaryMs < 10_000; boundaryMs += 1000) {
+        assertThat(at.timestampMs()).isLessThan(boundaryMs);
+        at = search.find(at.offset(), boundaryMs, hint(boundaryMs));
+        assertThat(at.offset()).isBetween(boundaryMs - 100, boundaryMs + 200);
+      }
+    }
+  }
+
+  @Test
+  void ifEveryClockIsAheadTheTimestampsStillDecide() {
+    var search = new BoundaryOffsetSearch(this::read, stampsMs.length, 4000);
+
+    assertThat(search.find(0, 4000, hint(4000))).isEqualTo(new Stamp(4000, 4000));
+  }
+
+  @Test
   void oldRecordsThatCameLateDoNotMoveAFirstCut() {
     Arrays.fill(stampsMs, 8000, 10_000, 0);
     BoundaryOffsetSearch search = new BoundaryOffsetSearch(this::read, stampsMs.length);
@@ -103,12 +125,14 @@ class BoundaryOffsetSearchTest {
   }
 
   private Stamp find(long from, long boundaryMs) {
-    Stamp hint =
-        stamps(0, stampsMs.length).stream()
-            .filter(stamp -> stamp.timestampMs() >= boundaryMs)
-            .findFirst()
-            .orElse(null);
-    return new BoundaryOffsetSearch(this::read, stampsMs.length).find(from, boundaryMs, hint);
+    return new BoundaryOffsetSearch(this::read, stampsMs.length).find(from, boundaryMs, hint(boundaryMs));
+  }
+
+  private Stamp hint(long boundaryMs) {
+    return stamps(0, stampsMs.length).stream()
+        .filter(stamp -> stamp.timestampMs() >= boundaryMs)
+        .findFirst()
+        .orElse(null);
   }
 
   private List<Stamp> read(long offset) {
