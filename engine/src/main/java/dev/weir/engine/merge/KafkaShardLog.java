@@ -40,6 +40,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   private static final int MOST_CLAIMS_AT_ONCE = 50;
   private static final long RECEIPT_POLL_MS = 20;
+  private static final long CHANGER_CHECK_MS = 200;
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(
@@ -75,6 +76,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   /** The offset of its claim, until it is sure to know all that was published before that. */
   private long unconfirmedClaim = NONE;
+
+  private long checksChangerAtMs;
 
   KafkaShardLog(
       NodeContext context, int shard, WindowOffsetLookups offsetLookups, InputLossWatcher losses) {
@@ -176,6 +179,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (unconfirmedClaim != NONE && consumer.ledgerPosition() > unconfirmedClaim) {
       listener.published(checkedLedger());
       unconfirmedClaim = NONE;
+    } else if (unconfirmedClaim != NONE && nowMs() >= checksChangerAtMs) {
+      checksChangerAtMs = nowMs() + CHANGER_CHECK_MS;
+      changersId.abortIfOverdue(nowMs()); // A dead changer's transaction hides the claim.
     }
   }
 
@@ -260,6 +266,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     consumer.savedBy(publisher.ledgerLeaders());
     consumer.expectClaimAt(offset);
     unconfirmedClaim = offset;
+    checksChangerAtMs = nowMs() + CHANGER_CHECK_MS;
     return Reply.of(offset);
   }
 

@@ -17,8 +17,10 @@ import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AbortTransactionOptions;
 import org.apache.kafka.clients.admin.AbortTransactionSpec;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.FenceProducersResult;
+import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -87,6 +89,7 @@ public final class TransactionalId {
 
   private volatile Answer answer;
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
+  private CompletableFuture<?> aborting = CompletableFuture.completedFuture(null);
   private long nextAskNs = System.nanoTime();
 
   /**
@@ -196,6 +199,28 @@ public final class TransactionalId {
     if (asking.isDone() && System.nanoTime() - nextAskNs >= 0) {
       nextAskNs = System.nanoTime() + ASK_EVERY_NS;
       asking = CompletableFuture.runAsync(this::ask, BACKGROUND); // A failure lets the answer age.
+    }
+  }
+
+  /**
+   * Aborts its transaction, in the background, if that has outlived its timeout. A stock Kafka
+   * looks for those only every ten seconds.
+   *
+   * @param nowMs by the log's clock
+   */
+  public synchronized void abortIfOverdue(long nowMs) {
+    if (aborting.isDone()) {
+      aborting = CompletableFuture.runAsync(() -> fenceIfOverdue(current(), nowMs), BACKGROUND);
+    }
+  }
+
+  private void fenceIfOverdue(String id, long nowMs) {
+    var options = new DescribeTransactionsOptions().timeoutMs(TransactionSurvey.ANSWER_MS);
+    var found = await(admin.describeTransactions(List.of(id), options).description(id));
+    if (found.state() == TransactionState.ONGOING
+        && nowMs - found.transactionStartTimeMs().orElse(nowMs) > found.transactionTimeoutMs()) {
+      fence(id);
+      LOG.warn("Aborted the transaction of {}, whose writer had left it open", id);
     }
   }
 
