@@ -25,6 +25,7 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
   private static final int BACKLOG_WINDOWS_AHEAD = 30;
 
   private static final long SETTLING_IN_MS = 4000;
+  private static final long ASSIGNMENT_SKEW_MS = 500;
   private static final long SHORTEST_ROUND_MS = 100;
   private static final long LONGEST_ROUND_MS = 500;
 
@@ -85,6 +86,14 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
   public long handoverMs(long nowMs) {
     long window = liveWindow(nowMs);
     return endMs(window) - nowMs < SETTLING_IN_MS ? abandonMs(window) : nowMs;
+  }
+
+  /**
+   * The same as a new owner must reckon it. The old one may hear of the assignment a little later,
+   * and so keep the partition through a close that seemed far enough away.
+   */
+  public long latestHandoverMs(long nowMs) {
+    return handoverMs(nowMs + ASSIGNMENT_SKEW_MS);
   }
 
   /**

@@ -18,4 +18,14 @@ class HandoverTest {
     assertThat(schedule.handoverMs(27_000)).isEqualTo(schedule.abandonMs(20_000));
     assertThat(schedule.handoverMs(30_400)).isEqualTo(schedule.abandonMs(20_000));
   }
+
+  @Test
+  void aNewOwnerWaitsForAnOldOneThatHearsOfTheAssignmentLater() {
+    for (long heardMs = 20_000; heardMs < 32_000; heardMs += 10) {
+      for (long lagMs : new long[] {0, 20, 400}) {
+        assertThat(schedule.latestHandoverMs(heardMs))
+            .isGreaterThanOrEqualTo(schedule.handoverMs(heardMs + lagMs));
+      }
+    }
+  }
 }

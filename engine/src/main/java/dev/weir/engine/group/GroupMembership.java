@@ -194,14 +194,15 @@ public final class GroupMembership implements WorkerThread.Task {
     warmUp.practiseOn(share.dryRun());
     generation = newGeneration;
     applied = false;
-    releaseAtMs =
-        new DeadlineSchedule(context.compiled().job()).handoverMs(context.clock().nowMs());
+    DeadlineSchedule schedule = new DeadlineSchedule(context.compiled().job());
+    releaseAtMs = schedule.handoverMs(context.clock().nowMs());
     Set<Integer> stale = new HashSet<>(share.awaited());
     stale.removeAll(toHandOver);
     toHandOver.addAll(share.given());
     toHandOver.removeAll(share.partitions());
     long patienceMs = context.exact() ? EXACT_HANDOVER_PATIENCE_MS : HANDOVER_PATIENCE_MS;
-    share.awaited().forEach(p -> awaited.put(p, new Awaited(generation, releaseAtMs + patienceMs)));
+    long untilMs = schedule.latestHandoverMs(context.clock().nowMs()) + patienceMs;
+    share.awaited().forEach(p -> awaited.put(p, new Awaited(generation, untilMs)));
     dropStale(stale);
     boolean mayWait = !context.exact() && !readerThreads.partitions().isEmpty();
     takeAtMs =
