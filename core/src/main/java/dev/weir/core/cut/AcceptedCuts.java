@@ -14,6 +14,8 @@ import java.util.stream.IntStream;
  * @param topicId the topic that the offsets are of; empty before the first cut
  * @param unborn the cuts of any partition that the topic does not have yet, which are all at 0
  * @param lossMs the latest boundary at which a partition was found to have lost records, or 0
+ * @param replacedMs a time by which the topic had replaced an earlier one, or 0. Producers'
+ *     timestamps cannot show that it was sooner, so every window until then may have lost events.
  * @param lastWriter the node whose cut last won
  */
 public record AcceptedCuts(
@@ -22,18 +24,21 @@ public record AcceptedCuts(
     List<PartitionCuts> partitions,
     PartitionCuts unborn,
     long lossMs,
+    long replacedMs,
     String lastWriter) {
   private static final int FEWEST_ENTRIES_EACH = 64;
 
   public static AcceptedCuts empty(int mostEntries) {
-    return new AcceptedCuts(mostEntries, "", List.of(), PartitionCuts.NONE, 0, "");
+    return new AcceptedCuts(mostEntries, "", List.of(), PartitionCuts.NONE, 0, 0, "");
   }
 
   /** Returns these cuts with the next record of the cuts topic applied. */
   public AcceptedCuts plus(WindowBoundaryCut cut) {
     if (!cut.topicId().equals(topicId)) {
-      return unborn.reaches(cut.boundaryMs()) ? this : ofTopic(cut.topicId()).plus(cut);
+      long seenMs = cut.byTimestamps() ? cut.takenAtMs() : cut.boundaryMs();
+      return unborn.reaches(cut.boundaryMs()) ? this : ofTopic(cut.topicId(), seenMs).plus(cut);
     }
+    boolean mayLackEvents = cut.afterMs() < replacedMs;
     List<PartitionCuts> next = new ArrayList<>(partitions);
     while (next.size() < cut.partitionCount()) {
       next.add(unborn);
@@ -43,7 +48,7 @@ public record AcceptedCuts(
     String writer = lastWriter;
     for (WindowBoundaryCut.End end : cut.ends()) {
       PartitionCuts before = next.get(end.partition());
-      PartitionCuts after = before.plus(cut, end);
+      PartitionCuts after = before.plus(cut, end, mayLackEvents);
       if (after != before) {
         next.set(end.partition(), after.limitedTo(most));
         nextLossMs = after.endsInLoss() || end.truncated() ? cut.boundaryMs() : nextLossMs;
@@ -56,8 +61,9 @@ public record AcceptedCuts(
         mostEntries,
         topicId,
         List.copyOf(next),
-        unborn.plus(cut, nothing).limitedTo(most),
+        unborn.plus(cut, nothing, mayLackEvents).limitedTo(most),
         Math.max(lossMs, nextLossMs),
+        replacedMs,
         writer);
   }
 
@@ -70,15 +76,16 @@ public record AcceptedCuts(
    * These cuts, or a fresh start at offset 0 if the input has been created again with another id.
    */
   public AcceptedCuts ofTopic(String id) {
-    if (id.equals(topicId)) {
-      return this;
-    }
+    return id.equals(topicId) ? this : ofTopic(id, 0);
+  }
+
+  private AcceptedCuts ofTopic(String id, long seenMs) {
     PartitionCuts start =
         unborn.isEmpty()
             ? PartitionCuts.NONE
             : PartitionCuts.startingWith(
                 new PartitionCuts.Entry(unborn.lastMs(), 0, EventBatch.UNKNOWN_EPOCH, true, false));
-    return new AcceptedCuts(mostEntries, id, List.of(), start, lossMs, lastWriter);
+    return new AcceptedCuts(mostEntries, id, List.of(), start, lossMs, unborn.isEmpty() ? 0 : seenMs, lastWriter);
   }
 
   public PartitionCuts of(int partition) {

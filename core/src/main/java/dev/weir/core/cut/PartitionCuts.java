@@ -45,7 +45,7 @@ public final class PartitionCuts {
   }
 
   /** Returns these cuts with one more, unless that boundary has been cut already. */
-  PartitionCuts plus(WindowBoundaryCut cut, WindowBoundaryCut.End end) {
+  PartitionCuts plus(WindowBoundaryCut cut, WindowBoundaryCut.End end, boolean mayLackEvents) {
     if (isEmpty()) {
       return startingWith(
           new Entry(cut.boundaryMs(), end.offset(), end.leaderEpoch(), cut.byTimestamps(), false));
@@ -54,7 +54,7 @@ public final class PartitionCuts {
     }
     // A writer that has not seen the last cut may have read an end that lies before it.
     long offset = end.truncated() ? end.offset() : Math.max(end.offset(), last.offset());
-    boolean followsLoss = end.truncated() || cut.afterMs() > last.untilMs();
+    boolean followsLoss = mayLackEvents || end.truncated() || cut.afterMs() > last.untilMs();
     Entry next =
         new Entry(cut.boundaryMs(), offset, end.leaderEpoch(), cut.byTimestamps(), followsLoss);
     if (offset < last.offset()) {

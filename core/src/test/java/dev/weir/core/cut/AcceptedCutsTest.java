@@ -105,6 +105,22 @@ class AcceptedCutsTest {
   }
 
   @Test
+  void everyWindowUntilANewTopicWasFirstSeenMayHaveLostEvents() {
+    AcceptedCuts table = table(read(0, 0), read(1, 10));
+    List<WindowBoundaryCut.End> ends = List.of(new WindowBoundaryCut.End(0, 1, 0, false));
+    for (int w = 2; w <= 7; w++) {
+      long takenAtMs = Math.max(window(w), window(4)) + 500;
+      table = table.plus(new WindowBoundaryCut(window(w - 1), window(w), takenAtMs, true, "node", "other", 1, ends));
+    }
+
+    assertThat(table.lossMs()).isEqualTo(window(5));
+    for (int w = 1; w < 7; w++) {
+      assertThat(table.of(0).hasLossIn(window(w), window(w + 1))).isEqualTo(w < 5);
+      assertThat(table.of(1).hasLossIn(window(w), window(w + 1))).isEqualTo(w < 5);
+    }
+  }
+
+  @Test
   void itForgetsTheOldestCutsAndThenPlacesNoOffsetInTheirWindows() {
     AcceptedCuts table = AcceptedCuts.empty(100);
     for (int window = 0; window <= 1000; window++) {
