@@ -28,7 +28,7 @@ read up to its own claim, which the open transaction holds back. The new version
 transaction, so a change is never half made.
 
 The price is that a changer which dies with its transaction open holds up results until Kafka aborts
-it. By the settings that is 4 s and up to 10 s more. It was not measured.
+it. By the settings that is 4 s and up to 10 s more. Mergers now [abort it themselves](bug-dead-changer.md).
 
 ## One pipeline for each version
 
