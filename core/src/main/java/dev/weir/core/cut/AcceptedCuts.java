@@ -85,7 +85,8 @@ public record AcceptedCuts(
             ? PartitionCuts.NONE
             : PartitionCuts.startingWith(
                 new PartitionCuts.Entry(unborn.lastMs(), 0, EventBatch.UNKNOWN_EPOCH, true, false));
-    return new AcceptedCuts(mostEntries, id, List.of(), start, lossMs, unborn.isEmpty() ? 0 : seenMs, lastWriter);
+    return new AcceptedCuts(
+        mostEntries, id, List.of(), start, lossMs, unborn.isEmpty() ? 0 : seenMs, lastWriter);
   }
 
   public PartitionCuts of(int partition) {

@@ -110,7 +110,10 @@ class AcceptedCutsTest {
     List<WindowBoundaryCut.End> ends = List.of(new WindowBoundaryCut.End(0, 1, 0, false));
     for (int w = 2; w <= 7; w++) {
       long takenAtMs = Math.max(window(w), window(4)) + 500;
-      table = table.plus(new WindowBoundaryCut(window(w - 1), window(w), takenAtMs, true, "node", "other", 1, ends));
+      table =
+          table.plus(
+              new WindowBoundaryCut(
+                  window(w - 1), window(w), takenAtMs, true, "node", "other", 1, ends));
     }
 
     assertThat(table.lossMs()).isEqualTo(window(5));

@@ -125,7 +125,8 @@ class BoundaryOffsetSearchTest {
   }
 
   private Stamp find(long from, long boundaryMs) {
-    return new BoundaryOffsetSearch(this::read, stampsMs.length).find(from, boundaryMs, hint(boundaryMs));
+    return new BoundaryOffsetSearch(this::read, stampsMs.length)
+        .find(from, boundaryMs, hint(boundaryMs));
   }
 
   private Stamp hint(long boundaryMs) {

@@ -100,7 +100,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
               ? new Stamp(from, Long.MAX_VALUE)
               : found.offset() < 0 ? null : new Stamp(found.offset(), found.timestamp());
       var search =
-          new BoundaryOffsetSearch(o -> probe().read(partition, o, end.offset()), end.offset(), clock.nowMs());
+          new BoundaryOffsetSearch(
+              o -> probe().read(partition, o, end.offset()), end.offset(), clock.nowMs());
       try {
         at = isFirstCut ? search.findFirst(from, nextMs, hint) : search.find(from, nextMs, hint);
       } catch (TimeoutException | OffsetOutOfRangeException e) {

@@ -31,6 +31,7 @@ import dev.weir.lab.faults.judge.PerformanceGoal;
 import dev.weir.lab.faults.model.FaultKind;
 import dev.weir.lab.faults.model.FaultTarget;
 import dev.weir.query.JobFile;
+import dev.weir.tools.generate.InputTopicSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
@@ -212,9 +213,25 @@ enum FaultProfile {
     return this == RECOUNTS ? 0.4 : 0.12;
   }
 
-  /** Smaller where all the input is kept. */
+  /** Smaller where all the input is kept, and larger where half of a burst must be shed. */
   double usualScale() {
-    return this == OPERATORS ? 0.0005 : this == RECOUNTS ? 0.002 : 0.005;
+    return switch (this) {
+      case OPERATORS -> 0.0005;
+      case RECOUNTS -> 0.002;
+      case MIXED, STOCK -> 0.008;
+      case NODES -> 0.01;
+      default -> 0.005;
+    };
+  }
+
+  /** With one fault at a time, four nodes can often read everything. */
+  int usualNodes() {
+    return this == NODES ? 3 : 4;
+  }
+
+  /** No broker fails in NODES, so its heavier load need not be written three times. */
+  int usualInputReplicas() {
+    return this == NODES ? 1 : InputTopicSpec.REPLICAS;
   }
 
   List<PerformanceGoal> goals() {

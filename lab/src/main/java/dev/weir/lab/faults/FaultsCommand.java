@@ -12,7 +12,6 @@ import dev.weir.lab.faults.rig.SkewableHostClock;
 import dev.weir.lab.faults.rig.TestCluster;
 import dev.weir.lab.faults.slowness.SlownessCommand;
 import dev.weir.query.JobFile;
-import dev.weir.tools.generate.InputTopicSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,7 +62,8 @@ public final class FaultsCommand implements Callable<Integer> {
 
   @Option(
       names = "--scale",
-      description = "As for generate. Default: 0.005; 0.002 for RECOUNTS; 0.0005 for OPERATORS.")
+      description =
+          "As for generate. Default: 0.005; 0.01 for NODES; 0.008 for MIXED and STOCK; 0.002 for RECOUNTS; 0.0005 for OPERATORS.")
   private Double scale;
 
   @Option(names = "--scenario", paramLabel = "NAMES", description = "As for generate.")
@@ -72,8 +72,8 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--partitions", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int partitions = 12;
 
-  @Option(names = "--nodes", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
-  private int nodes = 4;
+  @Option(names = "--nodes", paramLabel = "N", description = "Default: 4, or 3 for NODES.")
+  private Integer nodes;
 
   @Option(names = "--shards", paramLabel = "N", description = "Default: ${DEFAULT-VALUE}.")
   private int shards = 1;
@@ -103,8 +103,8 @@ public final class FaultsCommand implements Callable<Integer> {
       names = "--input-replicas",
       paramLabel = "N",
       description =
-          "With 1, a machine can carry twice the load, but no broker may fail. Default: ${DEFAULT-VALUE}.")
-  private int inputReplicas = InputTopicSpec.REPLICAS;
+          "With 1, a machine can carry twice the load, but no broker may fail. Default: 3, or 1 for NODES.")
+  private Integer inputReplicas;
 
   // Also checks that every estimate is recounted. Off because most profiles leave nodes no CPU for
   // that; turn it on with a larger --cpus. No gain was measured; a run with it is in
@@ -215,13 +215,13 @@ public final class FaultsCommand implements Callable<Integer> {
         traffic,
         scale == null ? profile.usualScale() : scale,
         partitions,
-        inputReplicas,
+        inputReplicas == null ? profile.usualInputReplicas() : inputReplicas,
         job,
         waitForRecounts || profile == FaultProfile.RECOUNTS,
         new TestCluster.Spec(
             folder,
             jobCopy,
-            nodes,
+            nodes == null ? profile.usualNodes() : nodes,
             cpus == null ? profile.usualCpus() : cpus,
             quota,
             quotaAfter * 1000,
