@@ -133,6 +133,22 @@ public final class JobHistory {
     return other.versions.stream().reduce(this, JobHistory::plus, (first, second) -> second);
   }
 
+  /**
+   * Throws if a later reading of the job topic lacks one of these versions. The seal that ended the
+   * version before has then gone too, so a node that starts would run that one beside this process.
+   */
+  public void requireKeptIn(JobHistory later) {
+    including(later);
+    for (int i = 0; i < versions.size(); i++) {
+      if (i >= later.versions.size() || !versions.get(i).isSameAs(later.versions.get(i))) {
+        throw new SetupException(
+            ("Kafka no longer has version %d of the job '%s', as after a restore from a backup."
+                    + " Start this node again to join the job as it is now, and apply the change again.")
+                .formatted(i + 1, job(first()).namespace()));
+      }
+    }
+  }
+
   /** Whether a record says that it belongs to none of these versions. */
   public boolean isForeign(ConsumerRecord<byte[], byte[]> record) {
     return JobIdHeader.of(record)

@@ -65,6 +65,21 @@ class JobHistoryTest {
   }
 
   @Test
+  void aJobTopicThatHasLostAKnownVersionIsRefused() {
+    JobHistory backup = history;
+    append(FIRST.next(FILE, 70_000, JobManifest.FORMAT, true));
+    JobHistory changedSince = history;
+    history = backup;
+    append(SECOND);
+
+    backup.requireKeptIn(history);
+    history.requireKeptIn(history);
+    assertThatThrownBy(() -> history.requireKeptIn(backup)).hasMessageContaining("version 2");
+    assertThatThrownBy(() -> history.requireKeptIn(changedSince))
+        .isInstanceOf(SetupException.class);
+  }
+
+  @Test
   void aVersionCountsOnlyOnceThoseBeforeItAreKnown() {
     JobManifest third = SECOND.next(FILE, 90_000, JobManifest.FORMAT, true);
     append(third);

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
@@ -23,7 +24,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the job's own topics in order while it runs, as {@link JobBootstrap} did at the start, and
  * writes the job's versions again if the job topic has lost them. It ends the node if that topic
- * defines another job.
+ * defines another job, or has gone back to an earlier version.
  */
 final class JobTopicRepairLoop implements WorkerThread.Task {
 
@@ -34,7 +35,7 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
   private final NodeContext context;
   private final JobTopicMaintainer ownTopics;
   private volatile String fault = "";
-  private String lastSeen;
+  private List<Object> lastSeen;
 
   JobTopicRepairLoop(NodeContext context, JobTopicMaintainer ownTopics) {
     this.context = context;
@@ -79,18 +80,27 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
     fault = found;
   }
 
-  /** Reads the topic only if it is a new one, or records have been deleted from it. */
+  /** Reads the topic only if it is a new one, or has changed at either end. */
   private void keepHistory() {
     String name = context.topics().job();
     TopicPartition only = new TopicPartition(name, 0);
     Uuid id =
         await(context.admin().describeTopics(List.of(name)).allTopicNames()).get(name).topicId();
     var start = context.admin().listOffsets(Map.of(only, OffsetSpec.earliest()));
-    String seen = id + "@" + await(start.partitionResult(only)).offset();
+    var end = context.admin().listOffsets(Map.of(only, OffsetSpec.latest()));
+    JobHistory known = context.history().get();
+    List<Object> seen =
+        List.of(
+            id,
+            await(start.partitionResult(only)).offset(),
+            await(end.partitionResult(only)).offset(),
+            known.versions().size());
     if (seen.equals(lastSeen)) {
       return;
     }
-    if (JobManifest.read(context.kafka(), context.topics()).isEmpty()) {
+    Optional<JobHistory> stored = JobHistory.read(context.kafka(), context.topics());
+    stored.ifPresent(known::requireKeptIn);
+    if (stored.isEmpty()) {
       LOG.warn("Topic {} has lost the job's definition, so this node writes it again", name);
       List<JobManifest> versions = new ArrayList<>(context.history().get().versions());
       Collections.reverse(versions); // So a build that knows only the first format stays out.
