@@ -1,5 +1,6 @@
 package dev.weir.cli;
 
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import dev.weir.cli.export.ExportTurn;
 import dev.weir.cli.export.FlatRowExporter;
 import dev.weir.cli.export.FlattenersByJobVersion;
@@ -135,6 +136,11 @@ final class ExportCommand implements Runnable {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof AuthorizationException) {
         throw new SetupException("Kafka refused the export: " + cause.getMessage(), failure);
+      } else if (cause instanceof RecordTooLargeException) {
+        throw new SetupException(
+            "A row is too large for topic %s. Raise its max.message.bytes to %d, and start again."
+                .formatted(into, TopicNames.LARGEST_RECORD_BYTES),
+            failure);
       }
     }
   }

@@ -3,7 +3,6 @@ package dev.weir.cli.export;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
 import dev.weir.cli.watch.RawResultRecord;
-import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
@@ -62,6 +61,7 @@ public final class FlatRowExporter implements AutoCloseable {
                 Map.entry("acks", "all"),
                 Map.entry("compression.type", "lz4"),
                 Map.entry("linger.ms", 100),
+                Map.entry("max.request.size", TopicNames.LARGEST_RECORD_BYTES),
                 Map.entry("batch.size", 256 << 10),
                 Map.entry("request.timeout.ms", 10_000)));
     consumer =
@@ -126,7 +126,7 @@ public final class FlatRowExporter implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
   private void send(Row row, ConsumerRecord<byte[], byte[]> origin, ExportProgress progress) {
     byte[] key = row.key().getBytes(StandardCharsets.UTF_8);
-    producer.send(progress.rowFrom(origin, key, JsonRecords.write(row.value())));
+    producer.send(progress.rowFrom(origin, key, row.valueBytes()));
   }
 
   @Override

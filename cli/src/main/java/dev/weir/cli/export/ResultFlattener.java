@@ -1,5 +1,7 @@
 package dev.weir.cli.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -43,7 +45,13 @@ public final class ResultFlattener {
   }
 
   /** A key that no other row has, and a JSON object with no nesting. */
-  public record Row(String key, JsonNode value) {}
+  public record Row(String key, JsonNode value) {
+
+    /** Jackson's own bytes would have twelve for an emoji, and so outgrow a topic's limit. */
+    public byte[] valueBytes() {
+      return value.toString().getBytes(UTF_8);
+    }
+  }
 
   /** Kafka Connect's types, under the names that its JSON converter uses. */
   private enum Type {

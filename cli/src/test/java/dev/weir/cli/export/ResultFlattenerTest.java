@@ -56,6 +56,15 @@ class ResultFlattenerTest {
   }
 
   @Test
+  void aLongNameOfEmojiTakesNoMoreRoomThanInItsResult() {
+    byte[] result = ROW.replace("c1", "😀".repeat(100_000)).getBytes(StandardCharsets.UTF_8);
+
+    var row = rows.flatten(result, ResultFlattener.Source.RECOUNT).orElseThrow();
+
+    assertThat(row.valueBytes().length).isLessThan(result.length + 1000);
+  }
+
+  @Test
   void aWindowRecordBoundsTheGroupsWithoutARow() {
     assertThat(value(rows, WINDOW).toString())
         .contains("\"kind\":\"window\"", "\"shards\":2,\"rows\":7", "\"campaign_id\":null")
