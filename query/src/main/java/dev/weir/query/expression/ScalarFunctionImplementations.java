@@ -106,7 +106,7 @@ public final class ScalarFunctionImplementations {
   /** A time as SQL writes it, in UTC, or null if the text is none. */
   @SemiStrict
   public static Long parseTime(String text) {
-    return parse(text.trim(), SQL_TIME);
+    return parse(text, SQL_TIME);
   }
 
   /**
