@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import java.util.function.LongConsumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.weir.core.job.Job;
@@ -64,6 +65,17 @@ public final class JobHistory {
    * @throws SetupException if a version is of a later format
    */
   public static Optional<JobHistory> read(KafkaSettings kafka, TopicNames topics) {
+    return read(kafka, topics, end -> {});
+  }
+
+  /** The same, but it writes to the topic first, and throws if what it reads is from before that. */
+  public static Optional<JobHistory> readProven(KafkaSettings kafka, TopicNames topics) {
+    ProvenEnd proven = ProvenEnd.of(kafka, new TopicPartition(topics.job(), 0));
+    return read(kafka, topics, proven::requireReachedBy);
+  }
+
+  private static Optional<JobHistory> read(
+      KafkaSettings kafka, TopicNames topics, LongConsumer endCheck) {
     JobHistory history = empty();
     try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {
       if (consumer.partitionsFor(topics.job()).isEmpty()) {
@@ -72,6 +84,7 @@ public final class JobHistory {
       TopicPartition partition = new TopicPartition(topics.job(), 0);
       consumer.assign(List.of(partition));
       long end = consumer.endOffsets(List.of(partition)).get(partition);
+      endCheck.accept(end);
       while (consumer.position(partition) < end) {
         for (var record : new SoundCopies(kafka).poll(consumer, Duration.ofMillis(100))) {
           history = history.plus(record.value(), topics);

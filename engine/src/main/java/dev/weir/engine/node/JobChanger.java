@@ -152,6 +152,10 @@ public final class JobChanger {
    */
   JobManifest attempt(String jobFile, boolean pinned, Predicate<JobHistory> isDone) {
     JobHistory history = history();
+    if (pinned && isDone.test(history)) {
+      // An operator is about to be told that the file holds, with no commit to show it.
+      history = JobHistory.readProven(kafka, topics).orElse(history);
+    }
     if (isDone.test(history)) {
       return history.latest();
     }

@@ -1,5 +1,7 @@
 package dev.weir.engine.recount;
 
+import java.util.stream.LongStream;
+import dev.weir.engine.ProvenEnd;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
@@ -46,10 +48,12 @@ final class JobTopicRangeReader implements AutoCloseable {
   /** A decision is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 15_000;
 
+  private final KafkaSettings kafka;
   private final Admin admin;
   private final KafkaConsumer<byte[], byte[]> consumer;
 
   JobTopicRangeReader(KafkaSettings kafka, Admin admin) {
+    this.kafka = kafka;
     this.admin = admin;
     consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 20, "request.timeout.ms", 5000));
   }
@@ -95,6 +99,25 @@ final class JobTopicRangeReader implements AutoCloseable {
   /** What the mergers' decisions say about one window. */
   PublishedOffsetRanges extents(JobHistory history, long windowMs) {
     return extents(history, windowMs, windowMs + history.jobAt(windowMs).windowLengthMs());
+  }
+
+  /**
+   * What the decisions say about windows that all have results, for a node that will give up for
+   * good on one whose decision is absent. It throws if that may be the word of a deposed leader.
+   */
+  PublishedOffsetRanges extentsOfPublished(JobHistory history, long fromMs, long toMs) {
+    PublishedOffsetRanges known = extents(history, fromMs, toMs);
+    Job job = history.jobAt(fromMs);
+    long firstMs = Math.max(fromMs, history.first().firstWindowMs());
+    if (LongStream.iterate(firstMs, ms -> ms < toMs, ms -> ms + job.windowLengthMs())
+        .allMatch(known::has)) {
+      return known;
+    }
+    for (int shard = 0; shard < history.first().shards(); shard++) {
+      var decisions = new TopicPartition(new TopicNames(job.namespace()).decisions(), shard);
+      ProvenEnd.of(kafka, decisions).requireReachedBy(end(decisions));
+    }
+    return extents(history, fromMs, toMs);
   }
 
   /** What the mergers' decisions say about the windows that start in [fromMs, toMs). */

@@ -136,7 +136,7 @@ final class LeadInRecount {
     long endMs = Math.min(history.endMs(version), WindowArithmetic.ceiling(toMs, lengthMs));
     PublishedOffsetRanges known;
     try (var reader = new JobTopicRangeReader(context.kafka(), context.admin())) {
-      known = reader.extents(history, firstMs, endMs);
+      known = reader.extentsOfPublished(history, firstMs, endMs);
       reader.losses(context.topics()).forEach(known::add);
     }
     boolean lacksCuts =

@@ -99,7 +99,8 @@ final class WindowRecountState {
             .mapToLong(shard -> reader.end(partials(shard)))
             .toArray();
 
-    known = reader.extents(context.history().get(), windowMs);
+    known =
+        reader.extentsOfPublished(context.history().get(), windowMs, windowMs + job.windowLengthMs());
     reader.losses(context.topics()).forEach(known::add);
     if (!known.has(windowMs)) {
       obstacle = Optional.of(UnrecountableReason.NO_DECISION);
