@@ -1,11 +1,12 @@
 package dev.weir.cli;
 
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import dev.weir.cli.export.ExportedQuery;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import dev.weir.cli.export.ExportTurn;
 import dev.weir.cli.export.FlatRowExporter;
 import dev.weir.cli.export.FlattenersByJobVersion;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
@@ -44,7 +45,7 @@ final class ExportCommand implements Runnable {
   @Mixin private KafkaOptions kafkaOptions;
   @Mixin private RunningJobOptions jobOptions;
 
-  @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
+  @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first, as it was when this export began.")
   private String queryName;
 
   @Option(
@@ -68,16 +69,15 @@ final class ExportCommand implements Runnable {
     JobHistory history = RunningJobOptions.history(kafka, topics);
     JobManifest manifest = history.latest();
     Job job = history.job(manifest);
-    Query query = RunningJobOptions.query(job, queryName);
-    if (into == null) {
-      into = topics.namespace() + ".rows." + query.name();
-    }
+    List<Job> versions = history.versions().stream().map(history::outline).toList();
+    String query = ExportedQuery.choose(versions, queryName, name -> isBegun(kafka, name));
+    into = outputOf(query);
     if (topics.isOwn(into) || into.equals(job.topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
     }
     var rows =
         new FlattenersByJobVersion(
-            new JobHistoryFollower(kafka, topics, history), query.name(), withSchema);
+            new JobHistoryFollower(kafka, topics, history), query, withSchema);
     var turn = new ExportTurn(topics);
     while (true) {
       try (FlatRowExporter exporter = open(kafka, rows, manifest, query, turn)) {
@@ -90,17 +90,36 @@ final class ExportCommand implements Runnable {
     }
   }
 
+  private String outputOf(String query) {
+    return into != null ? into : jobOptions.topics().namespace() + ".rows." + query;
+  }
+
+  private String groupOf(String query, Uuid outputId) {
+    return "%s.export-%s-%s".formatted(jobOptions.topics().namespace(), query, outputId);
+  }
+
+  /** Whether a query has been exported to the topic that this command would write it to. */
+  private boolean isBegun(KafkaSettings kafka, String query) {
+    try (Admin admin = kafka.admin()) {
+      String group = groupOf(query, describe(admin, outputOf(query)).topicId());
+      var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
+      return into == null || !KafkaFutures.await(offsets).isEmpty();
+    } catch (UnknownTopicOrPartitionException | AuthorizationException notItsOwn) {
+      return false;
+    }
+  }
+
   /** A topic that is deleted and made again has a new id, and so is filled from the start. */
   private FlatRowExporter open(
       KafkaSettings kafka,
       FlattenersByJobVersion rows,
       JobManifest manifest,
-      Query query,
+      String query,
       ExportTurn turn) {
     try (Admin admin = kafka.admin()) {
       Uuid topicId = create(admin, manifest.shards());
       TopicNames topics = jobOptions.topics();
-      String name = "%s.export-%s-%s".formatted(topics.namespace(), query.name(), topicId);
+      String name = groupOf(query, topicId);
       if (!turn.take(admin, name)) {
         throw new SetupException("Another export to %s has taken over.".formatted(into));
       }
