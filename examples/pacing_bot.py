@@ -94,12 +94,14 @@ def listen(url, new_window):
 class Pacer:
     """Chooses the share of opportunities to take. Times are in seconds since 1970."""
 
-    def __init__(self, options, blind_s):
+    def __init__(self, options, window_s, blind_s):
         self.options = options
+        self.window_s = window_s
+        self.began = time.time()
         self.blind_s = blind_s  # The longest that a decision stays in force.
         self.shares = collections.deque([(0, 1)], maxlen=1000)  # When each share began, and its size.
         self.previous = None
-        self.recent_demand = 0
+        self.recent_demand = None  # Until it has seen what its own bids cost.
         self.doubt = None  # The windows recounted, the gap above the estimate, and since when.
 
     def take(self, share):
@@ -114,10 +116,13 @@ class Pacer:
 
     def demand(self, spent, start, end):
         """What a second of full bidding costs: as in the latest window, or today's mean if more."""
-        if self.previous and end > self.previous[1]:
+        if self.previous and end > self.previous[1] >= self.began:
             exposure = self.exposure(self.previous[1], end)
-            self.recent_demand = (spent - self.previous[0]) / exposure if exposure else 0
+            self.recent_demand = (spent - self.previous[0]) / exposure if exposure else self.recent_demand
         self.previous = spent, end
+        if self.recent_demand is None:
+            # An earlier bot may have bid very little, or only lately. So all of today may be one window's.
+            return spent / self.window_s
         return max(self.recent_demand, spent / max(1, end - start))
 
     def has_waited_enough(self, totals, gap):
@@ -202,7 +207,7 @@ def main():
         return f"{api}/queries/{urllib.parse.quote(query['name'])}/{question}?{urllib.parse.urlencode(params)}"
 
     due_s = (job["window_ms"] + query["deadline_ms"]) / 1000
-    pacer, new_window, said = Pacer(options, due_s + TIMEOUT_S), threading.Event(), None
+    pacer, new_window, said = Pacer(options, job["window_ms"] / 1000, due_s + TIMEOUT_S), threading.Event(), None
     threading.Thread(target=listen, args=(url("stream"), new_window), daemon=True).start()
     while True:
         new_window.clear()

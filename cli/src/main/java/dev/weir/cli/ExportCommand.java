@@ -1,9 +1,7 @@
 package dev.weir.cli;
 
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import dev.weir.cli.export.ExportedQuery;
-import org.apache.kafka.common.errors.RecordTooLargeException;
 import dev.weir.cli.export.ExportTurn;
+import dev.weir.cli.export.ExportedQuery;
 import dev.weir.cli.export.FlatRowExporter;
 import dev.weir.cli.export.FlattenersByJobVersion;
 import dev.weir.core.job.Job;
@@ -25,8 +23,10 @@ import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -45,7 +45,10 @@ final class ExportCommand implements Runnable {
   @Mixin private KafkaOptions kafkaOptions;
   @Mixin private RunningJobOptions jobOptions;
 
-  @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first, as it was when this export began.")
+  @Option(
+      names = "--query",
+      paramLabel = "NAME",
+      description = "Default: the job's first, as it was when this export began.")
   private String queryName;
 
   @Option(

@@ -1,6 +1,5 @@
 package dev.weir.engine;
 
-import java.util.function.LongConsumer;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.weir.core.job.Job;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -68,7 +68,9 @@ public final class JobHistory {
     return read(kafka, topics, end -> {});
   }
 
-  /** The same, but it writes to the topic first, and throws if what it reads is from before that. */
+  /**
+   * The same, but it writes to the topic first, and throws if what it reads is from before that.
+   */
   public static Optional<JobHistory> readProven(KafkaSettings kafka, TopicNames topics) {
     ProvenEnd proven = ProvenEnd.of(kafka, new TopicPartition(topics.job(), 0));
     return read(kafka, topics, proven::requireReachedBy);

@@ -99,6 +99,16 @@ class PacingBotTest {
   }
 
   @Test
+  void itStartsWithASmallShareIfLittleIsLeftHoweverLowTheDaysMeanIs() throws Exception {
+    for (int nth = 1; nth < 50; nth++) {
+      served.add(log.window(nth, 0).commit());
+    }
+    start(served.gateway.url(), "c1", "1000");
+
+    assertThat(says.readLine()).isEqualTo("BID 20% 400 of 1000 spent");
+  }
+
+  @Test
   void itGoesByTheEstimateOnlyOnceNoRecountHasComeForItsPatience() throws Exception {
     served.add(log.window(1, 0).row("c1", "west", bound(300, 50, 650), 1, 0, "accuracy").commit());
     start(served.gateway.url(), "c1", "1000", "--patience", "20");

@@ -6,7 +6,9 @@ import dev.weir.core.job.SetupException;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** Chooses an export's query, so that the same command goes on with it after a change of the job. */
+/**
+ * Chooses an export's query, so that the same command goes on with it after a change of the job.
+ */
 public final class ExportedQuery {
 
   private ExportedQuery() {}

@@ -1,7 +1,5 @@
 package dev.weir.engine.recount;
 
-import java.util.stream.LongStream;
-import dev.weir.engine.ProvenEnd;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
@@ -12,6 +10,7 @@ import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.ProvenEnd;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -31,6 +30,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;

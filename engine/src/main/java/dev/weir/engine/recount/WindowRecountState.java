@@ -100,7 +100,8 @@ final class WindowRecountState {
             .toArray();
 
     known =
-        reader.extentsOfPublished(context.history().get(), windowMs, windowMs + job.windowLengthMs());
+        reader.extentsOfPublished(
+            context.history().get(), windowMs, windowMs + job.windowLengthMs());
     reader.losses(context.topics()).forEach(known::add);
     if (!known.has(windowMs)) {
       obstacle = Optional.of(UnrecountableReason.NO_DECISION);
