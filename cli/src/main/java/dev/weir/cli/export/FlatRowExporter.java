@@ -1,8 +1,8 @@
 package dev.weir.cli.export;
 
+import java.util.function.LongSupplier;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
-import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
@@ -39,8 +39,7 @@ public final class FlatRowExporter implements AutoCloseable {
   private final Producer<byte[], byte[]> producer;
   private final Consumer<byte[], byte[]> consumer;
 
-  /** For each source that has lost a batch since its last window, the rows that came after that. */
-  private final Map<TopicPartition, Integer> rowsSinceLoss = new HashMap<>();
+  private final Map<TopicPartition, TornWindows> torn = new HashMap<>();
 
   /** The offsets of the {@code group} say what is done, where the rows themselves do not. */
   public FlatRowExporter(
@@ -82,10 +81,14 @@ public final class FlatRowExporter implements AutoCloseable {
     var progress =
         new ExportProgress(kafka, group, sources, into, producer.partitionsFor(into).size());
     sources.forEach(source -> consumer.seek(source, progress.next(source)));
+    for (TopicPartition source : sources) {
+      LongSupplier logStart = () -> consumer.beginningOffsets(Set.of(source)).get(source);
+      torn.put(source, new TornWindows(progress.next(source), logStart));
+    }
     progress
         .cutShort()
         .forEach(source -> LOG.warn("Some of {} was deleted before it could be exported", source));
-    var sound = new SoundCopies(kafka, (source, offset) -> rowsSinceLoss.put(source, 0));
+    var sound = new SoundCopies(kafka, (source, offset) -> torn.get(source).lost());
     LOG.info("Exporting to {}", into);
     while (true) {
       List<ConsumerRecord<byte[], byte[]>> records = sound.poll(consumer, POLL);
@@ -103,24 +106,12 @@ public final class FlatRowExporter implements AutoCloseable {
 
   private void copy(ConsumerRecord<byte[], byte[]> record, ExportProgress progress) {
     Source source = record.topic().equals(topics.results()) ? Source.RESULT : Source.RECOUNT;
+    TornWindows windows = torn.get(new TopicPartition(record.topic(), record.partition()));
+    windows.reach(record.offset());
     rows.of(record)
         .flatMap(own -> own.flatten(record.value(), source))
-        .filter(row -> !endsAWindowWithLostRows(record))
+        .filter(row -> !windows.isEndedBy(record.value()))
         .ifPresent(row -> send(row, record, progress));
-  }
-
-  /** A window's own row says that all its other rows have arrived. */
-  private boolean endsAWindowWithLostRows(ConsumerRecord<byte[], byte[]> record) {
-    var source = new TopicPartition(record.topic(), record.partition());
-    if (!rowsSinceLoss.containsKey(source)) {
-      return false;
-    }
-    RawResultRecord result = RawResultRecord.parse(record.value(), 0).orElseThrow();
-    if (result.isRow()) {
-      rowsSinceLoss.merge(source, 1, Integer::sum);
-    }
-    return result.json().has("rows")
-        && rowsSinceLoss.remove(source) < result.json().get("rows").asInt();
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.

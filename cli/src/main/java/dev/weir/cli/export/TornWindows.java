@@ -1,0 +1,61 @@
+package dev.weir.cli.export;
+
+import dev.weir.cli.watch.RawResultRecord;
+import java.util.function.LongSupplier;
+
+/**
+ * Finds the windows of one partition that have lost some of their rows, to damage or to retention.
+ * A window's own row says that all its other rows have arrived, so theirs must not be exported.
+ */
+final class TornWindows {
+
+  private final LongSupplier logStarts;
+  private long logStart;
+  private long nextOffset;
+
+  /** The rows that have come since a loss; negative if a window has ended since. */
+  private int rowsSinceLoss = -1;
+
+  /** For a reader that begins at an offset. */
+  TornWindows(long fromOffset, LongSupplier logStarts) {
+    this.logStarts = logStarts;
+    nextOffset = fromOffset;
+    lookAtStart();
+  }
+
+  private void lookAtStart() {
+    logStart = logStarts.getAsLong();
+    if (logStart > 0 && nextOffset <= logStart) {
+      lost();
+    }
+  }
+
+  void lost() {
+    rowsSinceLoss = 0;
+  }
+
+  /** Takes the offset of every record. A commit leaves a gap of one, and retention may leave more. */
+  void reach(long offset) {
+    if (offset > nextOffset + 1) {
+      lookAtStart();
+    }
+    nextOffset = offset + 1;
+  }
+
+  /** Takes the record that it has just reached, if that is of the query that is exported. */
+  boolean isEndedBy(byte[] record) {
+    if (rowsSinceLoss < 0 && logStart == 0) {
+      return false;
+    }
+    RawResultRecord result = RawResultRecord.parseWithMarks(record, 0).orElseThrow();
+    if (!result.json().has("rows")) {
+      rowsSinceLoss += rowsSinceLoss >= 0 && result.isRow() ? 1 : 0;
+      return false;
+    }
+    int rows = result.json().get("rows").asInt();
+    boolean isShort = rowsSinceLoss >= 0 && rowsSinceLoss < rows;
+    rowsSinceLoss = -1;
+    // An export that has started again among those rows has not counted them.
+    return isShort || nextOffset - 1 - rows < logStart;
+  }
+}
