@@ -33,6 +33,11 @@ public final class SavedSchema {
         .toList();
   }
 
+  /** The ids that this process has read by a schema other than their copy. */
+  public static List<Integer> reusedAt(String address) {
+    return SchemaCache.at(address).reused();
+  }
+
   /** From now on this process reads by the copy, if the registry has no schema with its id. */
   public void restore() {
     SchemaCache.at(address).noteSaved(id, schema);

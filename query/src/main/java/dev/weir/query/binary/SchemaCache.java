@@ -221,7 +221,7 @@ final class SchemaCache {
   /** Asks once, and says whether there was an answer. */
   private boolean ask(int id) {
     try {
-      Optional<Registered> schema = registry.schema(id).or(() -> saved(id));
+      Optional<Registered> schema = askOrUseCopy(id);
       long now = nanos.getAsLong();
       if (schema.isPresent()) {
         known.putIfAbsent(id, schema.get());
@@ -242,6 +242,27 @@ final class SchemaCache {
       }
       return false;
     }
+  }
+
+  /** A registry may have lost a schema, or have moved since the version of the job that names it. */
+  private Optional<Registered> askOrUseCopy(int id) throws IOException {
+    try {
+      return registry.schema(id).or(() -> saved(id));
+    } catch (IOException noAnswer) {
+      return Optional.of(saved(id).orElseThrow(() -> noAnswer));
+    }
+  }
+
+  /** The ids in use here that the registry has given to another schema than their copy. */
+  List<Integer> reused() {
+    return known.keySet().stream()
+        .filter(id -> saved(id).filter(copy -> !isSame(copy, known.get(id))).isPresent())
+        .sorted()
+        .toList();
+  }
+
+  private static boolean isSame(Registered one, Registered other) {
+    return one.text().replaceAll("\\s", "").equals(other.text().replaceAll("\\s", ""));
   }
 
   private static void pause() {

@@ -1,5 +1,6 @@
 package dev.weir.query.binary;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +72,26 @@ class SchemaCacheTest {
     assertThat(isSettledAt(Decoder.SCHEMA_LAG_MS - 10_000)).isFalse();
     assertThat(isSettledAt(Decoder.SCHEMA_LAG_MS)).isTrue();
     assertThat(schemas.hasSchema(1)).isFalse();
+  }
+
+  @Test
+  void aCopyIsUsedIfTheRegistryDoesNotAnswer() {
+    schemas.noteSaved(1, new SchemaRegistry.Registered("AVRO", "\"int\"", Map.of()));
+    answer = "{\"error\":\"There is no registry here\"}";
+
+    assertThat(isSettledAt(0)).isTrue();
+    assertThat(schemas.hasSchema(1)).isTrue();
+  }
+
+  @Test
+  void anIdThatNowHasAnotherSchemaThanItsCopyIsNamed() {
+    schemas.noteSaved(1, new SchemaRegistry.Registered("AVRO", " \"int\" ", Map.of()));
+    schemas.noteSaved(2, new SchemaRegistry.Registered("AVRO", "\"long\"", Map.of()));
+    answer = "{\"schema\":\"\\\"int\\\"\"}";
+
+    List.of(1, 2).forEach(schemas::find);
+
+    assertThat(schemas.reused()).containsExactly(2);
   }
 
   @Test
