@@ -1,6 +1,5 @@
 package dev.weir.cli;
 
-import dev.weir.query.binary.SavedSchema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindowBill;
@@ -17,6 +16,7 @@ import dev.weir.engine.recount.MissingSchemaCheck;
 import dev.weir.engine.recount.RecountRangeByJobVersion;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.query.binary.SavedSchema;
 import java.io.BufferedWriter;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;

@@ -34,7 +34,9 @@ final class TornWindows {
     rowsSinceLoss = 0;
   }
 
-  /** Takes the offset of every record. A commit leaves a gap of one, and retention may leave more. */
+  /**
+   * Takes the offset of every record. A commit leaves a gap of one, and retention may leave more.
+   */
   void reach(long offset) {
     if (offset > nextOffset + 1) {
       lookAtStart();

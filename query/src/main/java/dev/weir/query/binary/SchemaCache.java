@@ -244,7 +244,9 @@ final class SchemaCache {
     }
   }
 
-  /** A registry may have lost a schema, or have moved since the version of the job that names it. */
+  /**
+   * A registry may have lost a schema, or have moved since the version of the job that names it.
+   */
   private Optional<Registered> askOrUseCopy(int id) throws IOException {
     try {
       return registry.schema(id).or(() -> saved(id));

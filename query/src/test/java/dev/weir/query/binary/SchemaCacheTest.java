@@ -1,6 +1,5 @@
 package dev.weir.query.binary;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,6 +23,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -92,6 +92,18 @@ class SchemaCacheTest {
     List.of(1, 2).forEach(schemas::find);
 
     assertThat(schemas.reused()).containsExactly(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-6, a recount reads old events by an id's new schema",
+      withExceptions = AssertionError.class)
+  void oldEventsAreReadByTheSchemaThatTheirIdHad() {
+    var copy = new SchemaRegistry.Registered("AVRO", "\"long\"", Map.of());
+    schemas.noteSaved(1, copy);
+    answer = EMPTY_RECORD;
+
+    assertThat(schemas.find(1)).contains(copy);
   }
 
   @Test
