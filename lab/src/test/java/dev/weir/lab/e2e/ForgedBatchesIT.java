@@ -29,6 +29,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class ForgedBatchesIT {
   private static final int ATTRIBUTES_AT = 21;
   private static final int HEADER_BYTES = 61;
+  private static final int LONGEST_RECORD = 16 << 20;
 
   /** Zigzag varints, like every number in a record. */
   private static final byte[] FALSE_LENGTH = {(byte) 0x80, (byte) 0x89, 0x7A};
@@ -103,6 +104,29 @@ class ForgedBatchesIT {
       assertThat(
               await().atMost(Site.PATIENCE).until(() -> timestamps.oldestMs(0), t -> t.isPresent()))
           .hasValue(12_345);
+    }
+  }
+
+  @Test
+  void verifyAgreesWithResultsOnWhichRecordIsTooLong() throws Exception {
+    Map<String, Object> large =
+        Map.of("compression.type", "lz4", "max.request.size", 2 * LONGEST_RECORD);
+    try (Site site = new Site(folder, "60s");
+        var producer = Impressions.producer(large)) {
+      site.createInput(1, "LogAppendTime");
+      String event =
+          """
+          {"region":"eu","cost_micros":7,"type":"impression","campaign_id":"c"}""";
+      // With no key, a record of this size is 9 bytes longer than its value.
+      for (int length : List.of(LONGEST_RECORD - 9, LONGEST_RECORD - 8)) {
+        String value = event + " ".repeat(length - event.length());
+        producer.send(new ProducerRecord<>(site.input(), value)).get();
+      }
+      site.startNode("--exact", "--roles", "reader,merger", "--start", "earliest");
+      site.awaitWindowsPast(System.currentTimeMillis());
+
+      assertThat(Impressions.total(site.results(site.topics().results()), "spend")).isEqualTo(7);
+      site.verify("--no-bill");
     }
   }
 

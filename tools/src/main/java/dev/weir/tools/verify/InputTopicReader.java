@@ -283,14 +283,15 @@ final class InputTopicReader {
       PartitionCensusBuilder census) {
     try {
       for (var record : consumer.poll(POLL)) {
+        byte[] value = RecordLength.isOverLimit(record) ? null : record.value();
         if (cuts.isPresent()) {
           long windowMs = cuts.get().windowOf(record.partition(), record.offset());
           census.accept(
-              record.offset(), windowMs, record.timestamp(), record.key(), record.value());
+              record.offset(), windowMs, record.timestamp(), record.key(), value);
         } else if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
-          census.accept(record.offset(), record.timestamp(), record.key(), record.value());
+          census.accept(record.offset(), record.timestamp(), record.key(), value);
         } else {
-          census.acceptUnstamped(record.offset(), record.timestamp(), record.key(), record.value());
+          census.acceptUnstamped(record.offset(), record.timestamp(), record.key(), value);
         }
       }
     } catch (OffsetOutOfRangeException overtakenByRetention) {
