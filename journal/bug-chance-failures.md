@@ -15,6 +15,11 @@ One failure refuses a whole change, so a test must fail only for a reason.
 | A hang never ended | Nothing had a time limit | A test is interrupted after 15 minutes, and a fork has a limit too |
 | A missing tool skipped tests, and the run passed | | Under `CI=true` that fails the run |
 
+**The goal of width stays open, and no new fix was tried.** It is no promise: those bounds hold, and are flagged. A close does not wait, so what a
+disturbed reader would have read must come from the others' spare CPU. If the cluster only just fits, it goes from skipping nothing to skipping some, and a bound's
+variance then grows by far more than the share that was lost ([the measurements](disturbances.md#what-was-missed)). A standing second reader
+[was wider still](rescue.md#rescue-or-a-standing-second-reader). What is left is spare readers, or a faster one.
+
 A test that shows an open bug is marked `@ExpectedToFail`, and `scripts/test` counts those apart.
 
 **Cost.** The suite takes about two minutes longer.

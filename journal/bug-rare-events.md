@@ -38,5 +38,15 @@ margin: it covered both cases of KNOWN-9, and took the reference load's median b
 |---|---|---|---|
 | KNOWN-9 | One campaign starts to have a dear event in every 5,000 | 86% of its rows | As above |
 | KNOWN-9 | A run of huge events far larger than any in the minute before | 85 to 100% of the amount in 18 cells, and 94% on average. Four are under the study's 90% | As above |
-| BOUNDS-1 | A job that has had no strays gets dear ones as a burst begins | 95% of rows, and 86% of unflagged ones | Flagging the fully read partitions of every small job in each burst, though it has no strays |
+| BOUNDS-1 | A job that has had no strays gets dear ones as a burst begins | In the test, 93% of rows, and 73% of unflagged ones | Flagging the fully read partitions of every small job in each burst, though it has no strays |
 | KNOWN-22 | A topic's first transaction aborts, and is all skipped | That window's counts are too high | A lower arm of a whole range on every topic. A fetch lists only the aborts among the offsets that it returns |
+
+The last two were tried at those prices.
+
+- **BOUNDS-1.** With strays allowed for at the cap whenever a shard has fewer groups than ten times the exposure, every row of the test held, and 8 were unflagged where 248 had been.
+  It flags the same rows of a job that never has a stray, for ever, and those are right today. Nothing cheaper can work: until a stray is read the two
+  jobs have the same sample, so a row that is unflagged in one is unflagged in the other. The miss, by contrast, ends with the first stray that is read, after about 1/q rows.
+- **KNOWN-22.** With a whole aborted range allowed for on every topic, the test went from 67% to 98%. The reference load's median bound went from 1.6% to 9.7% with nine
+  tenths read, and from 4.4% to 13% with half. Nothing that a reader fetches could do better. Only the broker knows more: `DescribeProducers` shows whether a partition has had a
+  transaction. But its answer lists every producer of the last day, and each shard would have to wait for it at every close that skipped, on every topic that has no
+  transactions, to mend the few windows before a topic's first marker is read. That was not built.

@@ -63,7 +63,7 @@ public record GroupHistory(
     writeTails(tails, out);
     writeTails(newTails, out);
     out.shortReal(emptyShare).number(windowsSkipped);
-    out.shortReal(rare.offsetsRead()).shortReal(rare.strayShare());
+    out.shortReal(rare.offsetsRead()).shortReal(rare.strayShare()).shortReal(rare.strayRun());
     write(rare.strayWorths(), out);
   }
 
@@ -87,7 +87,8 @@ public record GroupHistory(
         tails(in),
         in.shortReal(),
         in.integer(),
-        new RareEventHistory(in.shortReal(), in.shortReal(), floats(in, WireReader::integer)));
+        new RareEventHistory(
+            in.shortReal(), in.shortReal(), in.shortReal(), floats(in, WireReader::integer)));
   }
 
   private static <K> SortedMap<K, Float> floats(WireReader in, Function<WireReader, K> key) {

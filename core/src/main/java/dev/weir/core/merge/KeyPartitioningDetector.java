@@ -31,6 +31,7 @@ final class KeyPartitioningDetector {
 
   private final boolean areKeysHashed;
   private final double strayShare;
+  private final double strayRun;
 
   KeyPartitioningDetector(Collection<StratumSums> strata, OffsetCoverage coverage) {
     this.coverage = coverage;
@@ -51,6 +52,27 @@ final class KeyPartitioningDetector {
     double ifSpread = hasOnePartition ? 1 : 1 - (double) mostCovered / (double) coverage.covered();
     areKeysHashed = strays < MOST_STRAYS * ifSpread * events;
     strayShare = areKeysHashed ? strays / events : 0;
+    strayRun = strayShare == 0 ? 0 : dispersion(strata);
+  }
+
+  /**
+   * The variance of the strays that were read, over their mean. Only an excess counts: over a
+   * stratum's share of them by its size, or over an even share if that is more.
+   */
+  private static double dispersion(Collection<StratumSums> strata) {
+    double events = strata.stream().mapToDouble(StratumSums::events).sum();
+    double strays = strata.stream().mapToDouble(KeyPartitioningDetector::sureStrays).sum();
+    double squares = 0;
+    for (StratumSums stratum : strata) {
+      double expected = strays * Math.max(stratum.events() / events, 1.0 / strata.size());
+      double excess = Math.max(0, sureStrays(stratum) - expected);
+      squares += excess * excess;
+    }
+    return squares / Math.max(1, strays);
+  }
+
+  private static double sureStrays(StratumSums stratum) {
+    return Math.max(0, stratum.events() - stratum.eventsAtHome() - stratum.eventsBehindAStray());
   }
 
   boolean areKeysHashed() {
@@ -60,6 +82,11 @@ final class KeyPartitioningDetector {
   /** The share of the events that are strays; 0 unless keys are hashed. */
   double strayShare() {
     return strayShare;
+  }
+
+  /** How many strays come together, by their dispersion. It is under 1 if they come one by one. */
+  double strayRun() {
+    return strayRun;
   }
 
   /** The strays of those of a group's strata that add to a source. */

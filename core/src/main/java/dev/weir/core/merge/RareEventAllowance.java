@@ -17,12 +17,16 @@ import java.util.stream.IntStream;
  */
 final class RareEventAllowance {
 
+  /** Runs of strays may be this many times as dense among skipped offsets as among all. */
+  private static final double UNEVENNESS = 3;
+
   private final WindowSums sums;
   private final int source;
   private final ConfidenceConstants confidence;
   private final double cap;
   private final double strayWorth;
   private final double strayShare;
+  private final double strayRun;
   private final double skippedShare;
   private final double meanEvents;
 
@@ -44,6 +48,8 @@ final class RareEventAllowance {
     cap = compiled.cap(output.sources().get(source).channel());
     strayWorth = history.rare().strayWorths().getOrDefault(source, 0f);
     strayShare = history.rare().strayShare();
+    // A run that is longer than a skipped range cannot escape.
+    strayRun = Math.min(history.rare().strayRun(), sums.unopened().reach());
     skippedShare = sums.unopened().events() / (double) sums.counts().events();
     List<GroupSums> groups = sums.groups(output);
     meanEvents = groups.stream().mapToDouble(RareEventAllowance::events).average().orElse(0);
@@ -90,8 +96,11 @@ final class RareEventAllowance {
     }
     double expected = strayShare * Math.max(events(group), meanEvents);
     double strays = Math.max(expected, sums.homes().strays(group, source));
+    double runs = strayRun < 2 ? 0 : Math.min(1, UNEVENNESS * skippedShare) * strays / strayRun;
+    // The limit has one to spare, which is too dear if that is a whole run.
+    double inRuns = strayRun * (escaping(runs) - 1);
     return Math.max(strayWorth, group.estimator(source).largest())
-        * escaping(skippedShare * strays);
+        * Math.max(escaping(skippedShare * strays), inRuns);
   }
 
   /** A group whose partition was read far more than others has no other room for a dear event. */

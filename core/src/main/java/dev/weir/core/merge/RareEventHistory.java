@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.DoubleList;
 import dev.weir.core.job.CompiledJob;
 import java.util.List;
@@ -13,18 +14,19 @@ import java.util.TreeMap;
  * @param offsetsRead since the job began. Of a window that skipped, only those count that stand for
  *     the skipped ones.
  * @param strayShare the highest share of a recent window's events that were strays
+ * @param strayRun the most strays that came together in a recent window
  * @param strayWorths what a stray may be worth, by {@link LargestEventsReport#sum}; or by source,
  *     in the history {@link #of} one query
  */
 public record RareEventHistory(
-    float offsetsRead, float strayShare, SortedMap<Integer, Float> strayWorths) {
+    float offsetsRead, float strayShare, float strayRun, SortedMap<Integer, Float> strayWorths) {
 
-  static final RareEventHistory EMPTY = new RareEventHistory(0, 0, new TreeMap<>());
+  static final RareEventHistory EMPTY = new RareEventHistory(0, 0, 0, new TreeMap<>());
 
   /** The weight that the share of strays keeps after each window. It halves in 23 windows. */
   private static final double SHARE_KEPT = 0.97;
 
-  /** Dear strays may be far rarer than cheap ones, so their worth halves in only 120 windows. */
+  /** Dear strays, or runs, may be far rarer than others, so these halve in only 120 windows. */
   private static final double WORTH_KEPT = 0.9942;
 
   /** A stray's worth is one that those of all but this share of the groups do not exceed. */
@@ -33,10 +35,11 @@ public record RareEventHistory(
   /** The rule of three: what was never seen in n offsets may well be in 3 of the next n. */
   private static final double UNSEEN_AT_MOST = 3;
 
-  // The keys of the two figures among the entries, where those of sums are never negative. An
+  // The keys of the single figures among the entries, where those of sums are never negative. An
   // older build saves all entries again under -1, so the history is then forgotten as a whole.
   private static final int OFFSETS_READ = -2;
   private static final int STRAY_SHARE = -3;
+  private static final int STRAY_RUN = -4;
 
   /** The history with one more window. */
   RareEventHistory after(CompiledJob compiled, WindowSums sums) {
@@ -58,7 +61,10 @@ public record RareEventHistory(
     }
     worths.values().removeIf(worth -> worth < Float.MIN_NORMAL);
     return new RareEventHistory(
-        (float) (offsetsRead + read), (float) Math.max(share, SHARE_KEPT * strayShare), worths);
+        (float) (offsetsRead + read),
+        (float) Math.max(share, SHARE_KEPT * strayShare),
+        (float) Math.max(sums.homes().strayRun(), WORTH_KEPT * strayRun),
+        worths);
   }
 
   /** Partials do not say what a stray was worth, so it is taken to be its group's largest event. */
@@ -82,7 +88,7 @@ public record RareEventHistory(
     strayWorths
         .subMap(first, LargestEventsReport.sum(query + 1, 0))
         .forEach((sum, worth) -> bySource.put(sum - first, worth));
-    return new RareEventHistory(offsetsRead, strayShare, bySource);
+    return new RareEventHistory(offsetsRead, strayShare, strayRun, bySource);
   }
 
   /** How many events of a kind that was never seen may be among a window's skipped offsets. */
@@ -90,11 +96,18 @@ public record RareEventHistory(
     return UNSEEN_AT_MOST * (double) skipped / Math.max(1, offsetsRead);
   }
 
+  /** How many of a window's skipped offsets may be runs of strays that its sample missed. */
+  double missedRuns(WindowSums sums, ConfidenceConstants confidence) {
+    double escaping = confidence.phantoms() * Math.max(1, sums.samples().exposure());
+    return Math.min(strayShare * (double) sums.counts().events(), strayRun * escaping);
+  }
+
   /** All of it as positive values, which is how it is saved. */
   SortedMap<Integer, Float> entries() {
     SortedMap<Integer, Float> entries = new TreeMap<>(strayWorths);
     entries.put(OFFSETS_READ, offsetsRead);
     entries.put(STRAY_SHARE, strayShare);
+    entries.put(STRAY_RUN, strayRun);
     entries.values().removeIf(value -> value == 0);
     return entries;
   }
@@ -103,6 +116,7 @@ public record RareEventHistory(
     return new RareEventHistory(
         entries.getOrDefault(OFFSETS_READ, 0f),
         entries.getOrDefault(STRAY_SHARE, 0f),
+        entries.getOrDefault(STRAY_RUN, 0f),
         new TreeMap<>(entries.tailMap(0)));
   }
 }

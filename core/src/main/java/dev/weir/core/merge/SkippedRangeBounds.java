@@ -51,7 +51,7 @@ final class SkippedRangeBounds {
 
   /**
    * The share of the extrapolated amount that may not exist, because the skipped offsets hold
-   * aborted records.
+   * aborted records, or other groups' strays.
    */
   private final double abortedShare;
 
@@ -81,8 +81,12 @@ final class SkippedRangeBounds {
     for (int measure = 0; measure < averages.length; measure++) {
       averages[measure] = CompiledJob.isAverage(output.query().measures().get(measure));
     }
+    double confidence = output.query().confidence();
+    double strays = history.rare().missedRuns(sums, ConfidenceConstants.stated(confidence));
     abortedShare =
-        UNSEEN_EMPTY_SHARE
+        Math.max(
+                UNSEEN_EMPTY_SHARE,
+                EMPTY_SHARE_MARGIN * strays / (double) Math.max(1, sums.unopened().events()))
             + EMPTY_SHARE_MARGIN * Math.max(0, history.emptyShare() - sums.emptyShare());
     worstReach = sums.unopened().reach();
     List<GroupSums> groups = sums.groups(output);
@@ -93,7 +97,6 @@ final class SkippedRangeBounds {
     mostSkipped = Arrays.stream(caps).map(cap -> sums.unopened().events() * cap).toArray();
     runLengths = sums.runLengths(output);
     reaches = new PhantomReachEstimator[learned ? caps.length : 0];
-    double confidence = output.query().confidence();
     Arrays.setAll(
         reaches,
         source ->

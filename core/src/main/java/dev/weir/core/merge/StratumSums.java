@@ -43,6 +43,7 @@ public final class StratumSums {
   private double eventsSkipped;
   private int home;
   private double eventsAtHome;
+  private double eventsBehindAStray;
 
   /** Σc(c − 1)/n over its cells, each with c of the n events that its partial read. */
   private double pairs;
@@ -93,7 +94,10 @@ public final class StratumSums {
     for (MinMaxTable table : extremes) {
       table.merge(cell);
     }
-    vote(cell.integer(), (double) cell.number());
+    int partition = cell.integer();
+    double votes = (double) cell.number();
+    vote(partition, votes);
+    eventsBehindAStray += 2 * votes < added ? added - votes : 0;
     if (!partial.ranges().isEmpty()) {
       eventsSkipped += cell.shortReal();
       int length = cell.count();
@@ -222,6 +226,14 @@ public final class StratumSums {
 
   double eventsAtHome() {
     return eventsAtHome;
+  }
+
+  /**
+   * A cell counts the events in the partition of its first. If that was a stray, the rest only seem
+   * to be strays too.
+   */
+  double eventsBehindAStray() {
+    return eventsBehindAStray;
   }
 
   /** Its share of the events that a reader reads, on average over its own events. */

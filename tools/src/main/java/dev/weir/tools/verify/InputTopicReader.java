@@ -286,8 +286,7 @@ final class InputTopicReader {
         byte[] value = RecordLength.isOverLimit(record) ? null : record.value();
         if (cuts.isPresent()) {
           long windowMs = cuts.get().windowOf(record.partition(), record.offset());
-          census.accept(
-              record.offset(), windowMs, record.timestamp(), record.key(), value);
+          census.accept(record.offset(), windowMs, record.timestamp(), record.key(), value);
         } else if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
           census.accept(record.offset(), record.timestamp(), record.key(), value);
         } else {

@@ -128,6 +128,25 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
+  void straysThatComeInRunsAreCovered() {
+    run(
+        new Bursts(4, 4, 4, 4, partition -> partition == 0 ? 0.1 : 1),
+        IMPRESSIONS,
+        (partition, inBurst) ->
+            partition == 0
+                ? LongStream.concat(
+                    events(100, () -> event(0, 1000)),
+                    sometimes(
+                        0.025,
+                        LongStream.of(event(10 + random.nextInt(30), 1000))
+                            .flatMap(stray -> events(50, () -> stray))))
+                : events(100, () -> event(10 * partition + random.nextInt(10), 1000)));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+  }
+
+  @Test
   void dearStraysAreAllowedForUntilAJobHasReadEnoughToRuleThemOut() {
     run(
         new Bursts(20, 0, 1, 4, partition -> partition == 0 ? 0.1 : 1),
