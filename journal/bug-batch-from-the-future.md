@@ -1,6 +1,6 @@
 # By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)
 
-**How it showed.** By reading. A missed boundary is cut where the median of five timestamps passes it. One batch that is stamped far ahead passes every later
+**How it showed.** By a reading of the documented limits. A missed boundary is cut where the median of five timestamps passes it. One batch that is stamped far ahead passes every later
 boundary too, so the rest of the outage fell into its last window. No event was lost, and the windows said `cut_by`.
 
 **Fix.** No record can have arrived later than now. `BoundaryOffsetSearch` judges a run of such records by those after it, which it finds in doubling

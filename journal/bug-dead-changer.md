@@ -1,6 +1,6 @@
 # A changer that died held all results up (KNOWN-28)
 
-**How it showed.** By reading, when changes of job were designed. It had never been run.
+**How it showed.** Its author saw it by reading, when changes of job were designed. It had never been run.
 
 **Cause.** A change fences every publisher and writes to their ledgers in one transaction. A publisher must then read the ledger up to its new
 claim, which an open transaction hides. That transaction times out after 4 s, but a stock Kafka looks for such transactions only every 10 s.

@@ -106,3 +106,25 @@ a repeated or absent result, or a replay that differed. Hosts took up to a third
 | `stock --scale 0.008` | Passes | **Failed**, because 15,239 of 76 million acknowledgements could not be checked. The harness had deleted that input, probably before a delayed acknowledgement was heard |
 | `closes --cpus 0.15` | Passes | **Missed its goal for width**: struck windows had ±0.11%, and their neighbours were exact |
 | `nodes`, with the heavier load | Passed on a build between the two | **Missed its goal** after 1 of 18 faults: a window missed input 9 s after partitions had moved to the node that came back |
+
+## On a shared machine
+
+These runs shared 32 cores with the test suite and many other clusters. The load average was between 50 and 240, so they test the promises and
+say little about speed. **Every promise held in all five.** All used seed 1 and five minutes of faults, and none was repeated.
+
+At their old defaults `nodes` and `mixed` had shed 2% and 27% on this machine when it was quiet. So the defaults are now heavier, and the demand is unchanged:
+`nodes` has three nodes, `--scale 0.01` and one replica of the input, and `mixed` and `stock` have `--scale 0.008`. **They have not been run on a quiet machine.**
+
+| Run | Build | Cores | Faults | Shed | Bounds that held | Verdict |
+|---|---|--:|--:|--:|---|---|
+| `nodes`, old defaults | `df67c25e` | 4 | 11 | 84% | 2,981 of 2,983 | **Failed**: 27 of 31 windows on time, and one missed input 34 s after its fault. The generator fell 136 s behind |
+| `nodes`, new defaults | `df67c25e` | 8 | 14 | 97% | 9,736 of 9,792 | Passes, with 31 of 31 on time. The census ended 9 minutes after the load, and the log took 12 GB |
+| `mixed`, new defaults | `df67c25e` | 8 | 34 | | 6,895 of 6,896 | **Failed**: the cluster was so starved that no window reached a burst's size. 44 of 47 were late, by up to 234 s, and all marked |
+| `stock`, new defaults | About `be746cde` | 8 | 35 | | 5,572 of 5,575 | **Failed** in the same way. 44 of 48 were late, and all marked |
+| `closes` | `f273bc29` | 8 | 15 | Over 90% | 5,060 of 5,077 | **Failed**: 6 of 15 struck windows missed input. All were on time, flagged and finite |
+
+In the four misses of `closes` that were looked at, the rescue began and did not finish by the cutoff. That is the known limit of rescues on an eighth of a core, and crowding is the
+likely reason that it was so frequent. No run on free cores has confirmed that. One more window missed input 10 s after partitions had moved, while the three nodes left had five, five and
+two partitions and the killed one was starting. No rescue was begun for it, and its cause was not found.
+
+The other profiles were not run.
