@@ -18,6 +18,10 @@ rescue its partitions at each close. That was the rest of PACING-5.
 An event that hangs a reader now ends its node after two minutes of CPU. By then its window is published as `missing_input`, so the next owner
 passes over it. Its recount would end one node after another, so a thread that recounts or measures capacity only fails `/healthz`. Other nodes take its partitions anyway.
 
+**Healthy nodes** (found by reading, while checking this fix). Some steps poll a Kafka consumer for as long as its broker is away, as when a merger reads old decisions.
+Over hours that adds up to two minutes of CPU, and would have ended the node. The CPU time of a thread that uses under a quarter of a core is now forgotten too whenever Kafka is not sound.
+Steps that read days of decisions, or cut days of missed boundaries, now note their progress.
+
 **Cost.** Under `--exact` such an event would end each node that reads it, where before it stopped all results and no node. None is known.
 A loop that tries the same thing for ever, and rests in between, is still not noticed here, and nor is any wait while a broker is down.
 

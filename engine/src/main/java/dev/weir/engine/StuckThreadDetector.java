@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
  * for as long again its node fails, so that other nodes take its work.
  *
  * <p>One that spins is judged by its CPU time. One that waits is judged by the time for which it
- * has not run at all, while this thread did and Kafka was sound. So a pause, a starved node or an
+ * has not run at all, while this thread did and Kafka was sound. One that polls through an outage
+ * adds up CPU time too, slowly, and that is not held against it. So a pause, a starved node or an
  * outage is mistaken for neither.
  */
 public final class StuckThreadDetector implements WorkerThread.Task {
@@ -29,8 +30,11 @@ public final class StuckThreadDetector implements WorkerThread.Task {
   /** A thread may wait this many times the limit, which outlasts every client's timeout. */
   private static final int WAIT_FACTOR = 3;
 
-  /** Kafka is asked only once a wait has lasted this share of what is allowed. */
+  /** Kafka is asked only once a thread has used this share of what is allowed. */
   private static final double SUSPECT_SHARE = 0.1;
+
+  /** A thread that uses less than this share of a core may only be polling. */
+  private static final double POLLING_SHARE = 0.25;
 
   private static final Logger LOG = LoggerFactory.getLogger(StuckThreadDetector.class);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
@@ -39,7 +43,8 @@ public final class StuckThreadDetector implements WorkerThread.Task {
   /** What a thread has done since it last made progress. */
   private static final class Standstill {
     final long progress;
-    final long firstCpuNs;
+    long sinceNs = System.nanoTime();
+    long firstCpuNs;
     long cpuNs;
     long waitedNs;
     boolean isStuck;
@@ -47,6 +52,18 @@ public final class StuckThreadDetector implements WorkerThread.Task {
     Standstill(long progress, long cpuNs) {
       this.progress = progress;
       this.firstCpuNs = this.cpuNs = cpuNs;
+    }
+
+    boolean isMostlyIdle() {
+      return (double) (cpuNs - firstCpuNs) < POLLING_SHARE * (double) (System.nanoTime() - sinceNs);
+    }
+
+    void excuse() {
+      waitedNs = 0;
+      if (isMostlyIdle()) {
+        firstCpuNs = cpuNs;
+        sinceNs = System.nanoTime();
+      }
     }
   }
 
@@ -77,9 +94,8 @@ public final class StuckThreadDetector implements WorkerThread.Task {
     lookedNs = nowNs;
     seen.keySet().retainAll(WorkerThread.alive());
     WorkerThread.alive().forEach(worker -> lookAt(worker, passedNs));
-    if (seen.values().stream().anyMatch(each -> waitedShare(each) > SUSPECT_SHARE)
-        && !isKafkaSound.getAsBoolean()) {
-      seen.values().forEach(each -> each.waitedNs = 0);
+    if (seen.values().stream().anyMatch(this::mayAwaitKafka) && !isKafkaSound.getAsBoolean()) {
+      seen.values().forEach(Standstill::excuse);
     }
     seen.forEach(this::judge);
     onLook.accept(
@@ -113,13 +129,21 @@ public final class StuckThreadDetector implements WorkerThread.Task {
     return deadlocked == null || Arrays.stream(deadlocked).noneMatch(id -> id == thread.getId());
   }
 
+  private boolean mayAwaitKafka(Standstill standstill) {
+    return waitedShare(standstill) > SUSPECT_SHARE
+        || (spunShare(standstill) > SUSPECT_SHARE && standstill.isMostlyIdle());
+  }
+
+  private double spunShare(Standstill standstill) {
+    return (double) (standstill.cpuNs - standstill.firstCpuNs) / (double) limit.toNanos();
+  }
+
   private double waitedShare(Standstill standstill) {
     return (double) standstill.waitedNs / (double) (WAIT_FACTOR * limit.toNanos());
   }
 
   private void judge(WorkerThread worker, Standstill standstill) {
-    double spunShare = (double) (standstill.cpuNs - standstill.firstCpuNs) / limit.toNanos();
-    double share = Math.max(spunShare, waitedShare(standstill));
+    double share = Math.max(spunShare(standstill), waitedShare(standstill));
     Thread thread = worker.thread();
     if (share > 1 && !standstill.isStuck) {
       LOG.error(

@@ -97,6 +97,24 @@ class StuckThreadDetectorTest {
   }
 
   @Test
+  void aThreadThatPollsThroughALongOutageIsNotStuck() {
+    isKafkaSound = false;
+    start("asking", () -> loop(StuckThreadDetectorTest::pollOnce));
+    lookUntil(() -> cpuNs(workers.get(0)) > 1.2 * LIMIT.toNanos());
+    look();
+
+    assertThat(everStuck).doesNotContain("weir-asking");
+  }
+
+  /** Uses under a tenth of a core, as a client does that waits for a broker. */
+  private static void pollOnce() {
+    for (long untilNs = System.nanoTime() + 1_000_000; System.nanoTime() < untilNs; ) {
+      Thread.onSpinWait();
+    }
+    LockSupport.parkNanos(10_000_000);
+  }
+
+  @Test
   void aPauseOfTheWholeProcessIsNoWait() throws InterruptedException {
     start("blocked", () -> loop(LockSupport::park));
     for (int i = 0; i < 5; i++) {

@@ -193,7 +193,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   void catchUp() {
     try {
       while (cutSome()) {
-        LOG.debug("Missed boundaries were cut");
+        WorkerThread.noteProgress(); // A long outage leaves minutes of work.
       }
     } catch (InterruptException | AuthorizationException e) {
       throw e;

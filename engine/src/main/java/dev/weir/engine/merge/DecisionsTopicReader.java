@@ -3,6 +3,7 @@ package dev.weir.engine.merge;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.sample.SamplingRecord;
+import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
@@ -158,6 +159,7 @@ public final class DecisionsTopicReader implements AutoCloseable {
     while (!enough.getAsBoolean()
         && ends.keySet().stream().anyMatch(p -> consumer.position(p) < ends.get(p))) {
       for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
+        WorkerThread.noteProgress(); // Days of decisions may take minutes.
         long end = ends.get(new TopicPartition(record.topic(), record.partition()));
         if (Arrays.equals(record.key(), key) && record.offset() < end) {
           each.accept(record.value());

@@ -11,6 +11,7 @@ import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.ProvenEnd;
+import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -87,6 +88,7 @@ final class JobTopicRangeReader implements AutoCloseable {
       long position = consumer.position(partition, PATIENCE);
       if (position != reached) {
         reached = position;
+        WorkerThread.noteProgress();
         progressNs = System.nanoTime();
       } else if (System.nanoTime() - progressNs > PATIENCE.toNanos()) {
         throw new TimeoutException(
