@@ -25,16 +25,22 @@ search for a first cut believed the first place that it tried.
 - A withdrawal names the cut. The merger asks leaders about the window, waits up to half a second, and counts it if they name
   the same cut. It had published `events_missing: null` at once (P14). A window that was withdrawn for a forged offset has no cut, and stays uncounted.
 
-**What is left.** The window is still `input_lost`, and its result counts events of the next, if another node than the reader's makes the cut, and
-the result is committed after that node has looked at checkpoints and decisions. That takes a node that is starting, one that had looked at the
-partition earlier in the window, or a reader's node that can send a partial but cannot cut. Letting the cut overrule the result was turned down: the same
-overlap is what a lost tail leaves, so a bill could then be exact without events that a result had counted.
+**A result that races with its cut.** Another node than the reader's can make the cut, and the result be committed after that node has looked at checkpoints and
+decisions. That takes a node that is starting, one that had looked at the partition earlier in the window, or a reader's node that can send a partial but cannot cut.
+Both windows were then `input_lost`, since a lost tail leaves the same overlap. The cuts tell the two apart: if the leader epoch is the one in which the log's end was last
+read at a boundary, and the log did not end before the result, nothing was lost. So the merger now only doubts a window that starts before an unclosed predecessor's
+end, and a recount or a bill lets such a cut overrule the result.
+
+**What is left.** The raced result is final. It is flagged and has no upper bound, but it counts events of the next window. Only a round trip to the cuts before every
+result that lacks a cut could prevent that, and the cuts' broker being away is a usual reason for lacking one. If the leader changed as well, the windows are still
+`input_lost`: a result does not say in which epoch its offsets were read.
 
 **Cost.** One request to the group's coordinator for each round of missed cuts, and up to eight small fetches for each
 partition at a job's start. A boundary that is cut after its cutoff waits for a look at the decisions, for 5 s at most.
 If the reader's node is gone, a missed boundary is cut 1.5 s later. An older merger reads the withdrawal as a loss, as before. An older node cannot read a
 backlog's checkpoint, and starts from the oldest unpublished window.
 
-**Tests.** `WindowsByArrivalIT.aMissedBoundaryIsNotCutBeforeOffsetsThatAResultHasUsed`, `MergerTest.aWindowThatWasReadPastItsCut…`,
+**Tests.** `WindowsByArrivalIT.aMissedBoundaryIsNotCutBeforeOffsetsThatAResultHasUsed`, `…aResultThatRacedWithItsCutCostsNoBill`, `AcceptedCutsTest.onlyACutByTimestamps…`,
+`ExactPartitionScanTest.aResultThatReachedPastACut…`, `MergerTest.aWindowThatWasReadPastItsCut…`,
 `CutInputLogTest.aReaderThatRanPastTheCutWithdrawsTheWindow`, `CheckpointTest`,
 `BoundaryOffsetSearchTest.aBatchFromTheFutureDoesNotPutOldRecordsInAJobsFirstWindow`.

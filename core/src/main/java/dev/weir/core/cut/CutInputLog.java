@@ -104,6 +104,11 @@ public final class CutInputLog implements InputLog {
   }
 
   @Override
+  public boolean overrulesResults(int partition, long boundaryMs) {
+    return log.cuts().of(partition).wasMissedWithoutLoss(boundaryMs);
+  }
+
+  @Override
   public void fetch(
       Connection connection,
       List<Want> wants,

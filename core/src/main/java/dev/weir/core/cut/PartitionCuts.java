@@ -65,7 +65,8 @@ public final class PartitionCuts {
             && earlierCount > 0
             && !followsLoss
             && !last.followsLoss()
-            && cut.byTimestamps() == last.byTimestamps();
+            && cut.byTimestamps() == last.byTimestamps()
+            && (!cut.byTimestamps() || end.leaderEpoch() == last.leaderEpoch());
     Entry extended =
         new Entry(cut.boundaryMs(), offset, last.leaderEpoch(), cut.byTimestamps(), false);
     return isSame ? new PartitionCuts(earlier, earlierCount, extended) : followedBy(next);
@@ -136,6 +137,24 @@ public final class PartitionCuts {
   /** Whether the end was read near a boundary. */
   boolean wasReadAt(long boundaryMs) {
     return offsetAt(boundaryMs).isPresent() && !entryAt(boundaryMs).byTimestamps();
+  }
+
+  /**
+   * Whether a boundary was cut by timestamps, with no loss and no change of leader since the log's
+   * end was last read at one. All that readers had seen was then still there when it was cut.
+   */
+  boolean wasMissedWithoutLoss(long boundaryMs) {
+    if (offsetAt(boundaryMs).isEmpty() || wasReadAt(boundaryMs)) {
+      return false;
+    }
+    int index = firstWhere(entry -> entry.untilMs() >= boundaryMs);
+    int epoch = get(index).leaderEpoch();
+    for (int i = index; i > 0 && get(i).byTimestamps(); i--) {
+      if (get(i).followsLoss() || get(i - 1).leaderEpoch() != epoch) {
+        return false;
+      }
+    }
+    return index > 0 && epoch >= 0;
   }
 
   private Entry entryAt(long boundaryMs) {

@@ -155,6 +155,14 @@ public interface InputLog {
     return false;
   }
 
+  /**
+   * Whether a boundary's cut stands even if a result has put later offsets before it, because
+   * producers' timestamps placed it and the log cannot have lost those.
+   */
+  default boolean overrulesResults(int partition, long boundaryMs) {
+    return false;
+  }
+
   /** Fetches committed batches without waiting for any, and fills the response in order. */
   void fetch(
       Connection connection,

@@ -28,8 +28,13 @@ record WindowNeighbours(
       return used;
     }
     long between = used.extent().from() - last.to();
-    if (between < 0 || used.lossy()) {
+    if (used.lossy() || (between < 0 && last.closed())) {
       return used.asLossy();
+    } else if (between < 0) {
+      // A loss does that, and so does a cut that raced with the last result. A recount tells which,
+      // so it is given the start that it must hold the log to.
+      var doubted = new PartitionWindowOffsets(last.to(), used.extent().to(), false);
+      return new Used(used.partition(), false, doubted, false);
     }
     return isBeforeFinal ? used.afterStragglers(between) : used;
   }

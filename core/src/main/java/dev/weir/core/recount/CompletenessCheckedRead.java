@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 
 /**
  * Hands over every batch that one partition holds for a run of windows, and judges whether that is
@@ -22,7 +23,8 @@ import java.util.function.LongFunction;
  * result covered. A log that was cut back and has grown again has later stamps at those offsets, so
  * the window ends too soon. One that ends later has <i>stragglers</i>: events that a slow clock
  * stamped after it was closed. They are handed over as part of it. A result's offset is not held
- * against the log where a window begins with a false offset, since a search may have given it.
+ * against the log where a window begins with a false offset, since a search may have given it, nor
+ * against a cut that {@linkplain #letOverrule overrules} it.
  */
 public final class CompletenessCheckedRead {
 
@@ -66,6 +68,8 @@ public final class CompletenessCheckedRead {
   private long start = PartitionWindowOffsets.UNKNOWN_START;
 
   private final Set<Long> falseEdges = new HashSet<>();
+
+  private LongPredicate overrules = boundaryMs -> false;
 
   /** The batch at its position, while that is being taken. */
   private Optional<EventBatch> next = Optional.empty();
@@ -127,6 +131,11 @@ public final class CompletenessCheckedRead {
     startIsProven = startIsRecorded = true;
   }
 
+  /** Tells it at which boundaries the log's cut stands, though a result reached further. */
+  public void letOverrule(LongPredicate boundaries) {
+    overrules = boundaries;
+  }
+
   /** Takes the next batch of the log. */
   public void take(EventBatch batch) {
     boolean follows = batch.isSound() && batch.baseOffset() <= position;
@@ -161,25 +170,25 @@ public final class CompletenessCheckedRead {
    */
   private boolean reaches(long timeMs) {
     if (!hasStarted()) {
-      if (isShortOf(knownStart) || !(startIsProven || position == knownStart)) {
+      if (isShortOf(knownStart, windowMs) || !(startIsProven || position == knownStart)) {
         return false;
       }
       start = position;
     }
     for (; windowMs + range.windowMs() <= timeMs; windowMs += range.windowMs()) {
-      if (isShortOf(range.known().apply(windowMs).to())) {
+      if (isShortOf(range.known().apply(windowMs).to(), windowMs + range.windowMs())) {
         return false;
       }
     }
     return true;
   }
 
-  /** Whether a result has put an edge later than its position, with no false offset to blame. */
-  private boolean isShortOf(long edge) {
+  /** Whether a result has put an edge later than its position, with no false offset or cut to blame. */
+  private boolean isShortOf(long edge, long boundaryMs) {
     if (position < edge && next.filter(EventBatch::claimsFalseOffset).isPresent()) {
       falseEdges.add(edge);
     }
-    return position < edge && !falseEdges.contains(edge);
+    return position < edge && !falseEdges.contains(edge) && !overrules.test(boundaryMs);
   }
 
   private boolean hasStarted() {

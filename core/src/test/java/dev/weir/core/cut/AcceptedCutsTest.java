@@ -88,6 +88,23 @@ class AcceptedCutsTest {
   }
 
   @Test
+  void onlyACutByTimestampsWithNoLossOrNewLeaderBeforeItOverrulesAResult() {
+    AcceptedCuts table = table(read(0, 0), read(1, 10), missed(2, 0, false));
+
+    assertThat(table.of(0).wasMissedWithoutLoss(window(1))).isFalse();
+    assertThat(table.of(0).wasMissedWithoutLoss(window(2))).isTrue();
+    assertThat(table.of(0).wasMissedWithoutLoss(window(3))).isFalse();
+    assertThat(table.plus(missed(3, 0, false)).of(0).wasMissedWithoutLoss(window(3))).isTrue();
+    assertThat(table.plus(missed(3, 1, false)).of(0).wasMissedWithoutLoss(window(3))).isFalse();
+    assertThat(table.plus(missed(3, 0, true)).of(0).wasMissedWithoutLoss(window(3))).isFalse();
+  }
+
+  private static WindowBoundaryCut missed(int window, int epoch, boolean truncated) {
+    var end = new WindowBoundaryCut.End(0, 12, epoch, truncated);
+    return Cuts.of(window, true, "topic", 1, List.of(end));
+  }
+
+  @Test
   void aCutThatIsMissingFromTheTopicIsALoss() {
     assertThat(table(read(0, 0), read(2, 20)).lossMs()).isEqualTo(window(2));
   }

@@ -564,10 +564,6 @@ class MergerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Known issue: KNOWN-17, a cut that falls before the offsets of a result that it raced with",
-      withExceptions = AssertionError.class)
   void aCutBeforeTheOffsetsOfAnUnclosedResultIsNoLoss() {
     send(0, 0, 0, 10, true, true);
     send(0, 1, 0, 15, true, false);
@@ -575,6 +571,23 @@ class MergerTest {
     sendWhole(1);
 
     assertThat(merger.draft(window(1)).decision().used()).noneMatch(MergeDecision.Used::isLost);
+    assertThat(merger.draft(window(1)).decision().used().get(1).extent())
+        .as("what its recount must hold the log to")
+        .isEqualTo(new PartitionWindowOffsets(15, 20, false));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-17, a result that raced with a cut counts events beyond it",
+      withExceptions = AssertionError.class)
+  void aResultThatRacedWithItsCutCountsNothingBeyondIt() {
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 0, 15, true, false);
+    long counted = result(0).events();
+    publish(window(0));
+    sendWhole(1);
+
+    assertThat(counted).isLessThanOrEqualTo(20);
   }
 
   @Test

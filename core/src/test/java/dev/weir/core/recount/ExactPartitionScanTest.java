@@ -14,6 +14,7 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -117,6 +118,27 @@ class ExactPartitionScanTest {
       withExceptions = AssertionError.class)
   void aFirstWindowHasLostNothingIfAllEventsExpiredLongBeforeIt() {
     assertThat(located(50, 50, true).obstacle()).isEmpty();
+  }
+
+  @Test
+  void aResultThatReachedPastACutIsNoLossOnlyWhereTheCutOverrulesIt() {
+    EventBatch[] log = {block(10, 20, INSIDE), block(20, 30, AFTER)};
+    assertLost(cutAt(10, boundaryMs -> boundaryMs == window(1)), log);
+    assertLost(cutAt(10, boundaryMs -> boundaryMs == window(2)), log[0]);
+    partials.clear();
+    ExactPartitionScan scan = cutAt(10, boundaryMs -> true);
+
+    take(scan, log);
+
+    assertExact(scan, Toy.sum(10, 20));
+  }
+
+  /** One of a window that results put at offsets 15 to 25. */
+  private ExactPartitionScan cutAt(long offset, LongPredicate overrules) {
+    ExactPartitionScan scan = scan(new PartitionWindowOffsets(15, 25, false));
+    scan.read().locatedExactly(offset);
+    scan.read().letOverrule(overrules);
+    return scan;
   }
 
   @Test

@@ -66,6 +66,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     /** How far its first uncut window is known to reach, by readers here or by its result. */
     long reached;
 
+    /** Whether the log ends before that result does. In one leader epoch, little else shows it. */
+    boolean isShortOfResult;
+
     long nextMs;
     boolean isFirstCut;
 
@@ -140,10 +143,11 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     WindowBoundaryCut.End cut(long boundaryMs) {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
       boolean followsLoss = isFirstCut && at.offset() == start && start > 0;
-      isFirstCut = false;
+      boolean isTruncated = end.truncated() || isShortOfResult;
+      isFirstCut = isShortOfResult = false;
       nextMs = schedule.boundaryAfter(boundaryMs);
       long offset = followsLoss ? start - 1 : at.offset();
-      return new WindowBoundaryCut.End(end.partition(), offset, end.leaderEpoch(), end.truncated());
+      return new WindowBoundaryCut.End(end.partition(), offset, end.leaderEpoch(), isTruncated);
     }
   }
 
@@ -288,6 +292,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
               .getOrDefault(schedule.boundaryBefore(each.nextMs), Map.of())
               .getOrDefault(each.end.partition(), 0L);
       each.reached = Math.max(each.reached, published);
+      each.isShortOfResult = published > each.end.offset();
     }
   }
 

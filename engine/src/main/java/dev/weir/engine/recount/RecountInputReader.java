@@ -151,6 +151,7 @@ final class RecountInputReader implements AutoCloseable {
       read.fail(UnrecountableReason.INPUT_LOST);
     } else if (place.isRecorded()) {
       read.locatedExactly(place.offset());
+      read.letOverrule(boundaryMs -> log.overrulesResults(range.partition(), boundaryMs));
     } else {
       beginAt(SearchedStart.of(place));
     }

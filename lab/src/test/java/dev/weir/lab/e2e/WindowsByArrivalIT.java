@@ -157,6 +157,32 @@ class WindowsByArrivalIT {
     }
   }
 
+  /** The cutter passes over a decision without the input's id, as if it had come just too late. */
+  @Test
+  void aResultThatRacedWithItsCutCostsNoBill() throws Exception {
+    try (Site site = new Site(folder, "2s");
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      var node = site.startNode();
+      site.awaitWindowsPast(System.currentTimeMillis());
+      node.kill();
+      long racedMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
+      for (int event = 0; event < 10; event++) {
+        send(producer, site, racedMs + WILD_MS);
+      }
+      producer.flush();
+      decide(site, racedMs, "", 10);
+      Wait.untilTime(racedMs + 2 * Site.WINDOW_MS);
+      site.startNode();
+      List<WindowSummary> windows =
+          site.awaitWindows(all -> all.stream().anyMatch(window -> window.events() == 10));
+      long toMs = windows.stream().mapToLong(WindowSummary::windowStart).max().orElseThrow();
+
+      assertThat(site.run("recount", "--from", racedMs, "--to", toMs + Site.WINDOW_MS))
+          .contains("\"c\",\"eu\",10,10,");
+    }
+  }
+
   private static void decide(Site site, long windowMs, String inputId, long reached) {
     var used =
         new MergeDecision.Used(0, false, new PartitionWindowOffsets(0, reached, false), false);
