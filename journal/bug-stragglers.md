@@ -43,9 +43,13 @@ topic, since a record of a new kind among the recounts would be an error to the 
 - *An older coordinator* would have recounted a reopened window a second time. Such windows are now saved after all that it reads of the
   backlog. A notice says when it has been answered, so a new coordinator finds the ones that an older one dropped.
 
-**Still open.** Totals of a composed query stay open, and are not wrong. A composer is a function of the panes in order and has dropped
-the slices of closed windows, so a correction would need a second composer run over every pane of each window that the stragglers touch.
-That was not built, and `ComposerTest` has a test that is expected to fail.
+**Composed queries.** Their totals stayed open for good, since a composer has dropped the slices of closed windows. The coordinator now composes each window that drew
+on a short pane again (`Correction`), from panes that it reads from the log as for a new query's lead-in, and writes it to `corrections`. A notice says when that is done.
+A window that only follows stragglers gets its ordinary recount. In event time, gateways now also open the later windows that a short pane may have had early events of; those
+had stayed exact (found by reading, while writing this). One thread reads all the window's panes, so a long window of a large job takes long, and other recounts wait for each pane.
+A window with more groups than fit an eighth of the recounts' heap stays open, and the log says so. With `recounts: off` totals stay open, as they do over any unread input.
+
+**Still open.** A composed window's one recount is exact without stragglers that lie in its last pane, or further back than the next result shows, as its result is.
 
 **Cost.** Two optional fields in a `window` record, and optional tails in a decision and in saved sums. A late window
 may wait up to 5 s for a neighbour's decision; one that can be on time never waits. An older coordinator or gateway
@@ -53,6 +57,6 @@ ignores the fields, so the fix holds once every node is upgraded. Each gateway h
 A job has one more topic. The recount of a window that did not know its end comes about one window later. With `recounts: off`, one node
 follows the results. An older gateway rejects saved sums that hold a correction.
 
-**Tests.** `MergerTest` (four tests, from `aResultSaysHowManyStragglersItFollows…`), `ShortWindowsTest`,
+**Tests.** `MergerTest` (four tests, from `aResultSaysHowManyStragglersItFollows…`), `ShortWindowsTest`, `ComposerTest` (four tests, from `theWindowAfterStragglers…`),
 `ExactPartitionScanTest.theWindowAfterStragglersIsRecountedWithoutThem`,
 `BillTest.stragglersAreFollowedBackIntoAWindowWhoseResultWasNotClosed`, the three tests after it, `RecountBacklogTest`, and the four tests of stragglers in `LostInputIT`.

@@ -3,6 +3,7 @@ package dev.weir.core.compose;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
 import java.util.BitSet;
@@ -55,6 +56,19 @@ public record ComposedWindow(
   /** Whether one of its panes follows stragglers, so that the window before it may be short. */
   public boolean followsStragglers() {
     return obstacle.equals(Optional.of(UnrecountableReason.AFTER_STRAGGLERS));
+  }
+
+  ComposedWindow withStragglers(Stragglers found) {
+    return new ComposedWindow(
+        composition,
+        endMs,
+        result.withStragglers(found),
+        uncertain,
+        leastUnlisted,
+        eventsLate,
+        eventsWild,
+        eventsLateError,
+        obstacle);
   }
 
   /** For a window of exact and recounted panes, why it is not exact after all. */

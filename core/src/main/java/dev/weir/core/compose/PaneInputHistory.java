@@ -2,12 +2,14 @@ package dev.weir.core.compose;
 
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.WindowSpec;
+import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -16,6 +18,9 @@ import java.util.TreeMap;
  * so a window of a day takes no more room than one of a minute.
  */
 final class PaneInputHistory {
+
+  private static final Optional<UnrecountableReason> AFTER_STRAGGLERS =
+      Optional.of(UnrecountableReason.AFTER_STRAGGLERS);
 
   private final PaneColumns columns;
   private final ComposedQuery composition;
@@ -32,6 +37,13 @@ final class PaneInputHistory {
 
   /** Takes the next pane's figures, and takes ownership of the object. */
   void add(long paneMs, PaneInputCounts pane) {
+    if (pane.recounted && pane.missing == 0 && pane.obstacle.equals(AFTER_STRAGGLERS)) {
+      // It is whole. What is short is the pane before, which has no run if no open window holds it.
+      pane.obstacle = Optional.empty();
+      Optional.ofNullable(runs.lastEntry())
+          .map(Map.Entry::getValue)
+          .ifPresent(last -> last.obstacle = last.obstacle.or(() -> AFTER_STRAGGLERS));
+    }
     if (runs.isEmpty() || isBoundary(paneMs, Long.MIN_VALUE)) {
       runs.put(paneMs, pane);
     } else {

@@ -41,12 +41,10 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
   }
 
   public static PaneResult ofRecount(Result result) {
-    return obstacleIn(result)
-        .map(why -> unrecountable(result.windowMs(), result.shard(), why))
-        .orElseGet(() -> new PaneResult(composedPart(result), true, Optional.empty()));
+    return new PaneResult(composedPart(result), true, obstacleIn(result));
   }
 
-  /** Composers have taken the short pane before this one, so what holds both must stay open. */
+  /** Composers have taken the short pane before this one, so what holds both is not exact. */
   private static Optional<UnrecountableReason> obstacleIn(Result result) {
     return Optional.of(UnrecountableReason.AFTER_STRAGGLERS)
         .filter(any -> result.stragglers().before() > 0);

@@ -12,8 +12,8 @@ public enum UnrecountableReason {
   TOO_LARGE("it has more groups, longer names or larger sums than can be kept exactly"),
   NO_DECISION("the record of which offsets its result covered is gone from the decisions topic"),
   AFTER_STRAGGLERS(
-      "a broker with a slow clock stamped events inside a pane that was already final, and a"
-          + " composed window cannot take them in");
+      "a broker with a slow clock stamped events inside a pane that was already final, so"
+          + " only a correction can have them");
 
   private final String explanation;
 

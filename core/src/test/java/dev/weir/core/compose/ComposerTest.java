@@ -11,6 +11,8 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -42,13 +44,13 @@ class ComposerTest {
   }
 
   @Test
-  void theWindowAfterStragglersSaysSoAndIsNotRecounted() {
-    CountingJob job = new CountingJob(WindowSpec.tumble(1000));
+  void theWindowAfterStragglersSaysSoAndIsNotRecountedIfItHoldsTheShortPaneToo() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(2000));
     Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
-    add(job, composer, List.of("a"));
     List<ComposedWindow> closed = new ArrayList<>();
     for (Function<Result, PaneResult> pane :
         List.<Function<Result, PaneResult>>of(PaneResult::of, PaneResult::ofRecount)) {
+      add(job, composer, List.of("a"));
       Result result = job.result(composer.nextPaneMs(), 0, List.of("a"), Bound.exact(1));
       byte[] sent = pane.apply(result.withStragglers(new Stragglers(5, 0))).toBytes();
       closed.addAll(composer.add(List.of(PaneResult.parse(job.compiled, sent).orElseThrow())));
@@ -56,20 +58,61 @@ class ComposerTest {
 
     assertThat(closed).hasSize(2).allMatch(ComposedWindow::followsStragglers);
     assertThat(closed.get(1).unrecountable()).isPresent();
-    assertThat(add(job, composer, List.of("a"))).noneMatch(ComposedWindow::followsStragglers);
+    add(job, composer, List.of("a"));
+    assertThat(add(job, composer, List.of("a")))
+        .singleElement()
+        .matches(window -> !window.followsStragglers());
+  }
+
+  @Test
+  void aComposedWindowAfterStragglersIsExactInTheEnd() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(1000));
+    Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
+    add(job, composer, List.of("a"));
+    Result result = job.result(composer.nextPaneMs(), 0, List.of("a"), Bound.exact(1));
+    PaneResult recount = PaneResult.ofRecount(result.withStragglers(new Stragglers(5, 0)));
+
+    assertThat(composer.add(List.of(recount)).get(0).unrecountable()).isEmpty();
   }
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: KNOWN-5, a composed window beside stragglers is never exact",
+      value = "Known issue: KNOWN-5, a composed window is recounted before its stragglers show",
       withExceptions = AssertionError.class)
-  void aComposedWindowAfterStragglersIsExactInTheEnd() {
+  void aRecountedWindowThatEndsWithAShortPaneIsNotCalledExact() {
     CountingJob job = new CountingJob(WindowSpec.tumble(1000));
     Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
-    Result result = job.result(FIRST_PANE_MS, 0, List.of("a"), Bound.exact(1));
-    PaneResult recount = PaneResult.ofRecount(result.withStragglers(new Stragglers(5, 0)));
+    List<ComposedWindow> closed = new ArrayList<>();
+    for (long before : List.of(0L, 5L)) {
+      Result result = job.result(composer.nextPaneMs(), 0, List.of("a"), Bound.exact(1));
+      var pane = PaneResult.ofRecount(result.withStragglers(new Stragglers(before, 0)));
+      closed.addAll(composer.add(List.of(pane)));
+    }
 
-    assertThat(composer.add(List.of(recount)).get(0).unrecountable()).isEmpty();
+    assertThat(closed.get(0).unrecountable()).isPresent();
+  }
+
+  @Test
+  void aCorrectionHasEachWindowThatHoldsAShortPaneAndCountsAllItsStragglers() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(3000));
+    long atMs = FIRST_PANE_MS + 6000;
+    var found = new TreeMap<>(Map.of(atMs - 3000, 100L, atMs - 2000, 1L, atMs, 5L, atMs + 1000, 7L));
+    var scope = new Correction.Scope(atMs, atMs + 1000, found);
+    Correction correction =
+        Correction.of(JobVersions.of(job.compiled, FIRST_PANE_MS), 1, scope, 1 << 20).get(0);
+    List<ComposedWindow> closed = new ArrayList<>();
+
+    while (!correction.isDone()) {
+      Result pane = job.result(correction.nextPaneMs(), 0, List.of("a"), Bound.exact(2));
+      closed.addAll(correction.add(List.of(PaneResult.ofRecount(pane))));
+    }
+
+    assertThat(closed).extracting(ComposedWindow::endMs).containsExactly(atMs, atMs + 3000);
+    assertThat(closed)
+        .extracting(window -> window.result().stragglers().included())
+        .containsExactly(6L, 7L);
+    assertThat(closed)
+        .allMatch(window -> window.answer().rows().get(0).measures().equals(List.of(Bound.exact(6))));
   }
 
   @Test

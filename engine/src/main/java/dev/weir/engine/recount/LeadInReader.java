@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Gives a composer the panes from before a version of the job. It reads as many at a time as take
+ * Gives a composer the panes from before a version of the job, or those of a correction. It reads as many at a time as take
  * little memory and time, since a day has tens of thousands, and each read must first look up its
  * decisions and offsets. One thread owns an instance.
  */
@@ -19,23 +19,32 @@ public final class LeadInReader {
   /** The next run is twice as long if this one was read faster. */
   private static final long QUICK_MS = 10_000;
 
-  private record Wanted(long versionMs, String query) {}
+  private record Wanted(long versionMs, String query, long untilMs) {}
 
   private final NodeContext context;
   private final RecountCpuThrottle throttle;
+  private final long mostBytes;
 
   private Wanted wanted;
   private Optional<LeadInRecount> run = Optional.empty();
   private long panesAtATime = 1;
 
-  LeadInReader(NodeContext context, RecountCpuThrottle throttle) {
+  /** It holds so many bytes of partials, and as many again of their sums. */
+  LeadInReader(NodeContext context, RecountCpuThrottle throttle, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.context = context;
     this.throttle = throttle;
   }
 
   /** Every shard's result, or nothing if it is too soon, or if it must be asked again. */
   public Optional<List<PaneResult>> pane(JobVersions.Version version, String query, long paneMs) {
-    Wanted next = new Wanted(version.firstMs(), query);
+    return pane(version, query, paneMs, version.firstMs());
+  }
+
+  /** The same for any pane with a result, in a series that goes on until a time. */
+  Optional<List<PaneResult>> pane(
+      JobVersions.Version version, String query, long paneMs, long untilMs) {
+    Wanted next = new Wanted(version.firstMs(), query, untilMs);
     if (!next.equals(wanted) || run.filter(read -> read.has(paneMs)).isEmpty()) {
       wanted = next;
       run = Optional.empty();
@@ -50,10 +59,10 @@ public final class LeadInReader {
     Job job = context.history().get().jobAt(wanted.versionMs());
     long lengthMs = job.windowLengthMs();
     long panes = Math.max(1, Math.min(panesAtATime, LONGEST_RUN_MS / lengthMs));
-    long toMs = Math.min(wanted.versionMs(), paneMs + panes * lengthMs);
+    long toMs = Math.min(wanted.untilMs(), paneMs + panes * lengthMs);
     long beganMs = context.clock().nowMs();
-    var read = new LeadInRecount(context, throttle, job, wanted.query(), paneMs, toMs);
-    if (!read.run()) {
+    var read = new LeadInRecount(context, throttle, job, wanted.query(), paneMs, toMs, mostBytes);
+    if (!read.run(wanted.versionMs())) {
       return Optional.empty();
     } else if (read.hasObstacle() && toMs > paneMs + lengthMs) {
       panesAtATime = 1; // It may lie in any of them, or in their number.

@@ -14,7 +14,6 @@ import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
-import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
@@ -32,7 +31,7 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.errors.InterruptException;
 
 /**
- * Reads a run of panes from before a version of the job, under that version, on the caller's thread
+ * Reads a run of past panes, mostly from before a version of the job, under that version, on the caller's thread
  * and in spare CPU. The input is held to the decisions of the versions that did read it, whose own
  * panes may have another length.
  */
@@ -68,23 +67,27 @@ final class LeadInRecount {
       Job job,
       String query,
       long fromMs,
-      long toMs) {
+      long toMs,
+      long mostBytes) {
     this.context = context;
     this.throttle = throttle;
     this.job = job;
     this.query = job.query(query);
     history = context.history().get();
-    mostBytes = context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2;
+    this.mostBytes = mostBytes;
     this.fromMs = fromMs;
     this.toMs = toMs;
     compiled = RecountResultBuilder.compiled(job, job.queries());
   }
 
-  /** False while the earlier versions still owe results, or a missing schema may yet come. */
-  boolean run() {
+  /** False while versions before its own still owe results, or a missing schema may yet come. */
+  boolean run(long versionMs) {
     List<JobManifest> versions = history.between(fromMs, toMs);
     boolean isBeforeJob = toMs <= history.first().firstWindowMs();
-    if (!isBeforeJob && versions.stream().anyMatch(history.unfinished()::contains)) {
+    if (!isBeforeJob
+        && versions.stream()
+            .filter(version -> version.firstWindowMs() < versionMs)
+            .anyMatch(history.unfinished()::contains)) {
       return false;
     }
     boolean schemasAreSettled = context.clock().nowMs() >= toMs + Decoder.SCHEMA_LAG_MS;

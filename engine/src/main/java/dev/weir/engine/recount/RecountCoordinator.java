@@ -46,6 +46,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   /** A result that has not come this long after its window's end is no longer waited for. */
   private static final long RESULT_PATIENCE_MS = 60_000;
 
+  private static final long GLANCE_MS = 10;
   private static final long SAVE_MS = 60_000;
   private static final long CHECK_MS = 10_000;
 
@@ -70,6 +71,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   private RecountPublisher log;
   private RecountBacklog backlog;
   private LaterEdgeFinder laterEdges;
+  private ComposedCorrections corrections;
 
   private List<Long> requested = List.of();
   private long notBeforeMs;
@@ -114,6 +116,9 @@ final class RecountCoordinator implements WorkerThread.Task {
     } else {
       try {
         throttle.run(log == null ? this::claim : this::serve);
+        if (log != null) {
+          corrections.step(); // Its reading is throttled step by step.
+        }
       } catch (InterruptException stopping) {
         LOG.debug("The node is stopping");
       } catch (RecordSpool.DiskFailure e) {
@@ -131,6 +136,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     log = new RecountPublisher(context);
     backlog = log.claim(reader);
     laterEdges = new LaterEdgeFinder(ms -> reader.extents(context.history().get(), ms));
+    corrections = new ComposedCorrections(context, throttle, log, backlog);
     savedMs = nowMs();
   }
 
@@ -155,7 +161,8 @@ final class RecountCoordinator implements WorkerThread.Task {
         return;
       }
     }
-    for (PartitionRecountOutcome report : log.poll(Duration.ofMillis(ROUND_MS))) {
+    Duration wait = Duration.ofMillis(corrections.isBusy() ? GLANCE_MS : ROUND_MS);
+    for (PartitionRecountOutcome report : log.poll(wait)) {
       inHand.values().forEach(window -> window.take(report));
     }
     retention.check(backlog.oldestWaitingMs(), reader);
@@ -240,6 +247,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     if (log != null) {
       log.close();
       log = null;
+      corrections = null;
     }
     if (reader != null) {
       reader.close();

@@ -2,6 +2,7 @@ package dev.weir.engine.recount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.Job;
@@ -12,7 +13,9 @@ import dev.weir.core.recount.RecountRequest;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.recount.RecordSpool.Records;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.DamagedBatches;
@@ -319,6 +322,20 @@ final class RecountPublisher implements AutoCloseable {
     send(BACKLOG, backlog.toBytes());
     Transactions.commit(producer);
     notices.answer(windowMs + jobAt(windowMs).windowLengthMs());
+  }
+
+  StragglerNotices notices() {
+    return notices;
+  }
+
+  /** Writes a composed window that has taken in its stragglers. */
+  void correct(ComposedWindow window) {
+    JobHistory history = context.history().get();
+    JobManifest version = history.at(window.closeMs() - 1);
+    Records records = ResultJson.composed(history.job(version), window, false)::forEach;
+    producer.beginTransaction();
+    sendAll(records, topics.corrections(), 0, version.jobVersion());
+    Transactions.commit(producer);
   }
 
   /** Gives the first record's fate, or null if there is none. */

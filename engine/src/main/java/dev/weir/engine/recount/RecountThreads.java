@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import dev.weir.engine.HeapShare;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
@@ -42,7 +43,7 @@ public final class RecountThreads implements AutoCloseable {
 
   /** Recounts panes from before a version of the job, in the CPU that these threads share. */
   public LeadInReader newLeadInReader() {
-    return new LeadInReader(context, throttle);
+    return new LeadInReader(context, throttle, context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2);
   }
 
   /** Starts the coordinator, unless it is running. It looks for stragglers without readers. */

@@ -1,22 +1,25 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.compose.Correction;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
+import java.util.TreeMap;
 
 /**
- * Writes the coordinator's {@link StragglerNotice}s, and knows those that are not yet answered.
+ * Writes the coordinator's {@link StragglerNotice}s, and knows what each still calls for.
  * They are outside its transactions, since they are true whatever becomes of those.
  */
 final class StragglerNotices {
 
   private final NodeContext context;
-  private final Map<Long, StragglerNotice> unanswered = new HashMap<>();
+  private final NavigableMap<Long, StragglerNotice> known = new TreeMap<>();
 
   /** Begins with those that earlier coordinators left. */
   StragglerNotices(NodeContext context, JobTopicRangeReader reader) {
@@ -26,24 +29,52 @@ final class StragglerNotices {
         record ->
             StragglerNotice.parse(record.value())
                 .filter(any -> !context.history().covering(record).isForeign(record))
-                .ifPresent(notice -> unanswered.put(notice.boundaryMs(), notice)));
-    unanswered.values().removeIf(StragglerNotice::isAnswered);
+                .ifPresent(notice -> known.put(notice.boundaryMs(), notice)));
   }
 
   /** The ends of the windows that must be read again. */
-  Set<Long> unansweredMs() {
-    return Set.copyOf(unanswered.keySet());
+  List<Long> unansweredMs() {
+    return known.keySet().stream().filter(ms -> !known.get(ms).isAnswered()).toList();
   }
 
   void announce(StragglerNotice notice) {
-    write(notice);
-    unanswered.put(notice.boundaryMs(), notice);
+    long most = Math.max(notice.offsets(), known.getOrDefault(notice.boundaryMs(), notice).offsets());
+    write(new StragglerNotice(notice.boundaryMs(), most));
   }
 
   /** Notes that the window which ends at a time has been read again. */
   void answer(long boundaryMs) {
-    Optional.ofNullable(unanswered.remove(boundaryMs))
+    Optional.ofNullable(known.get(boundaryMs))
+        .filter(notice -> !notice.isAnswered())
         .ifPresent(notice -> write(notice.answered()));
+  }
+
+  /** Those that composed windows have yet to take in. Neighbours are taken together. */
+  List<Correction.Scope> uncorrected() {
+    NavigableMap<Long, Long> found = new TreeMap<>();
+    known.forEach((boundaryMs, notice) -> found.put(boundaryMs, notice.offsets()));
+    Deque<Correction.Scope> scopes = new ArrayDeque<>();
+    for (long ms : known.keySet()) {
+      if (!known.get(ms).isCorrected()) {
+        long beforeMs = context.history().get().windowBefore(ms);
+        boolean follows = !scopes.isEmpty() && scopes.getLast().toMs() == beforeMs;
+        scopes.add(new Correction.Scope(follows ? scopes.removeLast().fromMs() : ms, ms, found));
+      }
+    }
+    return List.copyOf(scopes);
+  }
+
+  /** A notice that has grown since the scope was made is left to be corrected again. */
+  void markCorrected(Correction.Scope scope) {
+    scope
+        .found()
+        .subMap(scope.fromMs(), true, scope.toMs(), true)
+        .forEach(
+            (boundaryMs, offsets) -> {
+              if (known.get(boundaryMs).offsets() == offsets) {
+                write(known.get(boundaryMs).corrected());
+              }
+            });
   }
 
   private void write(StragglerNotice notice) {
@@ -51,5 +82,6 @@ final class StragglerNotices {
     String topic = context.topics().inputEnds();
     var record = context.record(topic, TopicNames.INPUT_LOSSES, key, notice.toBytes());
     KafkaFutures.await(context.bulkProducer().send(record));
+    known.put(notice.boundaryMs(), notice);
   }
 }

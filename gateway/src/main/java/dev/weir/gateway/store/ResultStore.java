@@ -190,7 +190,10 @@ public final class ResultStore {
   public synchronized boolean add(ShardResult result) {
     boolean completed = catalog.history(result).add(result);
     catalog.advanceTo(result.committedMs());
-    add(new StragglerNotice(result.positionMs(), result.summary().stragglersBefore()));
+    TotalsRules rules = catalog.history(result).rules();
+    if (catalog.shortWindows().note(rules, result.positionMs(), result.summary().stragglersBefore())) {
+      recounts++;
+    }
     progress.addedResult(result);
     newestCommitMs = Math.max(newestCommitMs, result.committedMs());
     version++;
@@ -459,8 +462,9 @@ public final class ResultStore {
   }
 
   private void put(ShardQuarterHourSums sums) {
-    catalog.history(sums.key().query()).orElseThrow().periods().put(sums);
+    QueryResultHistory history = catalog.history(sums.key().query()).orElseThrow();
+    history.periods().put(sums);
     sums.entries()
-        .forEach(e -> catalog.shortWindows().note(e.positionMs(), e.stragglers().before()));
+        .forEach(e -> catalog.shortWindows().note(history.rules(), e.positionMs(), e.stragglers().before()));
   }
 }

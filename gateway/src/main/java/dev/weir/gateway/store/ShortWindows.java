@@ -1,12 +1,16 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.EventTime;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Stragglers;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.LongFunction;
 
 /**
@@ -19,6 +23,14 @@ final class ShortWindows {
   /** For a window's start, how many stragglers were found before it. */
   private final NavigableMap<Long, Long> foundBefore = new TreeMap<>();
 
+  /**
+   * For the position of a composed window that says only that one of its panes follows stragglers,
+   * the times at which those panes may start. A notice of the very boundary takes its place.
+   */
+  private final NavigableMap<Long, Panes> suspectedBefore = new TreeMap<>();
+
+  private record Panes(long fromMs, long toMs) {}
+
   /** Takes what the window that starts at a time says, and returns whether that was news. */
   boolean note(long startMs, long offsets) {
     boolean isNews = offsets > foundBefore.getOrDefault(startMs, 0L);
@@ -28,40 +40,69 @@ final class ShortWindows {
     return isNews;
   }
 
+  /** The same for a window of any query. */
+  boolean note(TotalsRules rules, long positionMs, long offsets) {
+    Optional<ComposedQuery> composition = rules.query().composition();
+    if (composition.isEmpty() || offsets == 0) {
+      return note(positionMs, offsets);
+    }
+    long endMs = positionMs + rules.schedule().slideMs();
+    long fromMs = rules.paneOf(composition.get().openMs(endMs));
+    var panes = new Panes(fromMs, composition.get().closeMs(endMs));
+    return suspectedBefore.putIfAbsent(positionMs, panes) == null;
+  }
+
   boolean isEmpty() {
-    return foundBefore.isEmpty();
+    return foundBefore.isEmpty() && suspectedBefore.isEmpty();
   }
 
   void forgetBefore(long timeMs) {
     foundBefore.headMap(timeMs).clear();
+    suspectedBefore.headMap(timeMs).clear();
   }
 
   /**
    * The positions of a query's windows in a range whose best rows lack stragglers. In event time
-   * that is any window which was still taking events.
+   * that is any window which was taking events, and it must have those of all its panes.
    *
    * @param entries gives a window's entries by its position
    */
   Set<Long> in(
-      ResultSchedule schedule,
-      long fromMs,
-      long toMs,
-      LongFunction<List<WindowIndexEntry>> entries) {
-    Set<Long> positions = new TreeSet<>();
-    long slideMs = schedule.slideMs();
-    foundBefore
-        .subMap(fromMs, false, toMs + schedule.latenessMs(), true)
+      TotalsRules rules, long fromMs, long toMs, LongFunction<List<WindowIndexEntry>> entries) {
+    ResultSchedule schedule = rules.schedule();
+    long earlinessMs =
+        rules
+            .query()
+            .composition()
+            .flatMap(ComposedQuery::eventTime)
+            .map(EventTime::earlinessMs)
+            .orElse(0L);
+    long openAfterMs = fromMs - earlinessMs;
+    long closedByMs = toMs + schedule.latenessMs();
+    Map<Long, Long> owed = new TreeMap<>();
+    BiConsumer<Long, Long> owe =
+        (boundaryMs, offsets) -> {
+          long firstMs = schedule.roundUp(boundaryMs - schedule.latenessMs()) - schedule.slideMs();
+          for (long ms = Math.max(fromMs, firstMs);
+              ms < Math.min(toMs, boundaryMs + earlinessMs);
+              ms += schedule.slideMs()) {
+            owed.merge(ms, offsets, Long::sum);
+          }
+        };
+    foundBefore.subMap(openAfterMs, false, closedByMs, true).forEach(owe);
+    suspectedBefore
+        .subMap(openAfterMs, false, closedByMs, true)
         .forEach(
-            (boundaryMs, found) -> {
-              long firstMs = schedule.roundUp(boundaryMs - schedule.latenessMs()) - slideMs;
-              for (long ms = Math.max(fromMs, firstMs);
-                  ms < Math.min(toMs, boundaryMs);
-                  ms += slideMs) {
-                if (entries.apply(ms).stream().anyMatch(e -> e.stragglers().included() < found)) {
-                  positions.add(ms);
-                }
+            (positionMs, panes) -> {
+              if (foundBefore.subMap(panes.fromMs(), panes.toMs()).isEmpty()) {
+                owe.accept(positionMs, 1L);
               }
             });
-    return positions;
+    owed.entrySet()
+        .removeIf(
+            window ->
+                entries.apply(window.getKey()).stream()
+                    .allMatch(entry -> entry.stragglers().included() >= window.getValue()));
+    return owed.keySet();
   }
 }

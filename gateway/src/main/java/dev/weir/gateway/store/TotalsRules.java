@@ -99,6 +99,11 @@ public final class TotalsRules {
         : "Only sums and counts are added up. Select a ratio's numerator and denominator too.";
   }
 
+  /** The start of the job's pane that holds a time. */
+  long paneOf(long timeMs) {
+    return job.windowOf(timeMs);
+  }
+
   Query query() {
     return query;
   }

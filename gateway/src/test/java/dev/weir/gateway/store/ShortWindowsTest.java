@@ -108,6 +108,37 @@ class ShortWindowsTest {
   }
 
   @Test
+  void inEventTimeALaterWindowIsShortTooUntilItHasTheStragglersOfAllItsPanes() {
+    log.change(store, 2, Log::inEventTime);
+    store.add(window(4, 100).commit());
+    store.add(new StragglerNotice(START + 3 * WINDOW, 5));
+    assertThat(openAmong(4)).as("the short pane may have had early events of it").isOne();
+    store.addRecount(window(4, 105).with(INCLUDED, 5).correction());
+    assertThat(openAmong(4)).isZero();
+
+    store.add(new StragglerNotice(START + 5 * WINDOW, 2));
+    assertThat(openAmong(4)).isOne();
+    store.addRecount(window(4, 107).with(INCLUDED, 7).correction());
+    assertThat(openAmong(4)).isZero();
+  }
+
+  @Test
+  void aComposedResultsHintOpensTheWindowBeforeUntilANoticeNamesThePane() {
+    log.change(store, 2, Log::inEventTime);
+    store.add(window(3, 100).commit());
+    store.add(window(4, 100).missingInput().with(BEFORE, 1).commit());
+    assertThat(openAmong(3)).isOne();
+
+    store.add(new StragglerNotice(START + 5 * WINDOW + WINDOW / 2, 5));
+    assertThat(openAmong(3)).isZero();
+  }
+
+  private int openAmong(int nth) {
+    long fromMs = START + nth * WINDOW;
+    return store.totals().counts(store.job().query(PACING.name()), fromMs, fromMs + WINDOW).open();
+  }
+
+  @Test
   void savedSumsRememberIt() {
     store.add(window(2, 100).missingInput().with(BEFORE, 5).commit());
     store.addRecount(window(2, 100).with(BEFORE, 5).recount());

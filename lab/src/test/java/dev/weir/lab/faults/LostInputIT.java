@@ -163,14 +163,16 @@ class LostInputIT {
   }
 
   @Test
-  void aComposedTotalOpensThoughItsStragglersAreSomeWindowsBack() throws IOException {
+  void aComposedTotalIsExactInTheEndThoughItsStragglersAreSomeWindowsBack() throws IOException {
     assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
     jobText = jobText.replace("AS spend,", "AS spend, SUM(cost_micros) + COUNT(*) AS composed,");
     start(List.of(0, 1), true, 0);
     long fromMs = windowOf(send(0, 400));
     awaitExactWindowAfter(fromMs + 3 * WINDOW_MS);
 
-    awaitOpenTotal(fromMs, sendStampedAbout(fromMs));
+    long lastMs = sendStampedAbout(fromMs);
+    awaitExactTotal(fromMs, lastMs);
+    awaitExactTotal(fromMs, awaitExactWindowAfter(System.currentTimeMillis()));
   }
 
   @Test

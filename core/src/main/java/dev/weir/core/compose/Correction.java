@@ -1,0 +1,126 @@
+package dev.weir.core.compose;
+
+import dev.weir.core.compose.JobVersions.Version;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.WindowSpec;
+import dev.weir.core.merge.Stragglers;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+
+/**
+ * Composes again those windows of one query that have taken a pane without its {@link Stragglers}.
+ * Composers keep nothing of a closed window, so it must be given all their panes, read from the log
+ * once more. It is only for totals, and so only for a query that has some.
+ */
+public final class Correction {
+
+  private final Version version;
+  private final QueryComposer query;
+  private final NavigableMap<Long, Long> found;
+  private final long firstEndMs;
+  private final long untilMs;
+  private long nextPaneMs;
+
+  /**
+   * The stragglers that are to be taken in.
+   *
+   * @param fromMs the first of the boundaries before which they were found
+   * @param toMs the last
+   * @param found by boundary, the offsets of all that are known, whether or not they are these
+   */
+  public record Scope(long fromMs, long toMs, NavigableMap<Long, Long> found) {}
+
+  private Correction(
+      Version version, QueryComposer query, Scope scope, long firstEndMs, long untilMs) {
+    this.version = version;
+    this.query = query;
+    this.firstEndMs = firstEndMs;
+    this.untilMs = untilMs;
+    found = scope.found();
+    nextPaneMs = query.sinceMs();
+  }
+
+  /** One for each query and version that needs it. Each holds slices of at most so many bytes. */
+  public static List<Correction> of(JobVersions versions, int shards, Scope scope, long mostBytes) {
+    List<Correction> all = new ArrayList<>();
+    for (Version version : versions.between(scope.fromMs() - 1, Long.MAX_VALUE)) {
+      CompiledJob compiled = version.compiled();
+      compiled.outputs().stream()
+          .filter(output -> compiled.job().recounts() != Job.Recounts.OFF)
+          .filter(output -> output.query().composition().isPresent())
+          .map(output -> new PaneColumns(compiled, output))
+          .forEach(columns -> of(version, columns, shards, scope, mostBytes).ifPresent(all::add));
+    }
+    return all;
+  }
+
+  private static Optional<Correction> of(
+      Version version, PaneColumns columns, int shards, Scope scope, long mostBytes) {
+    ComposedQuery composition = columns.composition;
+    WindowSpec windows = composition.windows();
+    long slideMs = windows.slideMs();
+    if (slideMs < windows.sizeMs() || columns.query.isSelective()) {
+      return Optional.empty();
+    }
+    long firstEndMs =
+        windows.endAfter(Math.max(scope.fromMs() - 1, version.firstMs()) - composition.closeMs(0));
+    long endMs = firstEndMs;
+    while (composition.openMs(endMs) < scope.toMs()
+        && composition.closeMs(endMs) <= version.endMs()) {
+      endMs += slideMs;
+    }
+    if (endMs == firstEndMs) {
+      return Optional.empty();
+    }
+    long sinceMs = columns.job.windowOf(composition.openMs(firstEndMs));
+    // It starts a window early, since a query's first window counts late events in another way.
+    var query = new QueryComposer(columns, shards, mostBytes, sinceMs, firstEndMs - 2 * slideMs);
+    long untilMs = composition.closeMs(endMs - slideMs);
+    return Optional.of(new Correction(version, query, scope, firstEndMs, untilMs));
+  }
+
+  public Version version() {
+    return version;
+  }
+
+  public String query() {
+    return query.name();
+  }
+
+  public long nextPaneMs() {
+    return nextPaneMs;
+  }
+
+  /** The end of the last pane that it needs. */
+  public long untilMs() {
+    return untilMs;
+  }
+
+  public boolean isDone() {
+    return nextPaneMs >= untilMs;
+  }
+
+  /**
+   * Takes every shard's result for the next pane, and gives the windows that close with it. Each
+   * says how many stragglers were known, at all the boundaries after its panes together.
+   */
+  public List<ComposedWindow> add(List<PaneResult> panes) {
+    query.add(nextPaneMs, panes);
+    nextPaneMs += version.compiled().job().windowLengthMs();
+    return query.close(nextPaneMs, Composer.Demand.ALL).stream()
+        .filter(window -> window.endMs() >= firstEndMs)
+        .map(window -> window.withStragglers(new Stragglers(0, knownIn(window))))
+        .toList();
+  }
+
+  private long knownIn(ComposedWindow window) {
+    long openMs = window.composition().openMs(window.endMs());
+    return found.subMap(openMs, false, window.closeMs(), true).values().stream()
+        .mapToLong(offsets -> offsets)
+        .sum();
+  }
+}
