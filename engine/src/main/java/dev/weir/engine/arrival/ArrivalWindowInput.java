@@ -54,6 +54,7 @@ public final class ArrivalWindowInput implements InputSource {
       throw e;
     }
     run("cuts", cuts);
+    new LostCutRestorer(setup, cuts).restoreIfLost(offsets.description());
     EndsAwaitingCut awaiting = new EndsAwaitingCut();
     run("cutter", new BoundaryCutter(setup, offsets, cuts, awaiting));
     MissedBoundaryCutter missed = new MissedBoundaryCutter(setup, offsets, cuts, awaiting);

@@ -1,5 +1,6 @@
 package dev.weir.engine.arrival;
 
+import dev.weir.core.cut.CutsFromDecisions;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.SoundCopies;
@@ -59,7 +60,7 @@ final class CutsTopicReader implements AutoCloseable {
   private boolean counts(WindowBoundaryCut cut) {
     firstBoundaryMs = Math.min(firstBoundaryMs, cut.boundaryMs());
     mayHaveMissedWinner &= cut.boundaryMs() == firstBoundaryMs;
-    return !mayHaveMissedWinner;
+    return !mayHaveMissedWinner || cut.node().equals(CutsFromDecisions.WRITER);
   }
 
   @Override

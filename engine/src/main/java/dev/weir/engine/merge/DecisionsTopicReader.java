@@ -81,6 +81,11 @@ public final class DecisionsTopicReader implements AutoCloseable {
     return counts;
   }
 
+  /** Hands over all the mergers' decisions, in the order in which they were made. */
+  public void forEachResult(Consumer<MergeDecision> receiver) {
+    readResults(0, Long.MAX_VALUE, () -> false, receiver);
+  }
+
   /** The decisions about a run of those windows, oldest window first. */
   public Collection<List<MergeDecision>> results(NavigableMap<Long, Integer> counts) {
     NavigableMap<Long, List<MergeDecision>> byWindow = new TreeMap<>();

@@ -20,8 +20,10 @@ import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -179,6 +181,32 @@ class WindowsByArrivalIT {
       long toMs = windows.stream().mapToLong(WindowSummary::windowStart).max().orElseThrow();
 
       assertThat(site.run("recount", "--from", racedMs, "--to", toMs + Site.WINDOW_MS))
+          .contains("\"c\",\"eu\",10,10,");
+    }
+  }
+
+  /** The events' timestamps would put them all in a later window than the one that counted them. */
+  @Test
+  void aBillIsTheSameAfterTheCutsAreLostWhileNoNodeRuns() throws Exception {
+    try (Site site = new Site(folder, "2s");
+        var producer = Impressions.producer(Map.of());
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "CreateTime");
+      var node = site.startNode();
+      long fromMs = site.awaitWindowsPast(System.currentTimeMillis()).get(0).windowStart();
+      for (int event = 0; event < 10; event++) {
+        send(producer, site, fromMs + WILD_MS);
+      }
+      producer.flush();
+      List<WindowSummary> windows =
+          site.awaitWindows(all -> all.stream().mapToLong(WindowSummary::events).sum() == 10);
+      long toMs = windows.stream().mapToLong(WindowSummary::windowStart).max().orElseThrow();
+      site.awaitWindowsPast(toMs + 2 * Site.WINDOW_MS);
+      node.kill();
+      var cuts = new TopicPartition(site.topics().cuts(), 0);
+      admin.deleteRecords(Map.of(cuts, RecordsToDelete.beforeOffset(-1))).all().get();
+
+      assertThat(site.run("recount", "--from", fromMs, "--to", toMs + Site.WINDOW_MS))
           .contains("\"c\",\"eu\",10,10,");
     }
   }
