@@ -23,7 +23,8 @@ came 0.8 to 1.1 s after the close, against 0.8 to 1.0 s before. A forger can hav
 - A recount or a bill no longer takes a result's later end for a loss if the next window's first record does claim a false offset.
 
 **Still open.** An edge is used until it is refuted, so a false one can be published, in a flagged result, if the broker or the link is too slow for the check.
-To wait for the check would take the count from every window with a slow broker, with no forgery at all.
+To wait for the check would take the count from every window with a slow broker, with no forgery at all. No other question helps: a log whose record at offset 20 claims 30
+answers every search by time as an honest log does whose edge is at 30.
 
 **Tests.** `ReaderTest.aWindowThatAFalseOffsetHadItSkipPastIsWithdrawn` and `aReaderThatSkipsEndsItsWindow…`;
 `InputFeedTest.aWindowThatItsLastOwnerSkippedPastIsWithdrawn`; `BillTest.aFalseOffset…`; and `WindowOffsetFinderTest`, where one is expected to fail.

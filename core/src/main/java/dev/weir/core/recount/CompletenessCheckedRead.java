@@ -183,7 +183,9 @@ public final class CompletenessCheckedRead {
     return true;
   }
 
-  /** Whether a result has put an edge later than its position, with no false offset or cut to blame. */
+  /**
+   * Whether a result has put an edge later than its position, with no false offset or cut to blame.
+   */
   private boolean isShortOf(long edge, long boundaryMs) {
     if (position < edge && next.filter(EventBatch::claimsFalseOffset).isPresent()) {
       falseEdges.add(edge);

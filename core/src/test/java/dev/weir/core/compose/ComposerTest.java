@@ -96,7 +96,8 @@ class ComposerTest {
   void aCorrectionHasEachWindowThatHoldsAShortPaneAndCountsAllItsStragglers() {
     CountingJob job = new CountingJob(WindowSpec.tumble(3000));
     long atMs = FIRST_PANE_MS + 6000;
-    var found = new TreeMap<>(Map.of(atMs - 3000, 100L, atMs - 2000, 1L, atMs, 5L, atMs + 1000, 7L));
+    var found =
+        new TreeMap<>(Map.of(atMs - 3000, 100L, atMs - 2000, 1L, atMs, 5L, atMs + 1000, 7L));
     var scope = new Correction.Scope(atMs, atMs + 1000, found);
     Correction correction =
         Correction.of(JobVersions.of(job.compiled, FIRST_PANE_MS), 1, scope, 1 << 20).get(0);
@@ -112,7 +113,8 @@ class ComposerTest {
         .extracting(window -> window.result().stragglers().included())
         .containsExactly(6L, 7L);
     assertThat(closed)
-        .allMatch(window -> window.answer().rows().get(0).measures().equals(List.of(Bound.exact(6))));
+        .allMatch(
+            window -> window.answer().rows().get(0).measures().equals(List.of(Bound.exact(6))));
   }
 
   @Test

@@ -50,7 +50,8 @@ class CutsFromDecisionsTest {
   }
 
   private void decide(int window, String inputId, long from, long to, boolean closed) {
-    var used = new MergeDecision.Used(0, false, new PartitionWindowOffsets(from, to, closed), false);
+    var used =
+        new MergeDecision.Used(0, false, new PartitionWindowOffsets(from, to, closed), false);
     rebuilt.add(
         new MergeDecision(
             window(window),

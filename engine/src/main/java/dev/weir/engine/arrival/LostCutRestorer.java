@@ -32,7 +32,9 @@ final class LostCutRestorer {
     this.cuts = cuts;
   }
 
-  /** It also finishes what another process has begun. A new job has no decisions, and so no work. */
+  /**
+   * It also finishes what another process has begun. A new job has no decisions, and so no work.
+   */
   void restoreIfLost(InputOffsetLookups.Description input) {
     AcceptedCuts found = cuts.accepted();
     if (!found.partitions().isEmpty() && !found.lastWriter().equals(CutsFromDecisions.WRITER)) {
@@ -40,7 +42,8 @@ final class LostCutRestorer {
     }
     long bytesEach = BYTES_PER_BOUNDARY + (long) Long.BYTES * input.partitions();
     int boundaries = Math.toIntExact(setup.bytesForCuts() / 2 / bytesEach);
-    var rebuilt = new CutsFromDecisions(cuts.schedule(), input.topicId(), boundaries, this::propose);
+    var rebuilt =
+        new CutsFromDecisions(cuts.schedule(), input.topicId(), boundaries, this::propose);
     var topics = new TopicNames(setup.job().namespace());
     try (var decisions = DecisionsTopicReader.ofShard(setup.kafka(), topics, 0)) {
       decisions.forEachResult(rebuilt::add);

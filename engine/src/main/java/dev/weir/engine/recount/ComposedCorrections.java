@@ -92,7 +92,8 @@ final class ComposedCorrections {
 
   private void addPane(Correction correction) {
     panes
-        .pane(correction.version(), correction.query(), correction.nextPaneMs(), correction.untilMs())
+        .pane(
+            correction.version(), correction.query(), correction.nextPaneMs(), correction.untilMs())
         .ifPresent(pane -> correction.add(pane).forEach(this::publish));
   }
 

@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Gives a composer the panes from before a version of the job, or those of a correction. It reads as many at a time as take
- * little memory and time, since a day has tens of thousands, and each read must first look up its
- * decisions and offsets. One thread owns an instance.
+ * Gives a composer the panes from before a version of the job, or those of a correction. It reads
+ * as many at a time as take little memory and time, since a day has tens of thousands, and each
+ * read must first look up its decisions and offsets. One thread owns an instance.
  */
 public final class LeadInReader {
 

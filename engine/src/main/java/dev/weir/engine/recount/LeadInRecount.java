@@ -31,9 +31,9 @@ import java.util.stream.LongStream;
 import org.apache.kafka.common.errors.InterruptException;
 
 /**
- * Reads a run of past panes, mostly from before a version of the job, under that version, on the caller's thread
- * and in spare CPU. The input is held to the decisions of the versions that did read it, whose own
- * panes may have another length.
+ * Reads a run of past panes, mostly from before a version of the job, under that version, on the
+ * caller's thread and in spare CPU. The input is held to the decisions of the versions that did
+ * read it, whose own panes may have another length.
  */
 final class LeadInRecount {
 

@@ -13,8 +13,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Writes the coordinator's {@link StragglerNotice}s, and knows what each still calls for.
- * They are outside its transactions, since they are true whatever becomes of those.
+ * Writes the coordinator's {@link StragglerNotice}s, and knows what each still calls for. They are
+ * outside its transactions, since they are true whatever becomes of those.
  */
 final class StragglerNotices {
 
@@ -38,7 +38,8 @@ final class StragglerNotices {
   }
 
   void announce(StragglerNotice notice) {
-    long most = Math.max(notice.offsets(), known.getOrDefault(notice.boundaryMs(), notice).offsets());
+    long most =
+        Math.max(notice.offsets(), known.getOrDefault(notice.boundaryMs(), notice).offsets());
     write(new StragglerNotice(notice.boundaryMs(), most));
   }
 

@@ -180,9 +180,7 @@ final class DaySums {
 
   /** The entries of each window in a range that lacks stragglers. */
   private List<List<WindowIndexEntry>> shortIn(long fromMs, long toMs) {
-    return shortWindows.in(rules, fromMs, toMs, this::entries).stream()
-        .map(this::entries)
-        .toList();
+    return shortWindows.in(rules, fromMs, toMs, this::entries).stream().map(this::entries).toList();
   }
 
   private List<WindowIndexEntry> entries(long positionMs) {

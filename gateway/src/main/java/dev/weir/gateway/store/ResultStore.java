@@ -191,7 +191,9 @@ public final class ResultStore {
     boolean completed = catalog.history(result).add(result);
     catalog.advanceTo(result.committedMs());
     TotalsRules rules = catalog.history(result).rules();
-    if (catalog.shortWindows().note(rules, result.positionMs(), result.summary().stragglersBefore())) {
+    if (catalog
+        .shortWindows()
+        .note(rules, result.positionMs(), result.summary().stragglersBefore())) {
       recounts++;
     }
     progress.addedResult(result);
@@ -465,6 +467,10 @@ public final class ResultStore {
     QueryResultHistory history = catalog.history(sums.key().query()).orElseThrow();
     history.periods().put(sums);
     sums.entries()
-        .forEach(e -> catalog.shortWindows().note(history.rules(), e.positionMs(), e.stragglers().before()));
+        .forEach(
+            e ->
+                catalog
+                    .shortWindows()
+                    .note(history.rules(), e.positionMs(), e.stragglers().before()));
   }
 }
