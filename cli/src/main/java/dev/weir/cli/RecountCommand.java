@@ -10,7 +10,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.SchemaArchive;
-import dev.weir.engine.compose.CompiledJobVersions;
+import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.recount.ComposedRangeRecount;
 import dev.weir.engine.recount.MissingSchemaCheck;
 import dev.weir.engine.recount.RecountRangeByJobVersion;

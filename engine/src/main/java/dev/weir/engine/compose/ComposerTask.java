@@ -4,6 +4,7 @@ import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerReplica;
 import dev.weir.core.job.Job;
+import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.HeapBudget;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;

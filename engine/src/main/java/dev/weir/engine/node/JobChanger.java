@@ -10,7 +10,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.compose.CompiledJobVersions;
+import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.merge.JobVersionSealer;
 import dev.weir.engine.read.InputSourceFactory;

@@ -9,7 +9,7 @@ import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
-import dev.weir.engine.compose.CompiledJobVersions;
+import dev.weir.engine.CompiledJobVersions;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Optional;

@@ -8,7 +8,7 @@ import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.engine.JobHistory;
-import dev.weir.engine.compose.CompiledJobVersions;
+import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.kafka.KafkaSettings;

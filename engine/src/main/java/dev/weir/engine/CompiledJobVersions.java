@@ -1,9 +1,7 @@
-package dev.weir.engine.compose;
+package dev.weir.engine;
 
 import dev.weir.core.compose.JobVersions;
 import dev.weir.core.job.CompiledJob;
-import dev.weir.engine.JobHistory;
-import dev.weir.engine.JobManifest;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Supplier;
