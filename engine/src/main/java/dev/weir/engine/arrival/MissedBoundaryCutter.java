@@ -69,6 +69,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     /** Whether the log ends before that result does. In one leader epoch, little else shows it. */
     boolean isShortOfResult;
 
+    /** The offsets before this are known to lie before its next boundary, even if deleted. */
+    long placed;
+
     long nextMs;
     boolean isFirstCut;
 
@@ -83,6 +86,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       reached = isFirstCut ? 0 : cuts.sightings().before(end.partition(), nextMs).orElse(0);
       at =
           new Stamp(end.truncated() ? end.offset() : accepted.of(end.partition()).lastOffset(), -1);
+      placed = at.offset();
     }
 
     /**
@@ -122,6 +126,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       OptionalLong read = awaiting.at(topicId, nextMs, end.partition());
       read.ifPresent(
           offset -> at = new Stamp(Math.max(from(), Math.min(offset, end.offset())), nextMs));
+      placed = Math.max(placed, read.orElse(0));
       return read.isPresent();
     }
 
@@ -137,12 +142,13 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
 
     /**
      * This partition's entry in the cut at a boundary. Records before the log's start are gone, and
-     * may have been in the job's first window. So a first cut at the log's start is moved one
-     * offset earlier, where readers will meet the loss and flag it.
+     * any that no cut or reader has placed may have come after the boundary. So a cut at the log's
+     * start is then moved one offset earlier, where readers and bills will meet the loss.
      */
     WindowBoundaryCut.End cut(long boundaryMs) {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
-      boolean followsLoss = isFirstCut && at.offset() == start && start > 0;
+      placed = Math.max(placed, readBefore(nextMs));
+      boolean followsLoss = at.offset() == start && placed < start;
       boolean isTruncated = end.truncated() || isShortOfResult;
       isFirstCut = isShortOfResult = false;
       nextMs = schedule.boundaryAfter(boundaryMs);

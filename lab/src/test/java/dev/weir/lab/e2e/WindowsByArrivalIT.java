@@ -211,6 +211,33 @@ class WindowsByArrivalIT {
     }
   }
 
+  @Test
+  void inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing() throws Exception {
+    try (Site site = new Site(folder, "2s");
+        var producer = Impressions.producer(Map.of());
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "CreateTime");
+      var node = site.startNode();
+      site.awaitWindows(published -> !published.isEmpty());
+      node.kill();
+      long lostMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
+      lostMs += Site.WINDOW_MS;
+      Wait.untilTime(lostMs);
+      send(producer, site, lostMs);
+      producer.flush();
+      var input = new TopicPartition(site.input(), 0);
+      admin.deleteRecords(Map.of(input, RecordsToDelete.beforeOffset(-1))).all().get();
+      Wait.untilTime(lostMs + 2 * Site.WINDOW_MS);
+
+      String namespace = JobFile.parse(site.jobText()).namespace();
+      long toMs = lostMs + Site.WINDOW_MS;
+      var bill = site.start("recount", "--namespace", namespace, "--from", lostMs, "--to", toMs);
+
+      assertThat(bill.awaitExit(Site.PATIENCE)).as(bill::output).isOne();
+      assertThat(bill.output()).contains("retention has deleted");
+    }
+  }
+
   private static void decide(Site site, long windowMs, String inputId, long reached) {
     var used =
         new MergeDecision.Used(0, false, new PartitionWindowOffsets(0, reached, false), false);

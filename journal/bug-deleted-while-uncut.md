@@ -1,0 +1,12 @@
+# By arrival, input that was deleted before it was cut was billed as nothing
+
+**How it showed.** A tester of operations stopped the nodes and let retention take 25 s of later input. A bill over 3,000 acknowledged events was then 0, with exit 0.
+
+**Cause.** Every missed boundary in the deleted stretch was cut at the log's start. That put all the lost offsets in the first window, and proved the others empty.
+
+**Fix.** A job's first cut was already put one offset before the log's start, so that whoever reads from it meets the loss. Now every cut by timestamps is, if it falls at the log's start and
+no earlier cut or reader has placed the offsets before that.
+
+**Cost.** A job that starts in the past, on a partition whose events of that time have all expired, has those windows flagged and refused, as on a topic that brokers stamp.
+
+**Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`.
