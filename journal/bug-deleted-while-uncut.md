@@ -1,6 +1,7 @@
 # By arrival, input that was deleted before it was cut was billed as nothing
 
 **How it showed.** A tester of operations stopped the nodes and let retention take 25 s of later input. A bill over 3,000 acknowledged events was then 0, with exit 0.
+If the job was changed during the stop, the new version also published those windows as exact zeros.
 
 **Cause.** Every missed boundary in the deleted stretch was cut at the log's start. That put all the lost offsets in the first window, and proved the others empty.
 
