@@ -99,7 +99,7 @@ public final class LateMarkTask implements WorkerThread.Task {
   private boolean catchUp(TopicPartition partition) {
     try {
       if (log == null) {
-        log = BlockingBatchFetcher.ofUncommitted(context.kafka(), partition.topic());
+        log = BlockingBatchFetcher.ofOwnTopic(context.kafka(), partition.topic());
       }
       if (admin == null) {
         admin = context.kafka().promptAdmin();

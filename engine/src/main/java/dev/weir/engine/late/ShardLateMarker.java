@@ -143,7 +143,7 @@ final class ShardLateMarker {
   }
 
   private void readTo(BlockingBatchFetcher log, long end) {
-    log.read(
+    position = log.read(
         partition.partition(),
         position,
         end,
@@ -159,8 +159,8 @@ final class ShardLateMarker {
     return position > end;
   }
 
-  /** Every result before this offset has its receipt or its mark. */
+  /** Every result before this offset has its receipt or its mark, in a transaction that has ended. */
   long settledBefore() {
-    return Math.min(position, results.firstUnsettledOffset());
+    return Math.min(position, results.resumeOffset());
   }
 }

@@ -33,11 +33,15 @@ final class UnmarkedResults {
   private final Map<Long, Set<Long>> openResults = new HashMap<>();
   private final Map<Long, Set<Long>> openMarks = new HashMap<>();
 
+  /** Where each of those transactions of marks begins. */
+  private final Map<Long, Long> openMarksFrom = new HashMap<>();
+
   void take(FetchedBatch batch) {
     receipts.logReached(batch.timestampMs());
     if (batch.isMarker()) {
       Set<Long> written = openResults.remove(batch.producerId());
       Set<Long> marked = openMarks.remove(batch.producerId());
+      openMarksFrom.remove(batch.producerId());
       Set<Long> settled = batch.isAbortMarker() ? written : marked;
       if (settled != null) {
         results.keySet().removeAll(settled);
@@ -48,6 +52,9 @@ final class UnmarkedResults {
     } else if (batch.isTransactional() && batch.events() > 0) {
       for (EventBatch.Events at = batch.open(); at.next(); ) {
         read(batch, at);
+      }
+      if (openMarks.containsKey(batch.producerId())) {
+        openMarksFrom.putIfAbsent(batch.producerId(), batch.baseOffset());
       }
     }
     results.keySet().removeIf(offset -> receipts.dueMs(offset).isEmpty());
@@ -112,8 +119,15 @@ final class UnmarkedResults {
     return !openMarks.isEmpty();
   }
 
-  /** Where to read from to find them all again, or the largest long. */
-  long firstUnsettledOffset() {
+  /**
+   * Where to read from to find them all again, or the largest long. That includes an open receipt,
+   * since after a power cut only a marker that sees it will have it aborted.
+   */
+  long resumeOffset() {
+    return openMarksFrom.values().stream().reduce(firstUnsettledOffset(), Math::min);
+  }
+
+  private long firstUnsettledOffset() {
     return results.isEmpty() ? Long.MAX_VALUE : results.firstKey();
   }
 }

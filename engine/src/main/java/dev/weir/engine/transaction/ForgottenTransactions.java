@@ -43,6 +43,7 @@ public final class ForgottenTransactions {
       TopicNames own = topics.ofVersion(version.jobVersion());
       writers.add(TransactionalId.nameOfMergers(own, version.format(), shard));
     }
+    writers.add(TransactionalId.nameOfLateMarkers(topics, shard));
     if (shard == 0) {
       writers.add(topics.composerTransactionalId(false));
       writers.add(topics.composerTransactionalId(true));

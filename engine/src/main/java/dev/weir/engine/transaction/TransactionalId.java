@@ -136,8 +136,12 @@ public final class TransactionalId {
     return new TransactionalId(
         kafka,
         admin,
-        sibling(topics.ofVersion(1).transactionalId(shard), "late"),
+        nameOfLateMarkers(topics, shard),
         List.of(new TopicPartition(topics.results(), shard)));
+  }
+
+  static String nameOfLateMarkers(TopicNames topics, int shard) {
+    return sibling(topics.ofVersion(1).transactionalId(shard), "late");
   }
 
   /** The id of those who change a job from the given version to the next. */

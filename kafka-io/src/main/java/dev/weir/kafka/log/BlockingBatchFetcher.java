@@ -8,7 +8,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -21,6 +20,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
 
   private final BrokerClient brokers;
   private final Fetcher fetcher;
+  private final boolean skipsDamage;
   private long position;
   private boolean asking;
   private boolean atEnd;
@@ -31,17 +31,18 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   private double offsetsSeen = 1;
 
   public BlockingBatchFetcher(KafkaSettings kafka, String topic) {
-    this(new BrokerClient(kafka, topic), Fetcher::new);
+    this(new BrokerClient(kafka, topic), false);
   }
 
-  private BlockingBatchFetcher(BrokerClient brokers, Function<BrokerClient, Fetcher> fetchers) {
+  private BlockingBatchFetcher(BrokerClient brokers, boolean isOwnTopic) {
     this.brokers = brokers;
-    fetcher = fetchers.apply(brokers);
+    skipsDamage = isOwnTopic;
+    fetcher = isOwnTopic ? Fetcher.ofOwnTopic(brokers) : new Fetcher(brokers);
   }
 
-  /** See {@link Fetcher#ofUncommitted}. */
-  public static BlockingBatchFetcher ofUncommitted(KafkaSettings kafka, String topic) {
-    return new BlockingBatchFetcher(new BrokerClient(kafka, topic), Fetcher::ofUncommitted);
+  /** See {@link Fetcher#ofOwnTopic}. It passes over damaged batches, as a gateway does. */
+  public static BlockingBatchFetcher ofOwnTopic(KafkaSettings kafka, String topic) {
+    return new BlockingBatchFetcher(new BrokerClient(kafka, topic), true);
   }
 
   /**
@@ -120,6 +121,9 @@ public final class BlockingBatchFetcher implements AutoCloseable {
             }
             bytesSeen += batch.bytes();
             offsetsSeen += (double) (batch.nextOffset() - batch.baseOffset());
+          }
+          if (skipsDamage && fetched != null && fetched.endsInCorruption() && position < to) {
+            position = fetched.resumeOffset(position);
           }
         });
   }

@@ -15,7 +15,9 @@ import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.LateMark;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -60,9 +62,12 @@ class DamagedBatchIT {
               "10000 row",
               "10000 window",
               "20000 row",
+              "10000 late",
               "30000 row",
               "30000 row",
               "30000 window");
+
+      assertThat(offsetsThatAMarkerReads(kafka)).containsExactly(1L, 2L, 4L, 5L, 6L, 7L, 8L, 9L);
 
       damage(kafka, TOPICS.job(), "job_file", 2);
       assertThatThrownBy(() -> JobManifest.read(kafka.settings(), TOPICS))
@@ -75,11 +80,14 @@ class DamagedBatchIT {
       KafkaFutures.await(producer.send(JOB.toRecord(JOB.job())));
       for (long start = 10_000; start <= 30_000; start += 10_000) {
         long end = start + 10_000;
-        for (String record :
-            List.of(
-                ROW.formatted(start, end, "first-" + start),
-                ROW.formatted(start, end, "second"),
-                WINDOW.formatted(start, end))) {
+        List<String> records = new ArrayList<>();
+        records.add(ROW.formatted(start, end, "first-" + start));
+        records.add(ROW.formatted(start, end, "second"));
+        if (start == 20_000) {
+          records.add(new String(new LateMark("pacing", 10_000, 20_000, 0).toBytes(), UTF_8));
+        }
+        records.add(WINDOW.formatted(start, end));
+        for (String record : records) {
           KafkaFutures.await(
               producer.send(new ProducerRecord<>(TOPICS.results(), record.getBytes(UTF_8))));
         }
@@ -101,6 +109,14 @@ class DamagedBatchIT {
         file.write('?');
       }
     }
+  }
+
+  private static List<Long> offsetsThatAMarkerReads(LocalKafka kafka) {
+    List<Long> offsets = new ArrayList<>();
+    try (var log = BlockingBatchFetcher.ofOwnTopic(kafka.settings(), TOPICS.results())) {
+      log.read(0, 0, 10, Site.PATIENCE, batch -> offsets.add(batch.baseOffset()));
+    }
+    return offsets;
   }
 
   private List<String> exported(LocalKafka kafka) {

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * One broker for all the tests in this JVM, which it dies with. Beside its plain listener it has
  * one that demands TLS and SASL.
  */
-final class SharedKafka {
+public final class SharedKafka {
 
   static final String PASSWORD = "correct-horse-battery";
 
@@ -31,7 +31,7 @@ final class SharedKafka {
 
   private SharedKafka() {}
 
-  static LocalKafka get() {
+  public static LocalKafka get() {
     return KAFKA;
   }
 

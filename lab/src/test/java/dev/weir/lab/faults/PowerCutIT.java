@@ -294,6 +294,26 @@ class PowerCutIT {
     assertThat(bill(windowMs)).isEqualTo(1);
   }
 
+  @Test
+  void aBillNeedsNoNodeToAbortAForgottenLateMark() {
+    awaitANodeThatPublishes();
+    node.kill();
+    long windowMs;
+    try (Admin client = cluster.kafka().admin();
+        var marker =
+            new Writer(
+                TransactionalId.ofLateMarkers(cluster.kafka(), client, TOPICS, 0).current())) {
+      Wait.untilTime(windowOf(System.currentTimeMillis()) + WINDOW_MS); // Clear of any loss.
+      windowMs = windowOf(send().timestamp());
+      power.writeBack();
+      Wait.untilTime(windowMs + WINDOW_MS);
+      marker.begin(new TopicPartition(TOPICS.results(), 0));
+    }
+    power.cut(0);
+
+    assertThat(bill(windowMs)).isEqualTo(1);
+  }
+
   /**
    * The coordinator is only one transaction behind, so the partition would take its marker once the
    * open transaction is gone. A coordinator that is elected sends its markers again.
