@@ -18,7 +18,12 @@ long as it stays so, and wait twice as long each time, since a merger keeps ever
 help: a reader has lost or doubted some of the input, the window does not fit, or a reader has gone further ahead than one with `--exact` ever does.
 The price is that a registry's outage now holds such a job up, as an open transaction does.
 
-**What is left.** A window whose partials outgrow the merger's memory is flagged. To publish it whole, partials would have to be added up before it is known
-which of them overlap. It was suspected that such a window waits for ever if it is a version's last. It does not: a partial that is refused still counts as its reader's progress.
+**A window that outgrew the merger's memory by itself** was flagged too. This was found by reading, while fixing the above. Adding its partials up as they come would
+have meant knowing which of them overlap before all have come. Instead, once memory is full, the oldest window's further partials keep only their offsets there.
+Their sums go to a temporary file (`SumsSpool`), which is dropped when the window is published. That costs disk, and only under `--exact`.
 
-**Tests.** `MergerTest.aMergerThatWaitsForAll…`, `RescueTest.aReaderThatNeverSheds…`.
+**What is left.** Offsets take about 300 bytes a partial, and 48 for each further partition. They have a quarter as much memory as partials do, so for each 100 MB
+of that a window can spill some 80,000 partials of one partition, or 1,300 of 400. Beyond that, or with under 256 MiB of disk left, it is flagged as before.
+It was suspected that such a window waits for ever if it is a version's last. It does not: a partial that is refused still counts as its reader's progress.
+
+**Tests.** `MergerTest.aMergerThatWaitsForAll…`, `RescueTest.aReaderThatNeverSheds…`, `SpilledWindowTest`, `FileSumsSpoolTest`.

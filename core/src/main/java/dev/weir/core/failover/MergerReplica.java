@@ -180,6 +180,7 @@ public final class MergerReplica {
     if (end.isPresent() && hasReadLedgerTo(end.getAsLong())) {
       log.followPartials(ledgerAtStart.resumeOffset());
       merger = new Merger(setup.compiled(), setup.settings(), ledgerAtStart, 0, setup.startedMs());
+      merger.spillsTo(log.spool());
       owedSinceMs = merger.owedSinceMs();
       become(STANDBY);
     }

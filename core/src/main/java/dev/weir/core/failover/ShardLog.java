@@ -6,6 +6,7 @@ import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.SumsSpool;
 import dev.weir.core.sample.Partial;
 import java.util.List;
 import java.util.Map;
@@ -103,6 +104,11 @@ public interface ShardLog {
   void followPartials(long offset);
 
   void holdPartials(boolean hold);
+
+  /** Room for a window's partials that do not fit in memory. */
+  default SumsSpool spool() {
+    return SumsSpool.NONE;
+  }
 
   /**
    * Fences every earlier leader, and then commits the node's name to the ledger. Replies with that

@@ -91,6 +91,7 @@ public final class Merger {
   private final AwaitedPartials awaited = new AwaitedPartials();
 
   private PublicationLedger ledger;
+  private SumsSpool spool = SumsSpool.NONE;
   private int partitions;
   private long replacedMs = -1;
   private LongPredicate lostWindows = windowMs -> false;
@@ -129,6 +130,11 @@ public final class Merger {
     nextOffset = ledger.resumeOffset();
     this.startedMs = startedMs;
     progressMs = startedMs;
+  }
+
+  /** Gives it room beyond its memory, which only a merger that waits for all uses. */
+  public void spillsTo(SumsSpool sumsSpool) {
+    spool = sumsSpool;
   }
 
   /** Tells it how many partitions the input has now. */
@@ -185,9 +191,10 @@ public final class Merger {
     if (windowMs > replacedMs) {
       inputHas(partial.header().partitions());
     }
-    boolean isNew = pending(windowMs).add(partial, offset, partitions);
+    Partial held = spills(windowMs) ? partial.withSumsIn(spool::add) : partial;
+    boolean isNew = pending(windowMs).add(held, offset, partitions);
     pending(windowMs).heardMs = nowMs;
-    bytesHeld += isNew ? partial.bytes() : 0;
+    bytesHeld += isNew ? held.bytes() : 0;
     if (schedule.isLate(windowMs, nowMs)) {
       progressMs = nowMs;
     } else if (isNew && windowMs <= schedule.windowOf(nowMs)) {
@@ -224,6 +231,13 @@ public final class Merger {
   private boolean isOverfull(long windowMs) {
     return bytesHeld > settings.maxBytes() * (windowMs == ledger.settledBeforeMs() ? 3 : 2) / 2
         && !pending.isEmpty();
+  }
+
+  /** Half of the oldest window's extra memory is kept for the offsets of spilled partials. */
+  private boolean spills(long windowMs) {
+    return settings.waitsForAll()
+        && windowMs == ledger.settledBeforeMs()
+        && bytesHeld > settings.maxBytes() + settings.maxBytes() / 4;
   }
 
   /**
@@ -552,7 +566,8 @@ public final class Merger {
 
   /** Takes a committed ledger, its own or another's, and learns from the windows in it. */
   public void settle(PublicationLedger committed, long nowMs) {
-    if (settings.waitsForAll() && committed.settledBeforeMs() > ledger.settledBeforeMs()) {
+    boolean hasNewOldest = committed.settledBeforeMs() > ledger.settledBeforeMs();
+    if (settings.waitsForAll() && hasNewOldest) {
       resumedMs = nowMs; // Readers fill gaps one window at a time, oldest first.
     }
     ledger = committed;
@@ -577,6 +592,9 @@ public final class Merger {
         // That draft may have been made before the end of the previous window was known.
         pending.get(windowMs).draft = null;
       }
+    }
+    if (hasNewOldest) {
+      spool.clear();
     }
   }
 

@@ -119,8 +119,9 @@ public final class WindowSums {
   void add(Partial partial) {
     counts = counts.plus(partial.counts());
     invalidHere += partial.invalidHere();
-    WireReader in = partial.sums();
+    WireReader in;
     try {
+      in = partial.sums();
       for (int i = 0; i < partial.strata(); i++) {
         addCell(in, partial);
       }

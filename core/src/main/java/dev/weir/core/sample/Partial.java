@@ -4,6 +4,8 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -42,7 +44,20 @@ public final class Partial {
   private final List<SampledRange> ranges;
   private final StratumTable.Share share;
 
+  /** Gives the sums, which are the share's unless they have been moved out of memory. */
+  private final Supplier<byte[]> sums;
+
   Partial(Header header, EventCounts counts, List<SampledRange> ranges, StratumTable.Share share) {
+    this(header, counts, ranges, share, share::sums);
+  }
+
+  private Partial(
+      Header header,
+      EventCounts counts,
+      List<SampledRange> ranges,
+      StratumTable.Share share,
+      Supplier<byte[]> sums) {
+    this.sums = sums;
     this.header = header;
     this.counts = counts;
     this.ranges = ranges;
@@ -71,7 +86,7 @@ public final class Partial {
     header.write(out);
     counts.write(out);
     out.list(ranges, SampledRange::write);
-    out.number(share.invalid()).number(share.strata()).compressed(share.sums());
+    out.number(share.invalid()).number(share.strata()).compressed(sums.get());
     // Anything more makes an older build reject the partial, and count its offsets as missing.
     return (share.hasLargeSum() ? out.flag(true) : out).seal();
   }
@@ -86,7 +101,7 @@ public final class Partial {
       WireWriter counts = new WireWriter().number(partial.invalidHere());
       partial.counts.write(counts);
       crc.update(counts.toBytes());
-      crc.update(partial.share.sums());
+      crc.update(partial.sums.get());
     }
     return crc.getValue();
   }
@@ -127,7 +142,16 @@ public final class Partial {
    * #ranges}, its worth in each block.
    */
   public WireReader sums() {
-    return new WireReader(share.sums());
+    return new WireReader(sums.get());
+  }
+
+  /** The same partial with its sums handed to a store, which says how to get them back. */
+  public Partial withSumsIn(Function<byte[], Optional<Supplier<byte[]>>> store) {
+    var empty = new StratumTable.Share(share.invalid(), strata(), new byte[0], share.hasLargeSum());
+    return store
+        .apply(sums.get())
+        .map(stored -> new Partial(header, counts, ranges, empty, stored))
+        .orElse(this);
   }
 
   /** Only what it says of offsets and counts, which takes little memory. */

@@ -21,6 +21,8 @@ import dev.weir.kafka.PartitionTail;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
+import dev.weir.core.merge.SumsSpool;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -63,6 +65,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final TransactionalId changersId;
 
   private final PlanSender plans = new PlanSender(this::sendPlan);
+  private final SumsSpool spool = new FileSumsSpool(Path.of(System.getProperty("java.io.tmpdir")));
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
   private Node broker;
   private TransactionalPublisher publisher;
@@ -253,6 +256,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
+  public SumsSpool spool() {
+    return spool;
+  }
+
+  @Override
   public Reply claim(String node) {
     long offset;
     try {
@@ -428,6 +436,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       receipts.settleBeforeStopping(publisher.producer());
     }
     resign();
+    spool.clear();
     plans.close();
     consumer.close();
   }

@@ -1,0 +1,17 @@
+package dev.weir.core.merge;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** Where a merger that waits for all keeps the sums of a window that outgrows its memory. */
+public interface SumsSpool {
+
+  /** One that has no room. */
+  SumsSpool NONE = sums -> Optional.empty();
+
+  /** Stores a partial's sums, and gives what reads them back; empty if there is no room. */
+  Optional<Supplier<byte[]>> add(byte[] sums);
+
+  /** Says that nothing added so far will be read again. */
+  default void clear() {}
+}
