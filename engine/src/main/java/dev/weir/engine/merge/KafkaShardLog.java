@@ -22,6 +22,8 @@ import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.core.merge.SumsSpool;
+import dev.weir.kafka.log.PartitionCountProbe;
+import org.apache.kafka.common.errors.TimeoutException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private static final int MOST_CLAIMS_AT_ONCE = 50;
   private static final long RECEIPT_POLL_MS = 20;
   private static final long CHANGER_CHECK_MS = 200;
+  private static final long COUNT_ANSWER_MS = 200;
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(
@@ -55,6 +58,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final int shard;
   private final ShardConsumer consumer;
   private final PartitionCountWatcher partitionCount;
+  private final PartitionCountProbe countProbe;
   private final WindowOffsetLookups offsetLookups;
   private final DecisionLookups decisionLookups;
   private final InputLossWatcher losses;
@@ -91,6 +95,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     consumer = ShardConsumer.open(context.kafka(), context.topics(), shard, context.manifest());
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
+    countProbe = new PartitionCountProbe(context.kafka(), context.compiled().job().topic());
     var results = new TopicPartition(context.topics().results(), shard);
     receipts = new ReceiptWriter(context.kafka(), results, this::nowMs);
     decisionLookups = new DecisionLookups(context, shard);
@@ -354,11 +359,39 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
                     ? duesMs.nextLong()
                     : Transactions.NO_DEADLINE);
     receipts.begin();
+    Node asked = askForPartitionCount(null);
     long stampMs = publisher.write(rendered.records(), sender, pane, recorded, ledger);
+    if (askForPartitionCount(asked) != null) {
+      requireEveryPartition(recorded);
+    }
     if (shard == 0 && context.compiled().job().composes()) {
       receipts.awaitEarlierTransactions(publisher.producer()); // The composer writes here too.
     }
     return Reply.of(stampMs);
+  }
+
+  /** Asks the shard's leader unless it has been asked, and gives it; null if none is known. */
+  private Node askForPartitionCount(Node asked) {
+    Node leader = consumer.leaderIn(publisher.ledgerLeaders());
+    if (leader == null || leader.isEmpty()) {
+      return null;
+    }
+    if (!leader.equals(asked)) {
+      countProbe.ask(leader, partitionCount.topicId());
+    }
+    return leader;
+  }
+
+  /**
+   * The count that the result was drafted with may have come from a broker that is split from the
+   * others. The one that has just acknowledged the result is not.
+   */
+  private void requireEveryPartition(MergeDecision decision) {
+    int partitions = countProbe.count(COUNT_ANSWER_MS);
+    if (partitions > decision.used().size()) {
+      partitionCount.hasAtLeast(decision.inputId(), partitions);
+      throw new TimeoutException("The input has partitions that this result overlooks");
+    }
   }
 
   @Override
@@ -437,6 +470,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     }
     resign();
     spool.clear();
+    countProbe.close();
     plans.close();
     consumer.close();
   }

@@ -119,6 +119,11 @@ public final class PartitionCountWatcher {
     confirmedWindowMs = Math.max(confirmedWindowMs, windowMs);
   }
 
+  /** Takes a count that was found in another way. */
+  synchronized void hasAtLeast(String id, int count) {
+    partitions = id.equals(topicId) ? Math.max(partitions, count) : partitions;
+  }
+
   /** Kafka's id for the topic. Only once it {@link #isCurrent}. */
   synchronized String topicId() {
     return topicId;

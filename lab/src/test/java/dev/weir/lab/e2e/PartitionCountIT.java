@@ -1,0 +1,41 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.PartitionCountProbe;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitions;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.Node;
+import org.junit.jupiter.api.Test;
+
+class PartitionCountIT {
+  private static final String TOPIC = "counted";
+
+  private final KafkaSettings kafka = SharedKafka.get().settings();
+
+  @Test
+  void aGivenBrokerIsAskedAfreshAboutTheTopicWithAGivenId() throws Exception {
+    try (Admin admin = kafka.admin();
+        var probe = new PartitionCountProbe(kafka, TOPIC)) {
+      var created = admin.createTopics(List.of(new NewTopic(TOPIC, 1, (short) 1)));
+      String id = created.topicId(TOPIC).get().toString();
+      Node broker = admin.describeCluster().nodes().get().iterator().next();
+      await().atMost(Site.PATIENCE).pollInSameThread().until(() -> count(probe, broker, id) == 1);
+
+      admin.createPartitions(Map.of(TOPIC, NewPartitions.increaseTo(3))).all().get();
+
+      await().atMost(Site.PATIENCE).pollInSameThread().until(() -> count(probe, broker, id) == 3);
+      assertThat(count(probe, broker, "another")).isZero();
+    }
+  }
+
+  private static int count(PartitionCountProbe probe, Node broker, String id) {
+    probe.ask(broker, id);
+    return probe.count(Site.PATIENCE.toMillis());
+  }
+}
