@@ -7,7 +7,7 @@ found by reading, when the two were put together.
 |---|---|---|---|
 | After one damaged batch in the results, no result of that shard was marked late again, and no missing receipt was made up for | The marker's fetcher asked for that batch for ever, and began before it at each restart | It passes over the batch, as a gateway does | `DamagedBatchIT` |
 | `weir export` crashed, at each start, if a late mark came between a batch that no replica had and the next `window` record | The count of surviving rows took every record for a row or a window | It knows marks | `DamagedBatchIT` |
-| After a power cut, with no node running, a bill failed behind a mark's forgotten transaction | `ForgottenTransactions` did not know the markers' id | It does | `PowerCutIT.aBillNeedsNoNodeToAbortAForgottenLateMark` |
+| After a power cut, with no node running, a bill failed behind a mark's forgotten transaction | `ForgottenTransactions` did not know the markers' id | It does | `PowerCutIT.aBillNeedsNoNodeToAbortWhatKafkaForgot` |
 | A marker's saved offset could pass a receipt that was still open. Had Kafka then forgotten that transaction, it would have hidden all results until another mark was due | Only results held the offset back | Open receipts and marks do too | `UnmarkedResultsIT` |
 
 The marker's fetches also no longer wait their turn behind the input's on a slow link.

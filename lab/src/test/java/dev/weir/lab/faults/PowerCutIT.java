@@ -282,24 +282,8 @@ class PowerCutIT {
     node.kill();
     var decisions = new TopicPartition(TOPICS.decisions(), 0);
     long windowMs;
-    try (var publisher = new Writer(usableId(TOPICS.transactionalId(0), List.of(decisions)))) {
-      Wait.untilTime(windowOf(System.currentTimeMillis()) + WINDOW_MS); // Clear of any loss.
-      windowMs = windowOf(send().timestamp());
-      power.writeBack();
-      Wait.untilTime(windowMs + WINDOW_MS);
-      publisher.begin(decisions);
-    }
-    power.cut(0);
-
-    assertThat(bill(windowMs)).isEqualTo(1);
-  }
-
-  @Test
-  void aBillNeedsNoNodeToAbortAForgottenLateMark() {
-    awaitANodeThatPublishes();
-    node.kill();
-    long windowMs;
     try (Admin client = cluster.kafka().admin();
+        var publisher = new Writer(usableId(TOPICS.transactionalId(0), List.of(decisions)));
         var marker =
             new Writer(
                 TransactionalId.ofLateMarkers(cluster.kafka(), client, TOPICS, 0).current())) {
@@ -307,6 +291,7 @@ class PowerCutIT {
       windowMs = windowOf(send().timestamp());
       power.writeBack();
       Wait.untilTime(windowMs + WINDOW_MS);
+      publisher.begin(decisions);
       marker.begin(new TopicPartition(TOPICS.results(), 0));
     }
     power.cut(0);
@@ -369,6 +354,7 @@ class PowerCutIT {
 
   @Test
   void anExportThatOutlivesACutGoesOn(@TempDir Path folder) {
+    awaitANodeThatPublishes(); // An earlier test's cut may have left a result open for good.
     node.kill();
     List<String> command =
         InstallDirectory.weir("export", "--bootstrap", cluster.kafka().bootstrap());
