@@ -13,7 +13,9 @@ window is drafted again with them: whole, or flagged. Asking a majority would ha
 **Cost.** One more connection for each shard. The question is out while the result is written, so it adds no wait unless the connection is new.
 A result that is drafted again loses about a second, and may be late.
 
-**What it does not cover.** If that broker gives no answer within 0.2 s of acknowledging the result, the first count stands. So it does
-in the seconds for which a broker that has lost only the controller keeps its partitions.
+The first form let the old count stand if no answer came within 0.2 s. On crowded cores it caught four growths and missed a fifth,
+probably for that reason. A write that gets no answer in 3 s now fails.
+
+**What it does not cover.** Both counts can be old in the seconds for which a broker that has lost only the controller keeps its partitions.
 
 **Tests.** `PartitionCountIT` covers the probe. The split itself is a race, over which broker is asked, and is not in the suite.

@@ -45,7 +45,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private static final int MOST_CLAIMS_AT_ONCE = 50;
   private static final long RECEIPT_POLL_MS = 20;
   private static final long CHANGER_CHECK_MS = 200;
-  private static final long COUNT_ANSWER_MS = 200;
+  private static final long COUNT_ANSWER_MS = 3000;
   private static final long NONE = Long.MAX_VALUE;
 
   private record Rendered(

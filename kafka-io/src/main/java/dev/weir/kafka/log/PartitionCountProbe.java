@@ -2,9 +2,11 @@ package dev.weir.kafka.log;
 
 import dev.weir.kafka.KafkaSettings;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.MetadataResponse;
 
@@ -14,13 +16,14 @@ import org.apache.kafka.common.requests.MetadataResponse;
  */
 public final class PartitionCountProbe implements AutoCloseable {
 
-  private static final int UNANSWERED = -1;
-
   private final KafkaSettings kafka;
   private final String topic;
   private BrokerClient brokers;
   private Node asked;
-  private AtomicInteger answer;
+  private String topicId;
+
+  /** Empty if the request failed. */
+  private CompletableFuture<Optional<MetadataResponse>> answer;
 
   public PartitionCountProbe(KafkaSettings kafka, String topic) {
     this.kafka = kafka;
@@ -34,29 +37,34 @@ public final class PartitionCountProbe implements AutoCloseable {
       brokers = new BrokerClient(kafka.at(KafkaInternalRules.address(broker)), topic);
       asked = broker;
     }
-    var count = new AtomicInteger(UNANSWERED);
-    answer = count;
-    brokers.send(
-        broker,
-        new MetadataRequest.Builder(List.of(topic), false),
-        MetadataResponse.class,
-        reply ->
-            count.set(
-                reply.stream()
-                    .flatMap(response -> response.topicMetadata().stream())
-                    .filter(found -> found.topicId().toString().equals(topicId))
-                    .mapToInt(found -> found.partitionMetadata().size())
-                    .sum()));
+    this.topicId = topicId;
+    var reply = new CompletableFuture<Optional<MetadataResponse>>();
+    answer = reply;
+    var request = new MetadataRequest.Builder(List.of(topic), false);
+    brokers.send(broker, request, MetadataResponse.class, reply::complete);
     brokers.poll(0);
   }
 
-  /** The last question's answer: 0 if it knows no topic with that id, or is not in time. */
+  /**
+   * The last question's answer, which is 0 if the broker knows no topic with that id.
+   *
+   * @throws TimeoutException if none comes in time
+   */
   public int count(long timeoutMs) {
     long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    while (answer.get() == UNANSWERED && System.nanoTime() - untilNs < 0) {
+    while (!answer.isDone() || answer.join().isEmpty()) {
+      if (System.nanoTime() - untilNs > 0) {
+        throw new TimeoutException(asked + " does not say how many partitions " + topic + " has");
+      }
+      if (answer.isDone()) {
+        ask(asked, topicId);
+      }
       brokers.poll(5);
     }
-    return Math.max(0, answer.get());
+    return answer.join().orElseThrow().topicMetadata().stream()
+        .filter(found -> found.topicId().toString().equals(topicId))
+        .mapToInt(found -> found.partitionMetadata().size())
+        .sum();
   }
 
   /** Drops its connection. It makes another when it needs one. */

@@ -1,6 +1,7 @@
 package dev.weir.lab.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.kafka.KafkaSettings;
@@ -11,6 +12,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class PartitionCountIT {
@@ -31,6 +33,9 @@ class PartitionCountIT {
 
       await().atMost(Site.PATIENCE).pollInSameThread().until(() -> count(probe, broker, id) == 3);
       assertThat(count(probe, broker, "another")).isZero();
+
+      probe.ask(new Node(broker.id(), broker.host(), 1), id);
+      assertThatThrownBy(() -> probe.count(100)).isInstanceOf(TimeoutException.class);
     }
   }
 
