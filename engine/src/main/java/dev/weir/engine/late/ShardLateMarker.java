@@ -143,15 +143,16 @@ final class ShardLateMarker {
   }
 
   private void readTo(BlockingBatchFetcher log, long end) {
-    position = log.read(
-        partition.partition(),
-        position,
-        end,
-        PATIENCE,
-        batch -> {
-          results.take(batch);
-          position = batch.nextOffset();
-        });
+    position =
+        log.read(
+            partition.partition(),
+            position,
+            end,
+            PATIENCE,
+            batch -> {
+              results.take(batch);
+              position = batch.nextOffset();
+            });
   }
 
   /** Whether the partition has been cut back or replaced, given its end. */
@@ -159,7 +160,9 @@ final class ShardLateMarker {
     return position > end;
   }
 
-  /** Every result before this offset has its receipt or its mark, in a transaction that has ended. */
+  /**
+   * Every result before this offset has its receipt or its mark, in a transaction that has ended.
+   */
   long settledBefore() {
     return Math.min(position, results.resumeOffset());
   }

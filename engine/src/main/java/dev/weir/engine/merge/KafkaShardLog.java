@@ -9,6 +9,7 @@ import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.SumsSpool;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
@@ -21,9 +22,7 @@ import dev.weir.kafka.PartitionTail;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
-import dev.weir.core.merge.SumsSpool;
 import dev.weir.kafka.log.PartitionCountProbe;
-import org.apache.kafka.common.errors.TimeoutException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +37,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
+import org.apache.kafka.common.errors.TimeoutException;
 
 /** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
 final class KafkaShardLog implements ShardLog, AutoCloseable {

@@ -17,6 +17,9 @@ final class RetryingProducers {
 
   private static final int MOST_CONTROL_REQUESTS = 5;
 
+  /** A deposed leader's answer, that the write timed out, does not make a client ask who leads. */
+  private static final int CHECK_LEADERS_MS = 2000;
+
   private RetryingProducers() {}
 
   static Producer<byte[], byte[]> forControl(KafkaSettings kafka) {
@@ -35,6 +38,7 @@ final class RetryingProducers {
             Map.entry("enable.idempotence", false),
             Map.entry("delivery.timeout.ms", Integer.MAX_VALUE),
             Map.entry("max.block.ms", Integer.MAX_VALUE),
+            Map.entry("metadata.max.age.ms", CHECK_LEADERS_MS),
             Map.entry("metadata.max.idle.ms", Integer.MAX_VALUE),
             Map.entry("max.in.flight.requests.per.connection", requestsInFlight),
             Map.entry("send.buffer.bytes", -1),
