@@ -18,4 +18,8 @@ probably for that reason. A write that gets no answer in 3 s now fails.
 
 **What it does not cover.** Both counts can be old in the seconds for which a broker that has lost only the controller keeps its partitions.
 
-**Tests.** `PartitionCountIT` covers the probe. The split itself is a race, over which broker is asked, and is not in the suite.
+**Recounts and bills** asked in the same way. Beside a decision that had more partitions, an old count looked like a topic that was made again, so a bill
+was refused, and a window was given up for good as `input_lost`. That showed in the runs for this fix. They now also ask two of the input's brokers, and take the
+largest count. A broker that does not answer costs them a second.
+
+**Tests.** `PartitionCountIT` covers the probe, and `OldPartitionCountIT` the recounts' count. The split itself is a race, over which broker is asked, and is not in the suite.

@@ -17,6 +17,7 @@ import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.PartitionCountProbe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -37,7 +38,9 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** Reads stretches of Weir's own topics, and blocks until it has. One thread owns an instance. */
@@ -48,6 +51,8 @@ final class JobTopicRangeReader implements AutoCloseable {
 
   /** A decision is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 15_000;
+
+  private static final long COUNT_ANSWER_MS = 1000;
 
   private final KafkaSettings kafka;
   private final Admin admin;
@@ -243,7 +248,35 @@ final class JobTopicRangeReader implements AutoCloseable {
   PublishedOffsetRanges.Input input(Job job, JobManifest manifest) {
     TopicDescription topic = describe(job.topic());
     String id = topic.topicId().toString();
-    return new PublishedOffsetRanges.Input(id, manifest.isInput(id), topic.partitions().size());
+    return new PublishedOffsetRanges.Input(id, manifest.isInput(id), partitionsOf(kafka, topic));
+  }
+
+  /**
+   * The most partitions that a description or two of its brokers know of. One that is split from
+   * the others has an old count, which would leave events out, or look like a topic that was made
+   * again.
+   */
+  static int partitionsOf(KafkaSettings kafka, TopicDescription topic) {
+    List<Node> brokers =
+        topic.partitions().stream()
+            .flatMap(partition -> partition.isr().stream())
+            .filter(broker -> !broker.isEmpty())
+            .distinct()
+            .toList();
+    int most = topic.partitions().size();
+    int answers = 0;
+    try (var probe = new PartitionCountProbe(kafka, topic.name())) {
+      for (int i = 0; brokers.size() > 1 && i < brokers.size() && answers < 2; i++) {
+        try {
+          probe.ask(brokers.get(i), topic.topicId().toString());
+          most = Math.max(most, probe.count(COUNT_ANSWER_MS));
+          answers++;
+        } catch (TimeoutException | ConfigException unreachable) {
+          // The next is asked instead.
+        }
+      }
+    }
+    return most;
   }
 
   TopicDescription describe(String topic) {
