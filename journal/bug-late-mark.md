@@ -2,7 +2,8 @@
 
 PUBLISH-2b, PUBLISH-2c, COMPOSE-15, AUDIT-4, AUDIT-7 and KNOWN-14.
 
-**How it showed.** Results that said `"late":false` reached consumers up to seconds after their deadline: when a broker
+**How it showed.** Testers of publishing and of composed windows found it, and so did the check of promises.
+Results that said `"late":false` reached consumers up to seconds after their deadline: when a broker
 stalled inside the commit (`publish/commit_stalled`), when followers stalled after the marker was stamped, and with no fault
 behind the composer's open transaction (`publish/held_behind_composer`, `compose/plain_held_back`). In the last two,
 gateways called them on time too, and `export` and `tail` always copied the wrong flag.
@@ -35,7 +36,8 @@ result could be read.
 
 **Cost.** Nothing is added before the commit, except one round trip on shard 0 of a job with a composer. So a direct consumer
 waits no longer. A gateway waits for the receipt: on three brokers that shared four crowded cores with everything else, it served
-an on-time result a median of 76 ms after a direct consumer had it, over 17 windows. Each merger also reads its shards' results, and
+an on-time result a median of 76 ms after a direct consumer had it, over 17 windows. In three runs of the promises' scenarios, on a more crowded machine,
+the medians for windows with no fault near them were 80, 93 and 129 ms, and the worst of 46 was 424 ms. All these include the gateway's own work. Each merger also reads its shards' results, and
 each commit of an unmarked result is followed by one aborted transaction.
 
 **What remains.**
