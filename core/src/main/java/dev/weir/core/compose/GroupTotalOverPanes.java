@@ -180,6 +180,9 @@ final class GroupTotalOverPanes {
       Bound sum = BoundAccumulator.bound(all, measure, EXACT_BELOW);
       bounds[measure] =
           Double.isNaN(sum.estimate()) && !sum.isExact() ? new Bound(0, 0, sum.high()) : sum;
+      if (eventsMissing > 0) {
+        bounds[measure] = withRoomFor(eventsMissing * columns.cap(measure), bounds[measure]);
+      }
     }
     for (int i = 0; i < columns.ratios.size(); i++) {
       PaneColumns.Ratio ratio = columns.ratios.get(i);
@@ -195,6 +198,14 @@ final class GroupTotalOverPanes {
           Double.isInfinite(eventsMissing) ? extremeWithUnseen(i) : extremes[i];
     }
     return Arrays.asList(bounds);
+  }
+
+  /** The window states one count of missing events, though a group's own shard may miss fewer. */
+  private static Bound withRoomFor(double most, Bound sum) {
+    Bound some = Double.isNaN(sum.low()) ? Bound.exact(0) : sum;
+    return some.high() - some.low() < most
+        ? new Bound(some.estimate(), some.low(), some.low() + most, some.standardError())
+        : sum;
   }
 
   private Bound narrowed(Bound divided, int index, double[] all, double bottom) {

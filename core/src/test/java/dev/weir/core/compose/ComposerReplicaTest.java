@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -214,6 +215,24 @@ class ComposerReplicaTest {
       assertThat(each.window().answer().rows())
           .allMatch(row -> Double.isInfinite(row.measures().get(0).high()) == drawsOnIt);
     }
+  }
+
+  @Test
+  void everyRowHasRoomForTheEventsThatAnyShardMissed() {
+    begin(SHARDS, 1);
+    for (int pane = 0; pane < 6; pane++) {
+      Result whole = result(pane, 0, true);
+      var missing = OptionalLong.of(pane == 3 ? 500 : 0);
+      merge(new Result(whole.windowMs(), 0, 1, 1, 0, missing, 0, 0, whole.answers()), true);
+      merge(result(pane, 1, true), true);
+    }
+
+    run(5000, new Node(true));
+
+    assertThat(topics.published.get(0).window().answer().rows())
+        .extracting(row -> row.measures().get(0))
+        .isNotEmpty()
+        .allMatch(count -> count.high() - count.low() >= 500);
   }
 
   @Test
