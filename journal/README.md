@@ -114,8 +114,11 @@ For what is true now, read [the docs](../docs/architecture.md).
 Each entry says how a bug showed, its cause, its fix, what that cost, and its test. [The check of promises](promises-check.md) is repeated after them.
 
 - [By arrival, absent offsets passed for markers (INPUT-5, KNOWN-6, INPUT-6)](bug-absent-offsets.md)
+- [Recounts were given up, and a change was lost, on the word of a deposed leader](bug-absent-on-a-deposed-leader.md)
+- [`AND` did not guard a division](bug-and-does-not-guard.md)
 - [Another job's partials](bug-another-jobs-partials.md)
-- [A token for one campaign read what the others spent (GATEWAY-6, KNOWN-3)](bug-audit-leak.md)
+- [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](bug-audit-leak.md)
+- [By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)](bug-batch-from-the-future.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
 - [Tests that could fail, or pass, by chance (KNOWN-11)](bug-chance-failures.md)
@@ -123,11 +126,14 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Campaign ids with one hash code stopped all results (PACING-1)](bug-colliding-names.md)
 - [Cursors passed over transactions that were still open (GATEWAY-7, GATEWAY-11, KNOWN-12, AUDIT-12, AUDIT-13)](bug-commit-order.md)
 - [A commit that Kafka's client sends again](bug-commit-sent-again.md)
+- [A composed row had no room for the events that its window missed](bug-composed-row-tight-over-missing.md)
 - [A composed window could be taken for a plain one of the version before](bug-composed-window-taken-for-plain.md)
 - [The composer waited for ever for an old version's panes (COMPOSE-2)](bug-composer-waits-for-old-panes.md)
 - [Two composers fenced each other for ever (COMPOSE-3)](bug-composers-fence-each-other.md)
 - [Producers' timestamps placed cuts too early](bug-cut-before-what-was-read.md)
+- [A changer that died held all results up (KNOWN-28)](bug-dead-changer.md)
 - [One invalid event could hold a reader for good](bug-dead-letter-wait.md)
+- [By arrival, input that was deleted before it was cut was billed as nothing](bug-deleted-while-uncut.md)
 - [A gateway beside a deposed leader served an old window as the latest (AUDIT-5)](bug-deposed-leader.md)
 - [A start far in the past stopped results, or ran out of memory (INPUT-7)](bug-early-start.md)
 - [An empty breakdown over skipped ranges had no flag (COMPOSE-16, KNOWN-25)](bug-empty-breakdown-unflagged.md)
@@ -136,36 +142,62 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Large escaped texts filled the heap (QUERY-9)](bug-escaped-text-memory.md)
 - [`--exact` gave windows up](bug-exact-gives-up.md)
 - [A quiet partition whose events had expired made windows unbillable](bug-expired-idle-partition.md)
+- [A restarted export turned to another query, or refused its own](bug-export-changes-query.md)
+- [One long name stopped `weir export` for good](bug-export-long-emoji.md)
+- [An export gave a window as whole when retention had taken most of its rows](bug-export-trimmed-window.md)
+- [A badly written time made every event invalid](bug-failing-constant.md)
+- [By arrival, far from the brokers, no window was ever cut again](bug-far-cuts.md)
 - [A producer lost its first batch to a new topic (KNOWN-1)](bug-first-batch.md)
 - [The first windows of a new or changed query were never recounted (COMPOSE-6, COMPOSE-8, AUDIT-9, KNOWN-16)](bug-first-windows-never-recounted.md)
 - [Functions that differed from Flink's (QUERY-7, QUERY-8)](bug-flink-functions.md)
 - [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
 - [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](bug-gateway-heap.md)
 - [What had no row was not allowed for (QUERY-3, COMPOSE-10)](bug-groups-without-a-row.md)
+- [Two nodes could disagree on when a partition is handed over](bug-handover-race.md)
+- [The shares of the heap added up to more than the heap (KNOWN-13)](bug-heap-budget.md)
 - [A reader thread without partitions stopped its node's recounts (PACING-2)](bug-idle-thread-stops-recounts.md)
 - [The job file was misread without a word (QUERY-11, KNOWN-23)](bug-job-file-misread.md)
 - [Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)](bug-job-outgrows-heap.md)
 - [The dashboard showed an exact 0 for a 64-bit id (GATEWAY-12)](bug-large-group-id.md)
+- [An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)](bug-late-events-without-a-bound.md)
+- [A result was late, and nothing said so](bug-late-mark.md)
+- [Late marks beside damaged batches and power cuts](bug-late-marks-beside-damage.md)
 - [A window that took events by two latenesses (KNOWN-18)](bug-lateness-shortened.md)
 - [A ledger that is lost, or behind](bug-ledger-behind.md)
+- [A long hopping window held only a few hundred groups (COMPOSE-13)](bug-long-hop.md)
+- [By arrival, lost cuts were made afresh, and bills changed](bug-lost-cuts.md)
 - [A breakdown's total was exact and a third too low (GATEWAY-2)](bug-nameless-parts.md)
 - [A nested member placed a sampled event (QUERY-5)](bug-nested-time.md)
 - [With the documented ACLs, a new broker opened every bound (OPERATIONS-2)](bug-new-broker-under-acls.md)
+- [By arrival, time that was lost with the input topic passed for empty](bug-new-topic-by-arrival.md)
 - [Keys that contradict their values, or are padded](bug-odd-keys.md)
+- [A partition that was added during a split was overlooked](bug-overlooked-partition.md)
 - [The bot spent its budget again, or overspent (GATEWAY-5, GATEWAY-16)](bug-pace-after-change.md)
+- [`pace` was below what was spent, just after a change of a query in event time (GATEWAY-5)](bug-pace-beside-a-change.md)
+- [`pace` was too low if the day's first burst was lost (KNOWN-24)](bug-pace-in-a-lost-burst.md)
 - [After a power cut, the remains of a window were exact and billed (AUDIT-2)](bug-power-cut-input.md)
 - [After a power cut, a shard never published again (AUDIT-1, KNOWN-15)](bug-power-cut-transactions.md)
+- [A node's partials went to a deposed leader for as long as a split lasted](bug-producer-stays-with-deposed-leader.md)
+- [Protobuf schemas that a registry accepts made events invalid (QUERY-6, by reading)](bug-protobuf-editions.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
+- [A publisher that could not reach one broker left a window uncounted](bug-publisher-cut-off-from-leader.md)
 - [An open window took on a confidence that its bounds did not have (COMPOSE-17)](bug-raised-confidence.md)
+- [Events too rare for a sample to show (BOUNDS-1, BOUNDS-8, KNOWN-9, KNOWN-22)](bug-rare-events.md)
 - [The PostgreSQL recipe lacked a column](bug-recipe-column.md)
 - [One batch stopped every node (INPUT-1, PACING-5)](bug-record-length.md)
 - [One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)](bug-recount-too-large.md)
 - [Recounts and bills that never came (KNOWN-27)](bug-recounts-that-never-come.md)
+- [A bill hung after a registry moved, and was empty after an id was given out again](bug-registry-moved-or-reset.md)
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
 - [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](bug-replaced-query.md)
 - [Replay held every decision](bug-replay-memory.md)
+- [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
+- [A restarted bot bid in full on a budget that was nearly gone](bug-restarted-bot.md)
+- [After a restore from before a change of job, every window came twice](bug-restore-before-a-change.md)
+- [Strays that come in runs were missed (BOUNDS-1)](bug-runs-of-strays.md)
 - [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
 - [Ways in which a shard stopped for good](bug-shard-stalls.md)
+- [A shard stopped after a link had failed for three seconds](bug-silent-admin-connection.md)
 - [Two forms of a total never said that they were stale (GATEWAY-17)](bug-silent-staleness.md)
 - [A false offset moved the end of a window that was skipped (INPUT-5)](bug-skipped-end.md)
 - [Bounds over skipped ranges missed too often (BOUNDS-1 and 6 to 9, KNOWN-9, KNOWN-22)](bug-skipped-range-coverage.md)
@@ -176,11 +208,17 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [By arrival, a large abort at a missed boundary stopped the job (INPUT-3)](bug-stalled-cuts.md)
 - [Events stamped inside a final window](bug-stragglers.md)
 - [A stream and a total beside a change of the job (P44, P47)](bug-stream-past-a-replacement.md)
+- [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](bug-stuck-threads.md)
 - [A sum stopped at 2⁶³ units (PUBLISH-1)](bug-sum-stops-at-largest-long.md)
+- [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](bug-times-and-decimals-as-text.md)
 - [Own topics that were made or placed badly](bug-topics-made-by-others.md)
+- [Failures that were never explained (KNOWN-28, KNOWN-30)](bug-unexplained-failures.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](bug-unknown-schema.md)
 - [Bounds over unread input missed too often (BOUNDS-2 to 5, KNOWN-8)](bug-unread-input-worst-case.md)
+- [Fixes that had no test (KNOWN-31)](bug-untested-fixes.md)
 - [Accepted SQL made valid events invalid (QUERY-4)](bug-valid-events-invalid.md)
+- [`weir verify` took a record over 16 MiB for valid (INPUT-1)](bug-verify-long-record.md)
+- [`verify` failed right results over schemas that nodes could read (KNOWN-26)](bug-verify-schemas.md)
 - [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](bug-window-cut-by-change.md)
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
 

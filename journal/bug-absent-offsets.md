@@ -1,5 +1,7 @@
 # By arrival, absent offsets passed for markers (INPUT-5, KNOWN-6, INPUT-6)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** After compaction that no node saw, 1,600 events had an exact total of 285 and a bill of 85. One
 record with a false offset hid 900 others. A partition that was added to a re-created topic was never read.
 

@@ -1,5 +1,7 @@
 # Another job's partials
 
+Found by the independent review of `b3d01f95`.
+
 PUBLISH-3.
 
 **How it showed.** Exact, unflagged sums were wrong, windows were absent, or mergers crashed at each start. Either a job

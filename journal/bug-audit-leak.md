@@ -1,5 +1,7 @@
 # A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** With two campaigns, the audit of one window gave a limited token the other's spend to the
 unit. A breakdown's `unlisted` gave most of it.
 

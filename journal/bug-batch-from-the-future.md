@@ -1,5 +1,7 @@
 # By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** By a reading of the documented limits. A missed boundary is cut where the median of five timestamps passes it. One batch that is stamped far ahead passes every later
 boundary too, so the rest of the outage fell into its last window. No event was lost, and the windows said `cut_by`.
 

@@ -1,5 +1,7 @@
 # A bill across a change of its query (COMPOSE-1, 6, 8 and 18)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** After a composed query's columns were moved or scaled, `weir recount` exited 0 with
 swapped columns, or with 736753 for 7367.53. After a column or an event-time query was added, the windows
 beside the change could never be billed. A heading with a comma was not quoted, `-5` and `'-5` were printed

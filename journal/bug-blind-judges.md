@@ -1,5 +1,7 @@
 # The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)
 
+Found by the independent review of `b3d01f95`.
+
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
 | `weir verify` exited 0 for an exact result of averages with none of its 8 rows (`query/verify_no_rows`) | Such a query has no `unlisted`, and that was taken for an open bound | If every event was decoded and nothing is flagged, every group must have a row | `RemovedRowsTest` |

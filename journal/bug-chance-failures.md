@@ -1,5 +1,7 @@
 # Tests that could fail, or pass, by chance (KNOWN-11)
 
+Found by the independent review of `b3d01f95`.
+
 One failure refuses a whole change, so a test must fail only for a reason.
 
 | How it showed | Cause | Fix |

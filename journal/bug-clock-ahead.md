@@ -1,5 +1,7 @@
 # One broker's clock was ahead for a moment
 
+Found by the independent review of `b3d01f95`.
+
 INPUT-4.
 
 **How it showed.** After a jump of two minutes that lasted 4 s, results were exact, unflagged and short for two minutes. A

@@ -1,5 +1,7 @@
 # Campaign ids with one hash code stopped all results (PACING-1)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** One window of 30,000 valid ids built of `Aa` and `BB` had no result a minute later, nor had any window after it,
 and `/healthz` gave 200. As many other ids took 0.9 s. With the mergers mended, the gateway took 10.5 s, and a bill did not end.
 

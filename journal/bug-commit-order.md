@@ -1,5 +1,7 @@
 # Cursors passed over transactions that were still open (GATEWAY-7, GATEWAY-11, KNOWN-12, AUDIT-12, AUDIT-13)
 
+Found by the independent review of `b3d01f95` and by the check of promises.
+
 **How it showed.** After an outage across a change of the job, an open stream never sent one or two of 54 windows.
 A new gateway's totals differed from an old one's. A stream that was resumed after the results topic was made
 again lost 17 windows. A replaced query's stream ended while its first window was owed.

@@ -1,5 +1,7 @@
 # A commit that Kafka's client sends again
 
+Found by the independent review of `b3d01f95`.
+
 PUBLISH-9 and PUBLISH-2a have one cause: the client repeats an unanswered commit, and Weir did not know.
 
 **How they showed.**

@@ -1,5 +1,7 @@
 # A composed window could be taken for a plain one of the version before
 
+Found by those who were fixing other bugs nearby.
+
 **How it showed.** By reading. A new `HOP`'s first windows start before the boundary, so their records could settle the
 recount of a plain window with the same start.
 

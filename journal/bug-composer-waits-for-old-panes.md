@@ -1,5 +1,7 @@
 # The composer waited for ever for an old version's panes (COMPOSE-2)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** A job's last composed query was removed, its panes expired, the node restarted, and another
 composed query was added. That query never had a window, and nothing was logged.
 

@@ -1,5 +1,7 @@
 # Two composers fenced each other for ever (COMPOSE-3)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** With a window that took 4 s to write, two nodes published nothing in 50 s and claimed 35
 times. One node alone published every window.
 

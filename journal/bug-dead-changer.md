@@ -1,5 +1,7 @@
 # A changer that died held all results up (KNOWN-28)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** Its author saw it by reading, when changes of job were designed. It had never been run.
 
 **Cause.** A change fences every publisher and writes to their ledgers in one transaction. A publisher must then read the ledger up to its new

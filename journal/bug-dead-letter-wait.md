@@ -1,5 +1,7 @@
 # One invalid event could hold a reader for good
 
+Found by those who were fixing other bugs nearby.
+
 **How it showed.** By reading only. If the dead-letter topic is gone and cannot be made again, `send` waits for it.
 
 **Cause.** Letters were sent from the reader's thread, through a producer that never gives up.

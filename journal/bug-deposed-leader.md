@@ -1,5 +1,7 @@
 # A gateway beside a deposed leader served an old window as the latest (AUDIT-5)
 
+Found by the check of promises.
+
 **How it showed.** Cut off together with the broker that led its topics, a gateway answered `latest` for all of a 28 s split.
 
 **Cause.** That broker goes on answering with no new records, which counted as having seen the end of the topic.

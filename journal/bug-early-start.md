@@ -1,5 +1,7 @@
 # A start far in the past stopped results, or ran out of memory (INPUT-7)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** With `--start` a week before the first event no live window came. With a year the node ran out
 of memory at every restart.
 

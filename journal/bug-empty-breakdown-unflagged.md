@@ -1,5 +1,7 @@
 # An empty breakdown over skipped ranges had no flag (COMPOSE-16, KNOWN-25)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** With most of the input skipped, an event-time query had no row for a campaign that had an event, and said
 `degraded: false`. Its estimated `events_late` looked exact too. The same query by arrival was flagged.
 

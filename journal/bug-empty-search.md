@@ -1,5 +1,7 @@
 # An empty search by time was taken for an empty log
 
+Found by the independent review of `b3d01f95`.
+
 OPERATIONS-1.
 
 **How it showed.** A job that started in the past, minutes after retention or `DeleteRecords`, published exact zeros for

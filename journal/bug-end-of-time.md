@@ -1,5 +1,7 @@
 # One request for the end of time exhausted a gateway's heap (GATEWAY-19)
 
+Found by those who were fixing the gateway, with a new test.
+
 **How it showed.** `HostileRequestTest`, which asks random questions made of extreme values, ran out of memory in `cumulative`. Any
 valid token was enough, and by default the same process also reads and merges. A total with `to=+292278994-08-17T07:12:55.807Z`, the
 last instant that a long can hold, was for no window at all.

@@ -1,5 +1,7 @@
 # Large escaped texts filled the heap (QUERY-9)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** 72 events of 16 MB, each with one escape, ended a node with 12 reader threads (`query/escaped_text_memory`).
 
 **Cause.** Each field of each thread kept, for ever, a buffer twice as long as the longest text that it had unescaped or computed.

@@ -1,5 +1,7 @@
 # A quiet partition whose events had expired made windows unbillable
 
+Found by the independent review of `b3d01f95`.
+
 INPUT-9.
 
 **How it showed.** After a restart with nothing lost, a window was `missing_input` and then `input_lost`, and its bill was refused.

@@ -1,5 +1,7 @@
 # A producer lost its first batch to a new topic (KNOWN-1)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** `OtherTopicsIT` found 338 of its 500 events and timed out, on unchanged code. Creating a topic and
 sending at once lost a batch in 20 of 300 tries with five requests in flight, and in none of 300 with one.
 

@@ -1,5 +1,7 @@
 # Functions that differed from Flink's (QUERY-7, QUERY-8)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** `FLOOR(LOG10(1000))` was 2, `SUBSTR(s, -4)` was all of `s`, and several casts and times differed, all
 called exact (`query/log10`, `query/substring`, `query/times_and_casts`). `IS DISTINCT FROM` over a subquery read the raw
 field of the same name (`query/subquery_is_distinct`).

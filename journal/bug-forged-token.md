@@ -1,5 +1,7 @@
 # A forged token stopped the API (GATEWAY-1)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** Six requests with an unsigned token ended all three API threads, until a restart.
 
 **Cause.** Nimbus parses a header's embedded key before any signature is checked, and hands its `x5c` to the

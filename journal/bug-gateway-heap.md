@@ -1,5 +1,7 @@
 # New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** With 128 MiB, 72,000 long new names ended a gateway, again at each start. So did one dashboard
 over 90,000 short ones. With the default heap, so did 3,900 streams with long filters.
 

@@ -1,5 +1,7 @@
 # What had no row was not allowed for (QUERY-3, COMPOSE-10)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** A URL of 300 bytes had 500 events, and another had 5. A top-1 gave the second as certain,
 `HAVING COUNT(*) > 100` gave nothing, and a plain query of averages lost the first, all with no flag. Apart from that, a
 sum of 30 was given as exactly null after a full table had dropped its only value.

@@ -1,5 +1,7 @@
 # Two nodes could disagree on when a partition is handed over
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** By reading, while looking for the causes of KNOWN-30. No run is known to have met it.
 
 **Cause.** An owner that hears of a handover less than 4 s before a close keeps the partition through that close. Each node decided that by the moment at

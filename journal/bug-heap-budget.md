@@ -1,5 +1,7 @@
 # The shares of the heap added up to more than the heap (KNOWN-13)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** By arithmetic. On a node with every role, readers, mergers, recounts, cuts and the gateway could fill 1.45 heaps, and
 a composed job's 1.6 heaps and 640 MiB. A flood of groups fills them one after another, so it could end a node and then its heirs.
 

@@ -1,5 +1,7 @@
 # A reader thread without partitions stopped its node's recounts (PACING-2)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** Partitions moved during a burst, and left each node with an idle thread. Minutes later, with exact live
 results, nothing had been recounted.
 

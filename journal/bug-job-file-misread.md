@@ -1,5 +1,7 @@
 # The job file was misread without a word (QUERY-11, KNOWN-23)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** Under `sql: >` a `--` comment swallowed a `HAVING`. In a table, `02134` was 1116 and `*b` was the text `b`
 (`query/folded_comment`, `query/table_leading_zero`, `query/table_alias`). In SQL, a view could see a later one with the
 topic's name, `TABLESAMPLE` after a table function was ignored, and `SUM(a) + b / 2` kept the remainder.

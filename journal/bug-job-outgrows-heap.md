@@ -1,5 +1,7 @@
 # Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)
 
+Found by the independent review of `b3d01f95`.
+
 | | How it showed | Cause | Fix |
 |---|---|---|---|
 | COMPOSE-9 | A composed query of 40 columns over 95,000 groups killed the node at each start | Rows were taken to be no larger than their sums, and all their JSON was held at once | Rows are written one at a time, and a group's room counts its columns |

@@ -1,5 +1,7 @@
 # An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** By reading. Over skipped ranges `events_late` was a plain number, and could be 0 though events were late. A
 window that was open when its query was replaced did not say that an earlier pane of it had been cut by timestamps.
 

@@ -1,5 +1,7 @@
 # A result was late, and nothing said so
 
+Found by the independent review of `b3d01f95` and by the check of promises.
+
 PUBLISH-2b, PUBLISH-2c, COMPOSE-15, AUDIT-4, AUDIT-7 and KNOWN-14.
 
 **How it showed.** Testers of publishing and of composed windows found it, and so did the check of promises.

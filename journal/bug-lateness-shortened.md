@@ -1,5 +1,7 @@
 # A window that took events by two latenesses (KNOWN-18)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** Lower bounds missed after `lateness` was changed. Saying in the docs that an open window goes by the new
 value did not make it so: in 16 of 200 random sequences of changes, a window held events that were too late for it. One
 recount was exactly 8,978 for a true 7,744.

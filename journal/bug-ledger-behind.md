@@ -1,5 +1,7 @@
 # A ledger that is lost, or behind
 
+Found by the independent review of `b3d01f95`.
+
 PUBLISH-7 and KNOWN-7.
 
 **How it showed.** Windows came twice after the ledger was deleted (`publish/republished_beside_readers`,

@@ -1,5 +1,7 @@
 # A long hopping window held only a few hundred groups (COMPOSE-13)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** On an idle node, 744 of 2,000 groups had a row in a `HOP` of 300 slides, and no recount was written (`compose/hop_groups`).
 
 **Cause.** The slices share 96 MiB equally, and a group's totals take 300 to 900 bytes as objects, nearly all of them zeros while they are exact.

@@ -1,5 +1,7 @@
 # A breakdown's total was exact and a third too low (GATEWAY-2)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** A third of the events had a user agent of over 256 bytes. A total by the breakdown's other
 fields gave exactly 10,600 for a true 15,900.
 

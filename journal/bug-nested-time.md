@@ -1,5 +1,7 @@
 # A nested member placed a sampled event (QUERY-5)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** With half of the events lacking their optional time, but having `"request":{"ts":...}`, a sampled count
 was twice the truth, with a tight bound (`query/nested_time`).
 

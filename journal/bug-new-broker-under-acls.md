@@ -1,5 +1,7 @@
 # With the documented ACLs, a new broker opened every bound (OPERATIONS-2)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** Once a fourth broker held a replica of a quiet partition, every window was `missing_input` with no upper
 bound, and bills timed out.
 

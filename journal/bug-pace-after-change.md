@@ -1,5 +1,7 @@
 # The bot spent its budget again, or overspent (GATEWAY-5, GATEWAY-16)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** With its budget spent, the bot went back to `BID 100%` after a change of the job to a measure,
 to the confidence or to `WHERE`. With no change it reached 103% of a budget, after two minutes with no recount.
 

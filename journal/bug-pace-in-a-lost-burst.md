@@ -1,5 +1,7 @@
 # `pace` was too low if the day's first burst was lost (KNOWN-24)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** A window of 1,000 events cost a campaign 100. The next had 5,000 and lost them all, and `pace` was 200.
 
 **Cause.** An open window was taken to hide what the group's busiest window had, whatever the log said of its size.

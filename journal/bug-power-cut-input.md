@@ -1,5 +1,7 @@
 # After a power cut, the remains of a window were exact and billed (AUDIT-2)
 
+Found by the check of promises.
+
 **How it showed.** A power cut took the last 3 s of acknowledged input. The window came out exact and unflagged with 1,629
 of its 7,088 events, and `weir recount` billed it.
 

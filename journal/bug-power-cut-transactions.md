@@ -1,5 +1,7 @@
 # After a power cut, a shard never published again (AUDIT-1, KNOWN-15)
 
+Found by the independent review of `b3d01f95` and by the check of promises.
+
 **How it showed.** All brokers lost power, with `__transaction_state` at Kafka's default, which does not flush. Shards then
 timed out in `InitProducerId` for good, on nodes that stayed ready.
 

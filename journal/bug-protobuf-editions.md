@@ -1,5 +1,7 @@
 # Protobuf schemas that a registry accepts made events invalid (QUERY-6, by reading)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** With `edition = "2023"` or a `group` in a registry's schema, all its events were invalid, and the bill left them out and exited 0.
 So it was with an import that a registry has built in and lists no reference for, such as `confluent/meta.proto`.
 

@@ -1,5 +1,7 @@
 # One Protobuf event stopped a node (QUERY-1, QUERY-13)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** Nested unknown groups, 75 KB in the log, ran a node out of memory, and again after each restart. A
 megabyte in which one message came again and again took quadratic time (`query/protobuf_out_of_memory`, `query/protobuf_hang`).
 

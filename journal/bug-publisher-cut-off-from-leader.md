@@ -1,5 +1,7 @@
 # A publisher that could not reach one broker left a window uncounted
 
+Found by the check of promises.
+
 P14, in the audit's `transactions` at seed 2702.
 
 **How it showed.** One node was paused, and another was cut off from one broker. Shard 0's result had `events_missing: null`, with

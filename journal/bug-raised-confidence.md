@@ -1,5 +1,7 @@
 # An open window took on a confidence that its bounds did not have (COMPOSE-17)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** The confidence went from 90% to 99.9% while a sampled window was open, and 35 of 10,000 bounds missed.
 
 **Cause.** The window kept the arms of its earlier panes, and stated the new confidence.

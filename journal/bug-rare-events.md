@@ -1,5 +1,7 @@
 # Events too rare for a sample to show (BOUNDS-1, BOUNDS-8, KNOWN-9, KNOWN-22)
 
+Found by the independent review of `b3d01f95`.
+
 [The first fixes](bug-skipped-range-coverage.md) judged each window by its own sample. A row was then narrow, and unflagged,
 just when the sample had missed what should have widened it.
 

@@ -1,5 +1,7 @@
 # The PostgreSQL recipe lacked a column
 
+Found by those who were fixing other bugs nearby.
+
 **How it showed.** By reading: on a topic that producers stamp, the export adds `cut_by`, and the table had no such column.
 
 **Cause.** The recipe's check uses only `LogAppendTime`.

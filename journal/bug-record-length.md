@@ -1,5 +1,7 @@
 # One batch stopped every node (INPUT-1, PACING-5)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** A compressed batch of 130 bytes, with a good checksum and a false record length, ended each
 node that read it, again at every restart. By arrival a record of 950 MB did the same. One batch of 583 KB with
 15 GB of valid events held a reader for over a minute.

@@ -1,5 +1,7 @@
 # One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** One campaign id of 1,100 bytes, or 60,000 new ids, made a window `too_large`, and every campaign's total
 stayed wide for good. So did 28,010 ordinary groups over 50 partitions, which the live merger held.
 

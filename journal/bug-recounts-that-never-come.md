@@ -1,5 +1,7 @@
 # Recounts and bills that never came (KNOWN-27)
 
+Found by the independent review of `b3d01f95`.
+
 The documents admitted all three.
 
 ## Nodes that always sample never recounted

@@ -1,5 +1,7 @@
 # By arrival, events that replaced a lost tail were in no window (INPUT-2)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** A partition came back without its last 300 events, and a producer then sent 1,000. Their total
 was exactly 700.
 

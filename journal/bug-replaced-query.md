@@ -1,5 +1,7 @@
 # A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** An hour after a change, `?job_version=1` gave 404 for totals. After a top-N lost its
 `PARTITION BY`, a token for one campaign read its place among all by naming the old version.
 

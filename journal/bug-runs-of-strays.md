@@ -1,5 +1,7 @@
 # Strays that come in runs were missed (BOUNDS-1)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** Keys are hashed, and now and then a second producer sends a run of one campaign's events to a hot partition, which is then skipped.
 With runs of 20 and a fifth read, 77% of rows held at a stated 95%, though every calm window had shown such runs.
 

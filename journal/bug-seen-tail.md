@@ -1,5 +1,7 @@
 # A lost tail that a reader had heard of but not read
 
+Found by the independent review of `b3d01f95`.
+
 INPUT-11.
 
 **How it showed.** A reader that was behind had been told that the log ended at 40,000. The log came back with 30,000, and

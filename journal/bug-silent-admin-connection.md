@@ -1,5 +1,7 @@
 # A shard stopped after a link had failed for three seconds
 
+Found by those who were fixing other bugs nearby.
+
 **How it showed.** In 4 of 19 runs of `publish/commit_resent_late`, a window was not published within 40 s. In the three whose logs were kept,
 every claim failed with "Timed out waiting to send the call. Call: listNodes".
 

@@ -1,5 +1,7 @@
 # A false offset moved the end of a window that was skipped (INPUT-5)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** On a topic that brokers stamp, one node skipped behind a slow link, and three windows of nine began
 with a record that claimed a false offset. Five results had a wrong `events` and missed no input by their own account.
 Four were then given up as `input_lost`, and the bill was refused.

@@ -1,5 +1,7 @@
 # Bounds over skipped ranges missed too often (BOUNDS-1 and 6 to 9, KNOWN-9, KNOWN-22)
 
+Found by the independent review of `b3d01f95`.
+
 On each of these kinds of traffic a group's own sample showed nothing of what its skipped ranges hid. The stated rate was 95%.
 
 | Id | Traffic | Cause | Fix | Held before | After |

@@ -1,5 +1,7 @@
 # A slow fetch was repeated for ever (INPUT-8), and slow links stop results (AUDIT-10, KNOWN-19)
 
+Found by the independent review of `b3d01f95` and by the check of promises.
+
 **How it showed.** A backlog of 7.3 MB behind a link of 0.5 MB/s was never recounted, while the link carried 40 MB.
 With every node's link at 700 kbit/s and 3 s of queueing, no result came for the 40 s that it lasted.
 

@@ -1,5 +1,7 @@
 # A URL hung a reader (QUERY-2, KNOWN-2)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** `url LIKE '%/%/%/%.png'` took hours on 2,000 slashes, and `REGEXP_REPLACE(url, '<[^>]*>|[<>]', '')` five
 seconds on 16 KB (`query/like_hang`, `query/regexp_replace_hang`, `known/like-poison`).
 

@@ -1,5 +1,7 @@
 # Very small nodes left input unread where they should have skipped (AUDIT-11)
 
+Found by the check of promises.
+
 **How it showed.** With no fault, nodes told `--cpus 0.08` had missing input in 10 of the 12 windows of their bursts, up to 55%
 of the events. They swung between exact and sampling, and often skipped nothing.
 

@@ -1,5 +1,7 @@
 # By arrival, a large abort at a missed boundary stopped the job (INPUT-3)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** After a restart across an aborted transaction of 50 MB, no partition was ever cut again.
 
 **Cause.** The search for a missed boundary read committed records, 16 KB at a time, and began again whenever it

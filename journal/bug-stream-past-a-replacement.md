@@ -1,5 +1,7 @@
 # A stream and a total beside a change of the job (P44, P47)
 
+Found by the check of promises.
+
 **How it showed.** The check of promises (`change`, seed 1) said that a stream had passed over a window, and that a total was
 not stale though its next window was 3.8 s overdue.
 

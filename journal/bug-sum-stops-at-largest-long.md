@@ -1,5 +1,7 @@
 # A sum stopped at 2⁶³ units (PUBLISH-1)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** Amounts of 1 to 5 at scale 18 had a bound of [18.446742, 18.446746] for a true 1,534, with no flag.
 
 **Cause.** Sums are doubles, and partials and sampling records wrote them as `(long) value`, which stops at the largest long.

@@ -1,5 +1,7 @@
 # Own topics that were made or placed badly
 
+Found by the independent review of `b3d01f95`.
+
 **PUBLISH-11.** A partials topic made with the command that Weir printed took 1 MB a record, so large partials were
 refused (`publish/topics_made_as_told`). A broker re-created a deleted ledger with one replica, unflushed
 (`recreated_by_broker`). Both counted as fit, since those settings were only given at creation.

@@ -1,5 +1,7 @@
 # Failures that were never explained (KNOWN-28, KNOWN-30)
 
+Found by the independent review of `b3d01f95`.
+
 These came from earlier audits, and were gathered by a reading of the journal. Each result was flagged or marked, so none broke a promise.
 The logs of those runs are gone. What follows is by reading, unless it names a run.
 

@@ -1,5 +1,7 @@
 # "No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** After the registry lost a schema, the bill had no rows and exited 0. When it did not know a new id for
 two seconds, a total stayed exactly 100 for a truth of 1000. And one batch of 3,000 unknown ids held a reader for a minute
 (`query/registry_forgets`, `query/registry_lags`, `query/registry_junk_ids`).

@@ -1,5 +1,7 @@
 # Bounds over unread input missed too often (BOUNDS-2 to 5, KNOWN-8)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** With a paused reader and campaigns that switch on and off, 79% of bounds held at a stated 95%. With a
 slow broker and steady traffic whose keys live in two partitions, 87% did. One bound was +1% with the truth twice the
 estimate. `weir simulate unread` excused 7 of its 114 cells.

@@ -1,5 +1,7 @@
 # Fixes that had no test (KNOWN-31)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** The journal admitted five fixes that nothing would notice the loss of.
 
 **Fix.** Each of the first four tests was seen to fail with its fix taken out.

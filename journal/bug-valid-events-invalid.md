@@ -1,5 +1,7 @@
 # Accepted SQL made valid events invalid (QUERY-4)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** A plain `SUM(cost)` and its bill came out short or 0, beside a query with `SUM(a / b) ... WHERE b <> 0`,
 with `STDDEV` of a 4 GB value, or with `CURRENT_TIMESTAMP` (`query/guarded_division`, `query/stddev_of_large_value`,
 `query/current_timestamp`).

@@ -1,5 +1,7 @@
 # `weir verify` took a record over 16 MiB for valid (INPUT-1)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** The verifier counted such a record's value, and so called right results wrong.
 
 **Who found it.** Reading, while fixing [the engine for the same input](bug-record-length.md).

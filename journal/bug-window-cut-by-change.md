@@ -1,5 +1,7 @@
 # A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** A composed window of a minute became one of 5 s, and 2,865 of 4,335 events were in no
 window, with no flag. The other way, two adjoining bills exited 0 with 9,145 of 10,100 events, and the day's
 totals began again. Exported rows of the new windows had the ids of old ones, and overwrote them.

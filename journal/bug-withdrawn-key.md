@@ -1,5 +1,7 @@
 # A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)
 
+Found by the independent review of `b3d01f95`.
+
 **How it showed.** After a key was withdrawn, new requests got 401, and an open stream was sent 92 more windows.
 By reading, a gateway whose audience was its client's id took ID tokens as access tokens.
 
