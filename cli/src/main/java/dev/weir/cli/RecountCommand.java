@@ -16,7 +16,6 @@ import dev.weir.engine.recount.MissingSchemaCheck;
 import dev.weir.engine.recount.RecountRangeByJobVersion;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.query.binary.SavedSchema;
 import java.io.BufferedWriter;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
@@ -121,25 +120,7 @@ final class RecountCommand implements Callable<Integer> {
   private void requireSchemas(
       KafkaSettings settings, JobHistory history, List<ExactTotals> totals) {
     if (!unknownSchemasAreInvalid) {
-      requireNoReusedId(history);
       MissingSchemaCheck.require(settings, history, totals);
-    }
-  }
-
-  /** Nothing in an event says which of the two schemas it was written by. */
-  private static void requireNoReusedId(JobHistory history) {
-    List<Integer> ids =
-        history.versions().stream()
-            .flatMap(version -> history.outline(version).encoding().registry().stream())
-            .distinct()
-            .flatMap(address -> SavedSchema.reusedAt(address).stream())
-            .toList();
-    if (!ids.isEmpty()) {
-      throw new SetupException(
-          ("There is no bill, since the registry has other schemas for the ids %s than nodes once"
-                  + " read. Restore those. If this time's events were written by the new ones, give"
-                  + " --unknown-schemas-are-invalid.")
-              .formatted(ids));
     }
   }
 

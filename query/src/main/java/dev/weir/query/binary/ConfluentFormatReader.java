@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Reads Confluent's wire format: a zero byte, the schema's id in four, and then the event. Each
@@ -28,6 +29,7 @@ final class ConfluentFormatReader implements RecordReader {
   private final SchemaCache registry;
   private final FieldPathNode top;
   private final Map<Integer, RecordReader> byId = new HashMap<>();
+  private int copiesSeen;
 
   ConfluentFormatReader(Encoding.Kind kind, SchemaCache registry, FieldPathNode top) {
     this.kind = kind;
@@ -48,6 +50,10 @@ final class ConfluentFormatReader implements RecordReader {
     if (id < 0) {
       return "no schema id at the start";
     }
+    if (copiesSeen != registry.copies()) {
+      copiesSeen = registry.copies();
+      byId.clear();
+    }
     RecordReader reader = byId.get(id);
     if (reader == null) {
       Optional<SchemaRegistry.Registered> schema = registry.find(id);
@@ -57,7 +63,12 @@ final class ConfluentFormatReader implements RecordReader {
       if (byId.size() >= MOST_SCHEMAS) {
         byId.clear();
       }
-      reader = readerOf(id, schema.get());
+      List<RecordReader> readers =
+          Stream.concat(schema.stream(), registry.copiesOf(id).stream())
+              .distinct()
+              .map(each -> readerOf(id, each))
+              .toList();
+      reader = readers.size() == 1 ? readers.get(0) : new ReusedIdReader(id, readers);
       byId.put(id, reader);
     }
     return reader.read(buffer, start + HEADER_BYTES, length - HEADER_BYTES, into);

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * A copy of a registry's schema, for keeping beyond this process. A registry that has lost a schema
@@ -33,12 +34,7 @@ public final class SavedSchema {
         .toList();
   }
 
-  /** The ids that this process has read by a schema other than their copy. */
-  public static List<Integer> reusedAt(String address) {
-    return SchemaCache.at(address).reused();
-  }
-
-  /** From now on this process reads by the copy, if the registry has no schema with its id. */
+  /** From now on this process reads by the copy, if the registry cannot give the schema. */
   public void restore() {
     SchemaCache.at(address).noteSaved(id, schema);
   }
@@ -58,8 +54,9 @@ public final class SavedSchema {
     return texts;
   }
 
+  /** Two schemas that have had the same id get different names, so that both are kept. */
   public String name() {
-    return id + "@" + address;
+    return id + "@" + address + "#" + UUID.nameUUIDFromBytes(toBytes());
   }
 
   public byte[] toBytes() {

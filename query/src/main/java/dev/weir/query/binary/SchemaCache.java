@@ -15,9 +15,11 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,7 +77,10 @@ final class SchemaCache {
   /** Only the registry can add to these, so no flood of junk ids can push one out. */
   private final Map<Integer, Registered> known = new ConcurrentHashMap<>();
 
-  private final Map<Integer, Registered> saved = new ConcurrentHashMap<>();
+  /** An id has several copies if a registry that had lost its schema gave the id to another. */
+  private final Map<Integer, Set<Registered>> saved = new ConcurrentHashMap<>();
+
+  private final AtomicInteger copies = new AtomicInteger();
   private final Map<Integer, CompletableFuture<Boolean>> pending = new ConcurrentHashMap<>();
   private final ExecutorService asker = Executors.newSingleThreadExecutor(SchemaCache::daemon);
 
@@ -112,19 +117,30 @@ final class SchemaCache {
 
   /** Takes note of a copy that is kept elsewhere, for when the registry has lost the schema. */
   void noteSaved(int id, Registered schema) {
-    saved.put(id, schema);
+    if (saved.computeIfAbsent(id, any -> new CopyOnWriteArraySet<>()).add(schema)) {
+      copies.incrementAndGet();
+    }
     if (denials.containsKey(id)) {
       known.putIfAbsent(id, schema);
     }
   }
 
   Optional<Registered> saved(int id) {
-    return Optional.ofNullable(saved.get(id));
+    return copiesOf(id).stream().findFirst();
+  }
+
+  Set<Registered> copiesOf(int id) {
+    return saved.getOrDefault(id, Set.of());
+  }
+
+  /** How many copies there are of all ids. It only grows. */
+  int copies() {
+    return copies.get();
   }
 
   Map<Integer, Registered> unsaved() {
     Map<Integer, Registered> unsaved = new TreeMap<>(known);
-    unsaved.keySet().removeAll(saved.keySet());
+    unsaved.entrySet().removeIf(each -> copiesOf(each.getKey()).contains(each.getValue()));
     return unsaved;
   }
 
@@ -171,7 +187,7 @@ final class SchemaCache {
 
   /**
    * The schema with an id, or empty if the registry says that there is none. It waits for as long
-   * as the registry gives no answer.
+   * as the registry gives no answer and there is no copy.
    *
    * @throws CancellationException if the thread is interrupted while it waits
    */
@@ -253,18 +269,6 @@ final class SchemaCache {
     } catch (IOException noAnswer) {
       return Optional.of(saved(id).orElseThrow(() -> noAnswer));
     }
-  }
-
-  /** The ids in use here that the registry has given to another schema than their copy. */
-  List<Integer> reused() {
-    return known.keySet().stream()
-        .filter(id -> saved(id).filter(copy -> !isSame(copy, known.get(id))).isPresent())
-        .sorted()
-        .toList();
-  }
-
-  private static boolean isSame(Registered one, Registered other) {
-    return one.text().replaceAll("\\s", "").equals(other.text().replaceAll("\\s", ""));
   }
 
   private static void pause() {

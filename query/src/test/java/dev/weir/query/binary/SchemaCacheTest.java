@@ -22,8 +22,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -84,29 +86,6 @@ class SchemaCacheTest {
   }
 
   @Test
-  void anIdThatNowHasAnotherSchemaThanItsCopyIsNamed() {
-    schemas.noteSaved(1, new SchemaRegistry.Registered("AVRO", " \"int\" ", Map.of()));
-    schemas.noteSaved(2, new SchemaRegistry.Registered("AVRO", "\"long\"", Map.of()));
-    answer = "{\"schema\":\"\\\"int\\\"\"}";
-
-    List.of(1, 2).forEach(schemas::find);
-
-    assertThat(schemas.reused()).containsExactly(2);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-6, a recount reads old events by an id's new schema",
-      withExceptions = AssertionError.class)
-  void oldEventsAreReadByTheSchemaThatTheirIdHad() {
-    var copy = new SchemaRegistry.Registered("AVRO", "\"long\"", Map.of());
-    schemas.noteSaved(1, copy);
-    answer = EMPTY_RECORD;
-
-    assertThat(schemas.find(1)).contains(copy);
-  }
-
-  @Test
   void aSchemaThatComesLateIsUsed() {
     assertThat(isSettledAt(0)).isFalse();
     answer = "{\"schema\":\"\\\"int\\\"\"}";
@@ -159,6 +138,69 @@ class SchemaCacheTest {
 
     assertThat(decode(address, 5)).isNull();
     assertThat(SavedSchema.unsavedAt(address)).isEmpty();
+  }
+
+  @Test
+  void anEventOfAReusedIdIsReadByTheSchemaThatItFits() {
+    save(record("n", "long"));
+    answer = served(record("n", "long", "m", "long"));
+    Decoder decoder = Decoders.of(job(address));
+
+    assertThat(read(decoder, 14)).isEqualTo("7");
+    assertThat(read(decoder, 16, 2)).isEqualTo("8");
+    assertThat(read(decoder, 16, 2, 2)).isEqualTo("more after the Avro record");
+    assertThat(SavedSchema.unsavedAt(address)).hasSize(1);
+  }
+
+  @Test
+  void anEventThatTheSchemasOfAReusedIdReadDifferentlyIsNotGuessedAt() {
+    answer = served(record("n", "long", "m", "long"));
+    Decoder decoder = Decoders.of(job(address));
+    assertThat(read(decoder, 14, 2)).isEqualTo("7");
+
+    save(record("m", "long", "n", "long"));
+
+    assertThat(read(decoder, 14, 2)).contains(Decoder.UNREADABLE_SCHEMA);
+    assertThat(read(decoder, 14, 14)).isEqualTo("7");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-6, running nodes do not notice that an id was given out again",
+      withExceptions = AssertionError.class)
+  void aRunningNodeNoticesThatAnIdHasAnotherSchema() {
+    answer = served(record("n", "long"));
+    Decoder decoder = Decoders.of(job(address));
+    read(decoder, 14);
+    answer = served(record("m", "long", "n", "long"));
+
+    assertThat(read(decoder, 2, 14)).isEqualTo("7");
+  }
+
+  private void save(String schema) {
+    new SavedSchema(address, 1, new SchemaRegistry.Registered("AVRO", schema, Map.of())).restore();
+  }
+
+  private static String record(String... namesAndTypes) {
+    StringJoiner fields = new StringJoiner(",", "{'type':'record','name':'R','fields':[", "]}");
+    for (int i = 0; i < namesAndTypes.length; i += 2) {
+      fields.add("{'name':'%s','type':'%s'}".formatted(namesAndTypes[i], namesAndTypes[i + 1]));
+    }
+    return fields.toString().replace('\'', '"');
+  }
+
+  private static String served(String schema) {
+    return "{\"schema\":\"" + schema.replace("\"", "\\\"") + "\"}";
+  }
+
+  /** The job's one field in an event of schema 1, or why the event is invalid. */
+  private static String read(Decoder decoder, int... bytes) {
+    ByteBuffer value = ByteBuffer.allocate(5 + bytes.length + Decoder.PADDING);
+    value.put((byte) 0).putInt(1);
+    Arrays.stream(bytes).forEach(each -> value.put((byte) each));
+    Event event = new Event(1);
+    String problem = decoder.decode(value.array(), 0, value.position(), event);
+    return problem == null ? Long.toString(event.number(0)) : problem;
   }
 
   /** It might otherwise ask the registry in its turn, and wait there while that is down. */

@@ -1,0 +1,12 @@
+# A bill hung for ever after the schema registry moved
+
+**How it showed.** Found by a tester of clients. The job was changed to a registry's new address, and the old one was shut down. `weir recount` of any
+earlier time never ended.
+
+**Cause.** Each window is read with its own version's address, and a saved copy was used only once the registry had said that it has no such schema.
+
+**Fix.** The copy is also used when the registry gives no answer. So a node that restarts during an outage now reads on, too.
+
+**Cost.** None. An id with no copy, such as one at the start of junk, still waits for the old address.
+
+**Test.** `SchemaCacheTest.aCopyIsUsedIfTheRegistryDoesNotAnswer`.

@@ -1,0 +1,18 @@
+# A bill was 0 after a registry gave a lost schema's id to another
+
+**How it showed.** Found by a tester of clients. A registry that is restored from a backup gives the next schema an id that it has forgotten. `weir
+recount` then billed 0 for a window of 1000, and exited 0.
+
+**Cause.** The registry's answer was preferred to Weir's saved copy, and never compared with it.
+
+**Fix.** Both schemas are saved, and an event with that id is read by both. Those that it fits must give the same values. Otherwise it is invalid,
+with the reason for which a bill is refused. Refusing every such event lost: a registry that is made again often gives an id to another version of the
+same schema, and those events have only one reading.
+
+A first fix only refused bills that met such an id. That left recounts reading old events by the new schema.
+
+**Cost.** Such events are decoded twice. Records of `<namespace>.schemas` have a hash of the schema at the end of their key. A node that already knows
+an id does not ask again, so it learns of the second schema only when some node is restarted. A recount that meets an event with two readings counts
+it as invalid, and is flagged for that.
+
+**Test.** `SchemaCacheTest.anEventOfAReusedIdIsReadByTheSchemaThatItFits` and `anEventThatTheSchemasOfAReusedIdReadDifferentlyIsNotGuessedAt`.

@@ -1,0 +1,40 @@
+package dev.weir.query.binary;
+
+import dev.weir.core.job.Decoder;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Reads the events of an id that has stood for several schemas, as after a registry was restored
+ * from a backup. Nothing says which of them wrote an event, so it is read by all, and those that it
+ * fits must agree.
+ */
+record ReusedIdReader(int id, List<RecordReader> readers) implements RecordReader {
+
+  @Override
+  public String read(byte[] buffer, int start, int length, Object[] into) {
+    Object[] agreed = null;
+    String misfit = null;
+    for (RecordReader reader : readers) {
+      Object[] values = new Object[into.length];
+      String problem = reader.read(buffer, start, length, values);
+      if (problem != null && problem.contains(Decoder.UNREADABLE_SCHEMA)) {
+        return problem;
+      } else if (problem != null) {
+        misfit = problem;
+      } else if (agreed == null || Arrays.equals(agreed, values)) {
+        agreed = values;
+      } else {
+        return "schema "
+            + id
+            + Decoder.UNREADABLE_SCHEMA
+            + "the registry has given its id to two schemas, which read an event differently";
+      }
+    }
+    if (agreed == null) {
+      return misfit;
+    }
+    System.arraycopy(agreed, 0, into, 0, into.length);
+    return null;
+  }
+}
