@@ -249,7 +249,12 @@ public final class JobHistory {
   }
 
   private boolean isGivenBy(JobManifest version, String jobFile) {
-    Job job = jobs.whole(jobFile, version.rules(), () -> JobFile.parse(jobFile, version.rules()));
+    Job job;
+    try {
+      job = jobs.whole(jobFile, version.rules(), () -> JobFile.parse(jobFile, version.rules()));
+    } catch (SetupException byThatVersionsRules) {
+      return false;
+    }
     return jobs.summary(version).hash() == job.hashCode() && job(version).equals(job);
   }
 

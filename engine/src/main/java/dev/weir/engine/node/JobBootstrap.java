@@ -4,6 +4,7 @@ import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.InputSettingsWatcher;
@@ -15,12 +16,14 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.query.JobFile;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -85,6 +88,36 @@ final class JobBootstrap {
           .map(JobManifest::job);
     } catch (AuthorizationException e) {
       return Optional.empty(); // Making the topics will meet the same refusal, and explain it.
+    }
+  }
+
+  /**
+   * The job of a node's file. One that would be refused as a new version is still accepted if it is
+   * a stored one, so that an upgraded node starts with the command that it had.
+   */
+  static Job givenJob(String jobFile, Function<TopicNames, Optional<JobHistory>> stored) {
+    try {
+      return JobFile.parse(jobFile);
+    } catch (SetupException refusal) {
+      String namespace;
+      try {
+        namespace = JobFile.parse(jobFile, JobFileRules.UP_TO_FORMAT_2).namespace();
+      } catch (SetupException byAllRules) {
+        throw refusal;
+      }
+      return stored
+          .apply(new TopicNames(namespace))
+          .flatMap(history -> history.find(jobFile).map(history::job))
+          .orElseThrow(() -> refusal);
+    }
+  }
+
+  /** It waits for Kafka. */
+  static Optional<JobHistory> storedHistory(
+      KafkaSettings kafka, TopicNames topics, StartupRetrier retrier) {
+    try (Admin admin = kafka.admin()) {
+      return runningJob(kafka, admin, topics, retrier)
+          .flatMap(any -> retrier.waitFor(THE_TOPICS, () -> JobHistory.read(kafka, topics)));
     }
   }
 

@@ -22,7 +22,6 @@ import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.query.JobFile;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -101,8 +100,10 @@ public final class Node implements AutoCloseable {
   }
 
   private void open(Options options, MeterRegistry meters, StartupRetrier retrier) {
-    Job given = JobFile.parse(options.jobFile());
     KafkaSettings kafka = options.kafka();
+    Job given =
+        JobBootstrap.givenJob(
+            options.jobFile(), names -> JobBootstrap.storedHistory(kafka, names, retrier));
     TopicNames topics = new TopicNames(given.namespace());
     Admin admin = kafka.admin();
     closers.push(() -> admin.close(Duration.ZERO));

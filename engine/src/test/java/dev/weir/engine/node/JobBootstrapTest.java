@@ -1,0 +1,34 @@
+package dev.weir.engine.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import dev.weir.query.JobFile;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+class JobBootstrapTest {
+
+  private static final String OCTAL = JobFile.defaultText() + "\nrows_per_stratum: 0400\n";
+  private static final JobManifest OLD = new JobManifest(OCTAL, 0, 7, 1, "id", 2, null, 1, false);
+
+  @Test
+  void anUpgradedNodeAcceptsTheFileThatItsJobAlreadyHas() {
+    var stored = Optional.of(JobHistory.of(OLD, OLD.job()));
+
+    assertThat(JobBootstrap.givenJob(OCTAL, topics -> stored)).isEqualTo(OLD.job());
+  }
+
+  @Test
+  void theSameFileIsRefusedAsANewJobOrVersion() {
+    var other = new JobManifest(JobFile.defaultText(), 0, 7, 1, "id");
+    var stored = Optional.of(JobHistory.of(other, other.job()));
+
+    assertThatThrownBy(() -> JobBootstrap.givenJob(OCTAL, topics -> Optional.empty()))
+        .hasMessageContaining("octal");
+    assertThatThrownBy(() -> JobBootstrap.givenJob(OCTAL, topics -> stored))
+        .hasMessageContaining("octal");
+  }
+}
