@@ -28,7 +28,7 @@ CREATE INDEX ON pacing_rows (left(campaign_id, 100), window_start);
 CREATE INDEX ON pacing_rows (window_start, shard) WHERE kind = 'window';
 CREATE INDEX ON pacing_rows (window_start) WHERE kind = 'late';
 
--- The best answer for each window that has arrived whole: a shard's recount if there is one, and
+-- The best answer for each window that has arrived whole: a shard's correction or else its recount, and
 -- otherwise its result. A shard's 'window' row arrives after all its other rows. A 'late' row
 -- says that a shard's result could not be read in time, although its own rows do not say so.
 CREATE VIEW pacing AS
@@ -47,7 +47,7 @@ WHERE r.kind <> 'late'
     SELECT w.source FROM pacing_rows w
     WHERE w.kind = 'window' AND w.window_start = r.window_start AND w.window_end = r.window_end
       AND w.shard = r.shard
-    ORDER BY w.source = 'recount' DESC LIMIT 1)
+    ORDER BY w.source = 'correction' DESC, w.source = 'recount' DESC LIMIT 1)
   AND (
     SELECT count(DISTINCT w.shard) = max(w.shards) FROM pacing_rows w
     WHERE w.kind = 'window' AND w.window_start = r.window_start AND w.window_end = r.window_end);

@@ -19,13 +19,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies results and recounts to a topic of flat rows, exactly once: the rows and the offsets that
- * they came from are committed in one transaction. After any exception an instance is finished, and
- * the next carries on from what was committed.
+ * Copies results, recounts and corrections to a topic of flat rows, exactly once: the rows and the
+ * offsets that they came from are committed in one transaction. After any exception an instance is
+ * finished, and the next carries on from what was committed.
  */
 public final class FlatRowExporter implements AutoCloseable {
 
@@ -72,9 +73,13 @@ public final class FlatRowExporter implements AutoCloseable {
   public void run(int shards) {
     producer.initTransactions();
     Set<TopicPartition> sources = new HashSet<>();
+    boolean hasCorrections = hasCorrections();
     for (int shard = 0; shard < shards; shard++) {
       sources.add(new TopicPartition(topics.results(), shard));
       sources.add(new TopicPartition(topics.recounts(), shard));
+      if (hasCorrections) {
+        sources.add(new TopicPartition(topics.corrections(), shard));
+      }
     }
     consumer.assign(sources);
     String group = consumer.groupMetadata().groupId();
@@ -104,8 +109,26 @@ public final class FlatRowExporter implements AutoCloseable {
     }
   }
 
+  /** A job that only older builds have run has no such topic, and older rights do not name it. */
+  private boolean hasCorrections() {
+    try {
+      return !consumer.partitionsFor(topics.corrections()).isEmpty();
+    } catch (TopicAuthorizationException e) {
+      LOG.warn(
+          "Corrections are not exported. Allow Read on {}, and start again", topics.corrections());
+      return false;
+    }
+  }
+
+  private Source sourceOf(String topic) {
+    if (topic.equals(topics.results())) {
+      return Source.RESULT;
+    }
+    return topic.equals(topics.recounts()) ? Source.RECOUNT : Source.CORRECTION;
+  }
+
   private void copy(ConsumerRecord<byte[], byte[]> record, ExportProgress progress) {
-    Source source = record.topic().equals(topics.results()) ? Source.RESULT : Source.RECOUNT;
+    Source source = sourceOf(record.topic());
     TornWindows windows = torn.get(new TopicPartition(record.topic(), record.partition()));
     windows.reach(record.offset());
     rows.of(record)

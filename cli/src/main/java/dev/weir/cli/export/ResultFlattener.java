@@ -41,7 +41,8 @@ public final class ResultFlattener {
   /** The topic that a record came from. */
   public enum Source {
     RESULT,
-    RECOUNT
+    RECOUNT,
+    CORRECTION
   }
 
   /** A key that no other row has, and a JSON object with no nesting. */

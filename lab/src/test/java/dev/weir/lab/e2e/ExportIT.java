@@ -13,10 +13,16 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ExportIT {
+
+  private static final String CORRECTION =
+      """
+      {"kind":"window","query":"pacing","window_start":10000,"window_end":20000,"shard":0,
+       "shards":2,"rows":0}""";
 
   @TempDir private Path folder;
 
@@ -47,6 +53,15 @@ class ExportIT {
           await().atMost(Site.PATIENCE).until(() -> rows(site), all -> all.size() >= records);
       assertThat(rows).extracting(row -> row.get("id")).doesNotHaveDuplicates().hasSize(records);
       assertThat(spend(rows)).isEqualTo(events.spend());
+
+      producer.send(new ProducerRecord<>(site.topics().corrections(), 0, null, CORRECTION)).get();
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(rows(site))
+                      .extracting(row -> row.get("id").asText())
+                      .containsOnlyOnce("10000-correction-0-window"));
     }
   }
 
