@@ -3,6 +3,7 @@ package dev.weir.cli.watch;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.RecordKind;
+import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -92,13 +93,22 @@ public record RawResultRecord(String text, JsonNode json, long appendedMs) {
   public boolean matches(Map<String, String> values) {
     return isRow()
         && values.entrySet().stream()
-            .allMatch(
-                value ->
-                    json.path("group").has(value.getKey())
-                        && json.path("group")
-                            .get(value.getKey())
-                            .asText()
-                            .equals(value.getValue()));
+            .allMatch(value -> isEqual(json.path("group").path(value.getKey()), value.getValue()));
+  }
+
+  /** A number has many spellings, such as 12.5, 12.50 and 1.25E1. */
+  private static boolean isEqual(JsonNode value, String wanted) {
+    if (!value.isNumber()) {
+      return !value.isMissingNode() && value.asText().equals(wanted);
+    }
+    try {
+      BigDecimal number = new BigDecimal(wanted);
+      return value.isDouble()
+          ? value.doubleValue() == number.doubleValue()
+          : value.decimalValue().compareTo(number) == 0;
+    } catch (NumberFormatException noNumber) {
+      return false;
+    }
   }
 
   /** The widest arm of any of a row's bounds, relative to its estimate. It may be infinite. */

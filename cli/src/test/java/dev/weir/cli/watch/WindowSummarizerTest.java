@@ -57,6 +57,21 @@ class WindowSummarizerTest {
     assertThat(row(0, "b", 1, 1, 1).matches(Map.of("campaign", "a"))).isFalse();
   }
 
+  @Test
+  void aNumberIsMatchedHoweverItIsWritten() {
+    RawResultRecord row =
+        result(
+            """
+            {"kind":"row","query":"q","window_start":0,"shard":0,
+             "group":{"p":12.50,"big":12345678.90,"n":7,"text":"7"}}""",
+            0);
+
+    assertThat(row.matches(Map.of("p", "12.50", "big", "12345678.9", "n", "7.0"))).isTrue();
+    assertThat(row.matches(Map.of("p", "12.51"))).isFalse();
+    assertThat(row.matches(Map.of("p", "twelve"))).isFalse();
+    assertThat(row.matches(Map.of("text", "7.0"))).isFalse();
+  }
+
   private static RawResultRecord row(
       long start, String group, Number estimate, Number low, Number high) {
     return result(
