@@ -2,6 +2,7 @@ package dev.weir.query;
 
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.query.binary.RecordReaderFactory;
 import java.net.URI;
 import java.net.URISyntaxException;
@@ -17,7 +18,7 @@ final class EncodingSettingsParser {
 
   private EncodingSettingsParser() {}
 
-  static Encoding read(JobFileYamlNode file, List<Field> members) {
+  static Encoding read(JobFileYamlNode file, List<Field> members, JobFileRules rules) {
     Encoding.Kind kind =
         file.find("format").map(EncodingSettingsParser::kind).orElse(Encoding.Kind.JSON);
     Optional<JobFileYamlNode> schema = file.find(SCHEMA);
@@ -43,7 +44,7 @@ final class EncodingSettingsParser {
             schema.map(JobFileYamlNode::text),
             message.map(JobFileYamlNode::text),
             registry.map(EncodingSettingsParser::address));
-    schema.ifPresent(setting -> check(setting, encoding, members));
+    schema.ifPresent(setting -> check(setting, encoding, members, rules));
     return encoding;
   }
 
@@ -56,9 +57,13 @@ final class EncodingSettingsParser {
     };
   }
 
-  private static void check(JobFileYamlNode schema, Encoding encoding, List<Field> members) {
+  private static void check(
+      JobFileYamlNode schema, Encoding encoding, List<Field> members, JobFileRules rules) {
     try {
       RecordReaderFactory.of(encoding, members);
+      if (rules == JobFileRules.CURRENT) {
+        RecordReaderFactory.requireFittingTypes(encoding, members);
+      }
     } catch (RuntimeException e) {
       throw schema.wrong("%s", String.valueOf(e.getMessage()).replaceAll("\\s+", " "));
     }

@@ -110,7 +110,7 @@ public final class JobFile {
             FieldSettingsParser.read(file.require("fields", "{region: {type: text}}")),
             LookupTableSettingsParser.read(file),
             rules);
-    Encoding encoding = EncodingSettingsParser.read(file, schema.fields());
+    Encoding encoding = EncodingSettingsParser.read(file, schema.fields(), rules);
 
     QuerySettingsParser.PaneQueries asked = QuerySettingsParser.read(file, schema);
 

@@ -31,6 +31,10 @@ class ExpressionFailureTest {
           COUNT(CAST(1.5 / zero AS DECIMAL(9, 2)))          | by zero
           COUNT(big + 1)                                    | overflow
           COUNT(big * 2 - big)                              | overflow
+          COUNT((big + 1) * 1.0)                            | overflow
+          COUNT(*) FILTER (WHERE big * 2 / 7.0 > 5)         | overflow
+          COUNT(CAST(zero + 100 AS DECIMAL(2, 0)))          | cannot be represented
+          COUNT(DATE_FORMAT(word, 'yyyy'))                  | x1
           COUNT(ABS(-big - 1))                              | out of range
           COUNT(big * 1.5)                                  | Overflow
           COUNT(CAST(big AS INT))                           | out of range
@@ -62,6 +66,8 @@ class ExpressionFailureTest {
           COUNT(CAST(CONCAT(zero, '.5') AS INT) + 1)    | TRUE                       | ~~
           COUNT(COALESCE(CAST(CONCAT(zero, '.5') AS INT), 1)) | CAST(CONCAT(zero, '.5') AS BIGINT) IN (0, 1) | ~~
           SUM(-big - 1)                                 | zero <> 0                  | ~~
+          COUNT(TRY_CAST(zero + 100 AS DECIMAL(2, 0)))  | TRUE                       | ~~
+          COUNT(DATE_FORMAT(TO_TIMESTAMP(word), 'yyyy')) | TRUE                      | ~~
           COUNT(TRY_CAST(word AS BIGINT))               | TRUE                       | ~~
           COUNT(TRY_CAST(huge AS DECIMAL(9, 2)))        | TRUE                       | ~~
           COUNT(*)                                      | zero = 0 OR 1 / zero > 0   | ~~
@@ -71,6 +77,47 @@ class ExpressionFailureTest {
           """)
   void aValueThatNoQueryUsesCannotFail(String measure, String where, String groups) {
     assertThat(decode(job(measure, where, groups))).isNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CASE WHEN zero = 0 THEN 1000000 ELSE 0 END * 10000 = 10000000000",
+        "CHAR_LENGTH(word) * 2000000000 * 200 * 1.5 = 1200000000000",
+        "ROUND(CHAR_LENGTH(word) * 2000000001, -1) = 4000000000",
+        "zero + 30 * 86400 * 1000 = 2592000000",
+        "TIMESTAMPDIFF(MILLISECOND, TO_TIMESTAMP_LTZ(zero, 0), TO_TIMESTAMP_LTZ(2592000, 0)) = 2592000000",
+        "TIMESTAMPDIFF(SECOND, TO_TIMESTAMP_LTZ(zero, 0), TO_TIMESTAMP_LTZ(4000000000, 0)) = 4000000000",
+        "LEFT(word, CHAR_LENGTH(word) - 1) = 'x'"
+      })
+  void integersHave64Bits(String truth) {
+    assertHolds(truth);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "TRIM(TRAILING FROM CONCAT(' ', word, ' ')) = ' x1'",
+        "trim( leading from CONCAT(' ', word, ' ')) = 'x1 '",
+        "TRIM(FROM CONCAT(' ', word, ' ')) = 'x1'"
+      })
+  void aTrimThatNamesNoCharacterTakesSpaces(String truth) {
+    assertHolds(truth);
+  }
+
+  private static void assertHolds(String truth) {
+    String failsUnlessTrue = "COUNT(CASE WHEN %s THEN 1 ELSE 1 / zero END)".formatted(truth);
+
+    assertThat(decode(job(failsUnlessTrue, "TRUE", ""))).isNull();
+  }
+
+  @Test
+  void aStringWithEscapesIsRefusedOnlyInANewFile() {
+    String file = file("COUNT(*)", "word = E'\\x61'", "");
+
+    assertThatThrownBy(() -> JobFile.parse(file)).hasMessageContaining("no escapes");
+    assertThat(JobFile.parse(file, JobFileRules.ofFormat(3))).isNotNull();
+    assertThat(job("COUNT(*)", "word IN (E'a', 'E', '\\x61')", "")).isNotNull();
   }
 
   @Test

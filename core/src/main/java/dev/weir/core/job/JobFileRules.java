@@ -8,7 +8,10 @@ package dev.weir.core.job;
 public enum JobFileRules {
   /** A variance has one sum of squares, and some misleading files and expressions are accepted. */
   UP_TO_FORMAT_2,
-  /** As a new file is read, except that an expression may have a constant which fails. */
+  /**
+   * As a new file is read, except that an expression may have a constant which fails, a field may
+   * have another type than its member in the schema, and a string may have escapes.
+   */
   STORED_FORMAT_3,
   CURRENT;
 

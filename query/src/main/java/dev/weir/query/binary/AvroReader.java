@@ -61,16 +61,34 @@ final class AvroReader implements RecordReader {
     return parser.parse(text);
   }
 
-  static boolean has(Schema schema, List<String> path) {
-    if (path.isEmpty()) {
-      return true;
-    }
+  /** The types that the member at a path may have. There are none if there is no such member. */
+  static List<Schema> typesAt(Schema schema, List<String> path) {
     if (schema.isUnion()) {
-      return schema.getTypes().stream().anyMatch(branch -> has(branch, path));
+      return schema.getTypes().stream().flatMap(branch -> typesAt(branch, path).stream()).toList();
+    }
+    if (path.isEmpty()) {
+      return List.of(schema);
     }
     Schema.Field field =
         schema.getType() == Schema.Type.RECORD ? schema.getField(path.get(0)) : null;
-    return field != null && has(field.schema(), path.subList(1, path.size()));
+    return field == null ? List.of() : typesAt(field.schema(), path.subList(1, path.size()));
+  }
+
+  static boolean has(Schema schema, List<String> path) {
+    return path.isEmpty() || !typesAt(schema, path).isEmpty();
+  }
+
+  /** A value of the class that is read from a type. */
+  static Object exampleOf(Schema type) {
+    return switch (type.getType()) {
+      case STRING, ENUM -> "";
+      case BOOLEAN -> true;
+      case INT, FLOAT, DOUBLE -> 0L;
+      case LONG -> ofLong(type, 0);
+      case BYTES, FIXED -> type.getLogicalType() instanceof LogicalTypes.Decimal ? 0L : BYTES;
+      case ARRAY, MAP -> COLLECTION;
+      case RECORD, UNION, NULL -> RECORD;
+    };
   }
 
   @Override

@@ -38,6 +38,30 @@ final class ProtobufReader implements RecordReader {
                 && has(field.getMessageType(), path.subList(1, path.size()))));
   }
 
+  /** A value of the class that is read from the member at a path, which the type must have. */
+  static Object exampleAt(Descriptor type, List<String> path) {
+    FieldDescriptor field = type.findFieldByName(path.get(0));
+    if (field.isRepeated()) {
+      return REPEATED;
+    }
+    if (path.size() > 1) {
+      return exampleAt(field.getMessageType(), path.subList(1, path.size()));
+    }
+    return switch (field.getJavaType()) {
+      case STRING, ENUM -> "";
+      case BOOLEAN -> true;
+      case INT, LONG, FLOAT, DOUBLE -> 0L;
+      case BYTE_STRING -> BYTES;
+      case MESSAGE -> {
+        Descriptor inner = field.getMessageType();
+        if (ProtobufScanner.isWrapper(inner)) {
+          yield exampleAt(inner, List.of("value"));
+        }
+        yield ProtobufScanner.isTimestampOrWrapper(inner) ? Instant.EPOCH : MESSAGE;
+      }
+    };
+  }
+
   @Override
   public String read(byte[] buffer, int start, int length, Object[] into) {
     try {

@@ -5,9 +5,11 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.query.message.SpellingSuggestions;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.avro.Schema;
 
@@ -27,6 +29,57 @@ public final class RecordReaderFactory {
       case PROTOBUF -> withRegistry(encoding, members).orElseGet(() -> protobuf(encoding, members));
       case JSON -> throw new IllegalArgumentException("JSON is not a binary format");
     };
+  }
+
+  /**
+   * Checks a job's own schema, which {@link #of} has accepted.
+   *
+   * @throws IllegalArgumentException if no value of some member is legal for its field
+   */
+  public static void requireFittingTypes(Encoding encoding, List<Field> members) {
+    Function<List<String>, List<Object>> examples = examples(encoding);
+    for (Field field : members) {
+      List<Object> values = examples.apply(field.path());
+      if (!values.isEmpty() && values.stream().noneMatch(value -> fits(value, field))) {
+        throw new IllegalArgumentException(
+            "its member %s is %s, so every event that has it would be invalid. Check the `type` and `path` of field %s"
+                .formatted(String.join(".", field.path()), kindOf(values.get(0)), field.name()));
+      }
+    }
+  }
+
+  /** For a path, one value of each kind that its member may have, other than null. */
+  private static Function<List<String>, List<Object>> examples(Encoding encoding) {
+    String text = encoding.schema().orElseThrow();
+    if (encoding.kind() == Encoding.Kind.PROTOBUF) {
+      Descriptor type = message(ProtoSchemaParser.parse(Map.of(), text), encoding);
+      return path -> List.of(ProtobufReader.exampleAt(type, path));
+    }
+    Schema schema = AvroReader.parse(List.of(), text);
+    return path ->
+        AvroReader.typesAt(schema, path).stream()
+            .filter(type -> type.getType() != Schema.Type.NULL)
+            .map(AvroReader::exampleOf)
+            .toList();
+  }
+
+  private static boolean fits(Object value, Field field) {
+    return switch (field.type()) {
+      case TEXT -> value instanceof String;
+      case BOOLEAN -> value instanceof Boolean;
+      case INTEGER, DECIMAL -> value instanceof Long;
+      case TIMESTAMP ->
+          value instanceof Long || value instanceof String || value instanceof Instant;
+    };
+  }
+
+  private static String kindOf(Object value) {
+    return Map.<Class<?>, String>of(
+            String.class, "text",
+            Boolean.class, "a boolean",
+            Long.class, "a number",
+            Instant.class, "a timestamp")
+        .getOrDefault(value.getClass(), value.toString());
   }
 
   private static Optional<RecordReader> withRegistry(Encoding encoding, List<Field> members) {

@@ -76,7 +76,8 @@ final class CompiledExpression implements FieldFormula {
       CalciteExpressionParser translator, List<RexNode> nodes, List<Field> fields) {
     RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
     var rewriter = new FlinkCallRewriter(translator.builder, translator.rules);
-    nodes.forEach(node -> program.addProject(node.accept(rewriter), null));
+    var widener = new IntegerWidener(translator.builder);
+    nodes.forEach(node -> program.addProject(widener.widen(node).accept(rewriter), null));
     ParameterExpression row = Expressions.parameter(Object.class, "row");
     BlockBuilder body = new BlockBuilder();
     List<Expression> values =

@@ -38,6 +38,15 @@ final class FlinkSyntaxRewriter {
   /** The parser takes two empty lines for the end of a statement. */
   private static final Pattern EMPTY_LINE = Pattern.compile(LITERAL + "(\\n)(?=\\n)");
 
+  /** The library's visitors fail if TRIM names no character. */
+  private static final Pattern TRIM_OF_SPACES =
+      Pattern.compile(
+          LITERAL + "(?i)(\\bTRIM\\s*+\\(\\s*+(?:(?:BOTH|LEADING|TRAILING)\\s++)?)(?=FROM\\b)");
+
+  /** The E before a string that has a backslash. JSqlParser would pass over it. */
+  private static final Pattern PREFIXED_STRING =
+      Pattern.compile(LITERAL + "(?i)(?<![\\w@$])(E)(?=(?:'[^'\\\\]*+')*+'[^'\\\\]*+\\\\)");
+
   private static final Pattern TABLESAMPLE =
       Pattern.compile(LITERAL + "(?i)(\\bTABLESAMPLE\\s*\\w*\\s*\\()");
   private static final Pattern SESSION = Pattern.compile("(?i)\\bSESSION(_WINDOW)?\\s*\\(");
@@ -50,7 +59,17 @@ final class FlinkSyntaxRewriter {
   static String respell(String sql) {
     String shorter = replace(NEEDLESS, sql, words -> words.replaceAll("\\S", " "));
     String spaced = replace(EMPTY_LINE, shorter, lineEnd -> lineEnd + " ");
-    return replace(FOREIGN_KEYWORDS, spaced, name -> '`' + name + '`');
+    String trimmed = replace(TRIM_OF_SPACES, spaced, start -> start + "' ' ");
+    return replace(FOREIGN_KEYWORDS, trimmed, name -> '`' + name + '`');
+  }
+
+  /** Such a string would be taken as if it had no prefix, so that E'\x61' would not be 'a'. */
+  static void refusePrefixedStrings(String sql) {
+    if (PREFIXED_STRING.matcher(sql).results().anyMatch(found -> found.group(1) != null)) {
+      throw new SqlException(
+          "Weir reads no escapes in a string, as in E'...'",
+          "Remove the prefix, and write the characters themselves.");
+    }
   }
 
   /** After a table function, JSqlParser reads this clause and forgets it. */

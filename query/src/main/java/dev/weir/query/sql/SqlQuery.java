@@ -45,6 +45,9 @@ public record SqlQuery(
     if (schema.rules() != JobFileRules.UP_TO_FORMAT_2) {
       FlinkSyntaxRewriter.refuseSample(sql);
     }
+    if (schema.rules() == JobFileRules.CURRENT) {
+      FlinkSyntaxRewriter.refusePrefixedStrings(sql);
+    }
     TopNTranslator.checkOverCalls(select);
     WindowCall window = windowOf(select);
     FieldResolver scope = select.scope;
