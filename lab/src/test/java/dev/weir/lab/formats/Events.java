@@ -2,6 +2,7 @@ package dev.weir.lab.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
@@ -33,7 +34,8 @@ public final class Events {
   private final EventParser parser;
 
   Events(String settings, String fields) {
-    job = JobFile.parse(jobText(settings, fields));
+    // A stored job or a registry can still pair a field with a member of another type.
+    job = JobFile.parse(jobText(settings, fields), JobFileRules.STORED_FORMAT_3);
     decoder = Decoders.of(job);
     parser = new EventParser(job);
   }
