@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.compose.ChangeBoundary;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.query.JobFile;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeBoundaryTest {
 
@@ -67,6 +70,18 @@ class ChangeBoundaryTest {
             + " SECOND, INTERVAL '20' SECOND)) GROUP BY window_start, window_end, g";
 
     assertThat(boundary(MINUTE, shifted)).isEqualTo(60);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: CHANGE-2, windows overlap across a change of their offset",
+      withExceptions = AssertionError.class)
+  void tumblingWindowsDoNotOverlapAcrossAChangeOfOffset() {
+    Job next = job(MINUTE.replace("SECOND", "SECOND, INTERVAL '20' SECOND"));
+    long boundaryMs = new ChangeBoundary(new ChangedJob(job(MINUTE)), next).firstMs(START_MS + 1);
+    WindowSpec windows = ResultSchedule.of(next, next.query("q")).windows();
+
+    assertThat(windows.startOf(windows.endAfter(boundaryMs))).isEqualTo(boundaryMs);
   }
 
   @Test

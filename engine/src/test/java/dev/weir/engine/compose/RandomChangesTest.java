@@ -19,6 +19,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Results, recounts and bills against the log, through random sequences of changes to a query's
@@ -74,6 +75,23 @@ class RandomChangesTest {
                       window.composed().flatMap(ComposedWindow::unrecountable).stream().toList())
               .isEmpty();
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "Known issue: CHANGE-1, the last windows of a query in event time are never recounted",
+      withExceptions = AssertionError.class)
+  void aWindowThatAChangeClosedEarlyIsRecountedToo() {
+    forEachJob(
+        false,
+        (job, random) ->
+            assertThat(job.publish(true))
+                .filteredOn(window -> window.startMs() >= START_MS + MARGIN_MS)
+                .flatMap(
+                    window ->
+                        window.composed().flatMap(ComposedWindow::unrecountable).stream().toList())
+                .isEmpty());
   }
 
   private static void checkBound(RandomlyChangedJob job, Published published) {

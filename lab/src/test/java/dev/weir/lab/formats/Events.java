@@ -2,10 +2,10 @@ package dev.weir.lab.formats;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import dev.weir.tools.verify.truth.EventParser;
