@@ -6,6 +6,31 @@
 |---|--:|--:|--:|--:|---|
 | `b3d01f95` | 11 | | 259 | 1,001 | 21: P1, P2, P3, P9, P10, P11, P14, P15, P18, P20, P21, P23, P25, P28, P39, P40, P41, P44, P45, P48, P49 |
 | `f881921f` | 2701 | 40,399,017 | 259 | 1,021 | 11: P2, P9, P10, P14, P18, P20, P21, P28, P44, P45, P49. With Kafka unflushed, P3 and P39 too |
+| `7b483f58` | 2702 | About 41 million | 262 | | 9: P9, P10, P21, P45 (`broker-clocks`), P18, P20 (`commit`), P28 (`slow`), P44 (`change`; the judge's error), P14 (`arrival`, `transactions`). `burst` could not judge |
+| `23967024` | 2703 | 41,393,641 | 264 | 1,025 | 8: P5, P9, P10, P21, P28, P35, P45, and P44 by the judge's error |
+
+## The first 23 scenarios at `23967024`
+
+One run, with the scenarios and judges as they were first written, took 15 minutes on 32 cores. The load average reached 55, and for the
+first few minutes a build took up to four cores. Every scenario showed what it must. No result was lost, repeated or revised, every recount
+and bill was exact, and every replay was identical. In the scenario where bounds did worst, 99.78% of them held.
+
+| Promise | Scenario | What was seen | Cause | State |
+|---|---|---|---|---|
+| P5, P35 | `node-clocks` | A gateway ended itself, "Thread weir-job-file is stuck", a second after its clock jumped 21 minutes ahead | libfaketime moves a thread's CPU clock too, which a real step does not. [The detector](bug-stuck-threads.md) believed that the thread had spun for that long | New; open at this commit |
+| P9, P10, P21, P45 | `broker-clocks` | One exact result had 11,712 of 14,950 events, and totals were short for 6 s | A broker's clock stepped back into a final window | [No design can remove it](bug-stragglers.md) for answers given before it is seen |
+| P28 | `slow` | At 700 kbit/s, three of eight windows were 20 to 431 ms late, and marked. None was late at 2 Mbit/s | Two came as [earlier fetches drained](bug-slow-fetch.md). The third came 38 s after the link slowed, and was not traced | Open, as AUDIT-10 |
+| P44 | `change` | A stream "passed over" two windows of the query that replaced its own. It had got `job_changed` | The first judge's error, as below | The present judge finds nothing here, and gives every other verdict alike |
+
+**Not judged.** P30, P34, P36, P37, P53, P54 and P57 have no judge. Crowded cores left P25 with 41 windows, P26 with 63, P27 with 8 faults and P29 with 18 windows.
+The power cuts met a Kafka that flushes, and the six newer scenarios were not part of the run.
+
+**The census and the truth** have been changed, for forged batches and colliding names. Someone who wrote neither change read them against the first version, and found them
+as strict. Without a forged batch they count what they did. With one, the census passes over only the offset that the forger was given, and counts its two records as invalid events of no group.
+
+**`grow-split`** is new: the input grows eight times while one broker is split from the others. It was run twice, with seed 2703, and has about 225,000 events and 10 faults.
+At `1734a01d` it broke P9, P21, P38, P39, P45 and P48: two exact results and one recount lacked the new partition's events, and six whole windows were given up as `input_lost`.
+With [the fix](bug-overlooked-partition.md) it broke nothing, though five windows had unread input, and were flagged and recounted. Which broker a node asks is chance, so one run is not proof.
 
 ## All 23 scenarios at `f881921f`
 
@@ -16,13 +41,13 @@ so in this run the power cuts lost no input and no transactions. They were run a
 | Promise | Scenario | What was seen | Cause | State |
 |---|---|---|---|---|
 | P2 | `deposed` | As a split healed, a gateway twice gave a window 24 s old as `latest` | It paired the end that the deposed leader had given with the followers' word for the new leader | [Fixed](bug-deposed-leader.md) in `657bd634`, where the scenario broke nothing |
-| P49 | `burst-small` | One campaign's total of a sampled breakdown had `high: null` for its own token, and a bound for a token for all | The [fix of a leak](bug-audit-leak.md) withholds `unlisted` from limited tokens. Both answers were true | Fixed in `657bd634` where a plain query has the same events, and the scenario then broke nothing. See `lost-ledger` below |
+| P49 | `burst-small` | One campaign's total of a sampled breakdown had `high: null` for its own token, and a bound for a token for all | The [fix of a leak](bug-audit-leak.md) withholds `unlisted` from limited tokens. Both answers were true | Fixed in `657bd634` where a plain query has the same events, and later for all. Held at `23967024` |
 | P9, P10, P21, P45 | `broker-clocks` | One exact result had 14,767 of 18,252 events, and so did totals until the next result, 6 s later | A broker's clock stepped back into a final window | [No design can remove it](bug-stragglers.md). The recount and the last totals were exact |
-| P18 | `commit`, `split` | Four shards' results were committed 1.6 to 2.1 s after the deadline, unmarked | The mark is fixed before the commit is asked for | Open |
-| P20 | `commit` | Two results that nobody could see until 1.3 s after the deadline were served as on time | The marker is stamped before it is replicated | Open |
-| P28 | `slow` | 9 of 16 windows were late, and came up to 22 s after their close | Fetches fill the link, and commits queue behind them | Open |
-| P14 | `arrival` | One window had `events_missing: null`. It was flagged, and recounted | Readers had run past a cut by timestamps, and [withdrew the window](bug-cut-before-what-was-read.md) | Open |
-| P44 | `change` | A stream "passed over" two windows | The judge was wrong; see below | |
+| P18 | `commit`, `split` | Four shards' results were committed 1.6 to 2.1 s after the deadline, unmarked | The mark is fixed before the commit is asked for | [Fixed](bug-late-mark.md). Held at `23967024` |
+| P20 | `commit` | Two results that nobody could see until 1.3 s after the deadline were served as on time | The marker is stamped before it is replicated | [Fixed](bug-late-mark.md). Held at `23967024` |
+| P28 | `slow` | 9 of 16 windows were late, and came up to 22 s after their close | Fetches fill the link, and commits queue behind them | [Narrowed](bug-slow-fetch.md), and still open; see above |
+| P14 | `arrival` | One window had `events_missing: null`. It was flagged, and recounted | Readers had run past a cut by timestamps, and [withdrew the window](bug-cut-before-what-was-read.md) | Fixed, as is [a second cause](bug-publisher-cut-off-from-leader.md). Held at `23967024` |
+| P44 | `change` | A stream "passed over" two windows | The judge was wrong; see below | The judge is corrected |
 
 An earlier run of `change` (seed 1, `245e8465`) also broke P47: a total whose next window was 3.8 s overdue was not `stale`.
 The gateway took that window's length from the newest version of the job, where it was twice as long. That is fixed in `fdfcbd97`.
@@ -53,7 +78,7 @@ which gives brokers the settings that they had at `b3d01f95`. Their steps and th
 - **P39.** Five windows that lost nothing were given up as `input_lost`: three empty ones inside the outages, and the two in which input resumed,
   with 9,329 and 43 events. [Nothing in the log shows where a loss ends](bug-power-cut-input.md).
 - **P44** is the mirror image of the error above. A stream that was opened on the new query was said to owe the old query's backlog.
-- **P49** has the cause above, in an event-time query over missing input, for which no plain query stands in. It is open, as GATEWAY-21.
+- **P49** has the cause above, in an event-time query over missing input, for which no plain query stands in. It has since been [fixed](bug-audit-leak.md), as GATEWAY-21.
 
 The first run of `hostile` was stopped and not judged. By a mistake in the scenario, the events of 14 MB went on through its calm ending,
 at about 50 a second. Its second form held at `b3d01f95` too, and so proved little: a false length does harm only if another record follows.
