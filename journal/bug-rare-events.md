@@ -52,3 +52,5 @@ The last two were tried at those prices.
   tenths read, and from 4.4% to 13% with half. Nothing that a reader fetches could do better. Only the broker knows more: `DescribeProducers` shows whether a partition has had a
   transaction. But its answer lists every producer of the last day, and each shard would have to wait for it at every close that skipped, on every topic that has no
   transactions, to mend the few windows before a topic's first marker is read. That was not built.
+
+Two tests of width were given calm windows first, since a young job's bounds are now wider. Their old workloads are kept as expected failures (BOUNDS-10).

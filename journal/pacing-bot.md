@@ -57,5 +57,5 @@ since [become the default](bug-pace-after-change.md).
 | Run 4: the bot's default, which waits for recounts | 97.6% | 96.3% | 95.0% | 93.2% | 94.0% | 90.6% |
 
 No bot overspent. Run 4 missed the floor of 97% for the reason that run 1 did, and five of its bots stopped with their upper bounds at
-99.9%. That is what the default is meant to do, so the trial now gives its bots `--patience 120`, which they had when the floor was set.
-Given `--patience inf`, it demands that none exceeds its budget and that each upper bound reaches the floor.
+99.9%. That is what the default is meant to do, but the trial fails, and that is a known issue. Giving its bots `--patience 120`, which they had
+when the floor was set, was tried and undone: an independent reading found that it no longer tested the bot as shipped.

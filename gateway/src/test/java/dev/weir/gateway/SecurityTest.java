@@ -252,7 +252,7 @@ class SecurityTest {
   private void assertBoundedAlike(String path, long high) throws Exception {
     JsonNode own = served.get(path, bearer(new AccessRights(true, MINE, false, tomorrowMs))).json();
 
-    assertThat(own.findValue("spend").get("high").asLong()).isEqualTo(high);
+    assertThat(own.findValue("spend").get("high").asLong(-1)).isEqualTo(high);
     assertThat(own.toString()).doesNotContain("5151");
     JsonNode full =
         served.get(path, bearer(new AccessRights(true, Map.of(), false, tomorrowMs))).json();

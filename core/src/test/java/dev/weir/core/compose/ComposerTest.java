@@ -65,6 +65,18 @@ class ComposerTest {
   }
 
   @Test
+  void theResultOfAWindowThatBeginsAfterStragglersSaysSo() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(1000));
+    Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
+    add(job, composer, List.of("a"));
+    Result result = job.result(composer.nextPaneMs(), 0, List.of("a"), Bound.exact(1));
+
+    assertThat(composer.add(List.of(PaneResult.of(result.withStragglers(new Stragglers(5, 0))))))
+        .singleElement()
+        .matches(ComposedWindow::followsStragglers);
+  }
+
+  @Test
   void aComposedWindowAfterStragglersIsExactInTheEnd() {
     CountingJob job = new CountingJob(WindowSpec.tumble(1000));
     Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
@@ -224,7 +236,7 @@ class ComposerTest {
     Result.Answer answer = after.close(changedMs + 1000, Composer.Demand.ALL).get(0).answer();
     assertThat(answer.rows()).hasSizeBetween(10, 50);
     assertThat(answer.unlisted().get("n").together())
-        .isBetween(100.0 - answer.rows().size(), 100.0);
+        .isEqualTo(100.0); // What has no row, rounded up to a power of ten.
     assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
   }
 

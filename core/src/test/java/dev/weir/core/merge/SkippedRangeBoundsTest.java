@@ -14,6 +14,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SkippedRangeBoundsTest {
 
@@ -59,6 +60,17 @@ class SkippedRangeBoundsTest {
 
     assertThat(job(keys, Shape.STEADY).score(WINDOWS, Overload.STEADY.reading).medianWidth())
         .isBetween(needed, 1.5 * needed);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-10, a young job's bounds are wide until it has ruled strays out",
+      withExceptions = AssertionError.class)
+  void withHashedKeysOneReadersSkippingCostsTheOthersLittleFromTheFirstWindow() {
+    AdJob job = job(Keys.HASHED, Shape.STEADY);
+
+    assertThat(job.score(WINDOWS, (reader, step) -> reader == 0 ? 0.05 : 1).medianWidth())
+        .isLessThan(0.01);
   }
 
   @Test

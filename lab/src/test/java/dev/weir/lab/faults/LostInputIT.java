@@ -41,6 +41,8 @@ import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers lose events or stamp them too early. The truth is what the producer was told. */
 class LostInputIT {
@@ -190,9 +192,12 @@ class LostInputIT {
     assertThat(billed()).isEqualTo(acknowledged);
   }
 
-  @Test
-  void aTotalOpensWithRecountsOffThoughItsStragglersAreSomeWindowsBack() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"AS spend,", "AS spend, SUM(cost_micros) + COUNT(*) AS composed,"})
+  void aTotalOpensWithRecountsOffThoughItsStragglersAreSomeWindowsBack(String columns)
+      throws IOException {
     assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    jobText = jobText.replace("AS spend,", columns);
     jobText += "\nrecounts: off\n";
     start(List.of(0, 1), true, 0);
     long fromMs = windowOf(send(0, 400));

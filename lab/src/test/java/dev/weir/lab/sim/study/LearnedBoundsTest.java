@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a merger makes of small, hand-made logs in which blocks were skipped. */
 class LearnedBoundsTest {
@@ -50,6 +51,14 @@ class LearnedBoundsTest {
   private long windowMs = SimulatedJobs.START_MS;
   private long firstOffset;
   private long sent;
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-10, a young job's bounds are wide until it has ruled strays out",
+      withExceptions = AssertionError.class)
+  void aGroupWhosePartitionWasReadInFullIsTightInTheFirstWindow() {
+    assertThat(spend(skipInPartitionOne().result(), 0).isWithin(0.002)).isTrue();
+  }
 
   @Test
   void aGroupWhosePartitionWasReadInFullIsTightButNotExact() {
