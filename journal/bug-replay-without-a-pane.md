@@ -8,7 +8,9 @@ were published as `missing_input`. `weir replay` wrote them whole and exact, and
 **Fix.** The composer's ledger has a fingerprint of each window whose missing input is uncounted. Replay names a window that does not match, and exits 1.
 Recording which panes were lost would let replay reproduce such a window, but would add to the snapshot's format for the sake of a result that is flagged anyway.
 
-**Cost.** About 60 bytes for each such window. The fingerprints are in the list of late queries, since older builds refuse a longer record.
+A tester of this fix found that its first form declined right windows if several of one query closed together. A fingerprint now names its window.
+
+**Cost.** About 70 bytes for each such window. The fingerprints are in the list of late queries, since older builds refuse a longer record.
 
 **Still open.** Those windows are not recounted either, though their input is whole, so totals over them stay open. Their bill is exact.
 

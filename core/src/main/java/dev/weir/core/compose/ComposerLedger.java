@@ -41,8 +41,13 @@ public record ComposerLedger(long closedMs, List<String> notes) {
   /** False if the published window lacked a pane that this one, composed again, has. */
   public boolean agreesWith(ComposedWindow window) {
     return notes.stream()
-        .filter(note -> note.startsWith(window.query() + FINGERPRINT))
+        .filter(note -> note.startsWith(nameOf(window)))
         .allMatch(fingerprintOf(window)::equals);
+  }
+
+  /** One pane closes several windows of a query that is removed, or given a shorter lateness. */
+  private static String nameOf(ComposedWindow window) {
+    return window.query() + FINGERPRINT + window.endMs() + FINGERPRINT;
   }
 
   private static String fingerprintOf(ComposedWindow window) {
@@ -52,9 +57,7 @@ public record ComposerLedger(long closedMs, List<String> notes) {
             .mapToLong(bound -> Double.doubleToLongBits(bound.estimate()))
             .sum();
     Result result = window.result();
-    return window.query()
-        + FINGERPRINT
-        + List.of(
+    return nameOf(window) + List.of(
             result.eventsMissing().orElse(-1), result.events(), result.eventsDecoded(), estimates);
   }
 

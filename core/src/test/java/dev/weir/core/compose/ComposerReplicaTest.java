@@ -246,6 +246,13 @@ class ComposerReplicaTest {
         .containsExactly(10_000L, 12_000L, 14_000L);
   }
 
+  @Test
+  void aLedgerAgreesWithEachOfSeveralWindowsThatCloseTogether() {
+    List<ComposedWindow> together = composeWithout(9);
+
+    assertThat(together).allMatch(ComposerLedger.of(0, together, window -> false)::agreesWith);
+  }
+
   private List<ComposedWindow> composeWithout(int lostPane) {
     begin(SHARDS, 1);
     written.clear();
