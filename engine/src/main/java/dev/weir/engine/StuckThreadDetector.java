@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -71,11 +72,21 @@ public final class StuckThreadDetector implements WorkerThread.Task {
   private final Consumer<List<String>> onLook;
   private final Map<WorkerThread, Standstill> seen = new HashMap<>();
   private final BooleanSupplier isKafkaSound;
+  private final LongUnaryOperator cpuNsOfThread;
   private long lookedNs = System.nanoTime();
 
   /** After each look it gives the names of the threads that are stuck now. */
   public StuckThreadDetector(
       Duration limit, BooleanSupplier isKafkaSound, Consumer<List<String>> onLook) {
+    this(limit, isKafkaSound, onLook, THREADS::getThreadCpuTime);
+  }
+
+  StuckThreadDetector(
+      Duration limit,
+      BooleanSupplier isKafkaSound,
+      Consumer<List<String>> onLook,
+      LongUnaryOperator cpuNsOfThread) {
+    this.cpuNsOfThread = cpuNsOfThread;
     this.isKafkaSound = isKafkaSound;
     this.limit = limit;
     this.onLook = onLook;
@@ -106,7 +117,7 @@ public final class StuckThreadDetector implements WorkerThread.Task {
   }
 
   private void lookAt(WorkerThread worker, long passedNs) {
-    long cpuNs = THREADS.getThreadCpuTime(worker.thread().getId());
+    long cpuNs = cpuNsOfThread.applyAsLong(worker.thread().getId());
     long progress = worker.progress();
     Standstill standstill = seen.get(worker);
     if (standstill == null || standstill.progress != progress || cpuNs < 0) {
@@ -115,6 +126,10 @@ public final class StuckThreadDetector implements WorkerThread.Task {
       boolean waits =
           cpuNs == standstill.cpuNs && !worker.isResting() && !waitsItsTurn(worker.thread());
       standstill.waitedNs = waits ? standstill.waitedNs + passedNs : 0;
+      // Where a clock is emulated, a step of it moves CPU times too. So no one look counts for
+      // much.
+      long usedNs = cpuNs - standstill.cpuNs;
+      standstill.firstCpuNs += usedNs - Math.max(0, Math.min(usedNs, limit.toNanos() / 4));
       standstill.cpuNs = cpuNs;
     }
   }

@@ -74,6 +74,26 @@ class StuckThreadDetectorTest {
   }
 
   @Test
+  void aJumpOfTheCpuClockIsNotTakenForSpinning() {
+    long[] cpuNs = {0};
+    var fooled =
+        new StuckThreadDetector(
+            Duration.ofMinutes(1), () -> true, everStuck::addAll, thread -> cpuNs[0]);
+    start("resting", () -> WorkerThread.rest(600_000));
+    while (!workers.get(0).isResting()) {
+      Thread.onSpinWait();
+    }
+    fooled.look();
+    fooled.look();
+    cpuNs[0] = Duration.ofSeconds(1300).toNanos();
+    fooled.look();
+    fooled.look();
+
+    assertThat(everStuck).isEmpty();
+    assertThat(nodeFailure).isNotDone();
+  }
+
+  @Test
   void aThreadThatWaitsForEverIsStuck() {
     start("blocked", () -> loop(LockSupport::park));
     start("resting", () -> WorkerThread.rest(600_000));

@@ -57,7 +57,8 @@ public record ComposerLedger(long closedMs, List<String> notes) {
             .mapToLong(bound -> Double.doubleToLongBits(bound.estimate()))
             .sum();
     Result result = window.result();
-    return nameOf(window) + List.of(
+    return nameOf(window)
+        + List.of(
             result.eventsMissing().orElse(-1), result.events(), result.eventsDecoded(), estimates);
   }
 
