@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.compose.JobVersions.Version;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
@@ -51,6 +52,7 @@ public final class Composer {
   private Version version;
   private Map<String, QueryComposer> queries;
   private long nextPaneMs;
+  private boolean ofRecounts;
 
   /** For a job that is never changed, and whose first pane starts at this time. */
   public Composer(CompiledJob compiled, int shards, long firstPaneMs) {
@@ -68,6 +70,16 @@ public final class Composer {
     this.mostBytes = mostBytes;
     Version first = versions.at(0);
     begin(first, first.firstMs() + ComposedQuery.leadInMs(first.compiled().job()));
+  }
+
+  /**
+   * One that needs exact panes. Where recounts are turned on, it drops the estimates that its open
+   * windows hold, and asks for a {@link LeadIn} in their place.
+   */
+  static Composer ofRecounts(JobVersions versions, int shards) {
+    Composer composer = new Composer(versions, shards);
+    composer.ofRecounts = true;
+    return composer;
   }
 
   /** Starts composing a version. It publishes only the windows that end after {@code startedMs}. */
@@ -94,10 +106,16 @@ public final class Composer {
         endMs = version.endMs()) {
       unprepare();
       Map<String, QueryComposer> before = queries;
+      boolean hadRecounts = hasRecounts();
       begin(versions.at(endMs), endMs);
+      boolean needsExact = ofRecounts && !hadRecounts && hasRecounts();
       before.keySet().retainAll(queries.keySet());
-      before.forEach((name, predecessor) -> queries.get(name).succeed(predecessor));
+      before.forEach((name, predecessor) -> queries.get(name).succeed(predecessor, needsExact));
     }
+  }
+
+  private boolean hasRecounts() {
+    return version.compiled().job().recounts() != Job.Recounts.OFF;
   }
 
   /** The start of the pane that {@link #add} must be given next. */
@@ -120,6 +138,15 @@ public final class Composer {
             .filter(query -> LeadIn.isNeeded(query, version))
             .findFirst()
             .map(query -> new LeadIn(query, version));
+  }
+
+  /** A query with a window that draws on the next pane and closes after a time, if there is one. */
+  Optional<String> queryNeedingNextPaneAfter(long timeMs) {
+    long paneMs = nextPaneMs();
+    return queries.values().stream()
+        .filter(query -> query.firstPaneClosingAfter(timeMs) <= paneMs)
+        .findFirst()
+        .map(QueryComposer::name);
   }
 
   /** Goes on from where a lead-in has brought its query. */

@@ -43,8 +43,14 @@ public interface ComposerLog {
   boolean hasDeliveredAll(int feed, long versionMs);
 
   /**
-   * Computes a pane from before a version of the job exactly, as that version would have, for one
-   * of its queries. It gives every shard's result, or nothing if it is too soon.
+   * Whether a pane's recount has been written, and a feed of recounts has been delivered past
+   * wherever that was. It may take a while to find that out.
+   */
+  boolean hasPassedRecount(int feed, long paneMs);
+
+  /**
+   * Computes a pane exactly, as a version of the job would have. One from before that version is
+   * good only for the given query. It gives every shard's result, or nothing if it is too soon.
    */
   Optional<List<PaneResult>> recount(JobVersions.Version version, String query, long paneMs);
 

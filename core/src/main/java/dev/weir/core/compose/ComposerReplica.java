@@ -184,7 +184,9 @@ public final class ComposerReplica {
   }
 
   private Composer newComposer() {
-    return new Composer(setup.versions(), setup.shards());
+    return setup.ofRecounts()
+        ? Composer.ofRecounts(setup.versions(), setup.shards())
+        : new Composer(setup.versions(), setup.shards());
   }
 
   private void begin(Composer restored, List<Long> offsets) {
@@ -228,7 +230,7 @@ public final class ComposerReplica {
 
   private boolean addNextPane() {
     assembler.follow(composer, log);
-    Optional<List<PaneResult>> next = assembler.next(log.nowMs());
+    Optional<List<PaneResult>> next = assembler.next(log);
     if (next.isEmpty()) {
       return false;
     }
@@ -239,6 +241,12 @@ public final class ComposerReplica {
     if (leadIn.isPresent()) {
       return addPaneOf(leadIn.get());
     }
+    if (assembler.isGone()) {
+      next = readAgain(next.get());
+      if (next.isEmpty()) {
+        return false;
+      }
+    }
     panesSinceSnapshot++;
     bytesUntilSnapshot -= assembler.bytesOfNext();
     inHandClosedMs = composer.nextPaneMs() + composer.version().compiled().job().windowLengthMs();
@@ -248,6 +256,18 @@ public final class ComposerReplica {
     // write them.
     waitingSinceMs = 2 * log.nowMs() - beganMs;
     return true;
+  }
+
+  /** Reads the next pane from the input, unless all the windows that draw on it are published. */
+  private Optional<List<PaneResult>> readAgain(List<PaneResult> standIn) {
+    Optional<String> query = composer.queryNeedingNextPaneAfter(publishedToMs);
+    if (query.isEmpty()) {
+      return Optional.of(standIn);
+    }
+    if (log.nowMs() - savedMs >= LEAD_IN_SNAPSHOT_MS) {
+      bytesUntilSnapshot = 0;
+    }
+    return log.recount(composer.version(), query.get(), composer.nextPaneMs());
   }
 
   private boolean wantsRecountsOfNextPane() {

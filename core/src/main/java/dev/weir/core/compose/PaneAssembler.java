@@ -17,7 +17,7 @@ final class PaneAssembler {
 
   /**
    * How long to wait for a pane's recount. By then the panes topic has deleted the pane that asked
-   * for it.
+   * for it, and by default its input and decisions are gone too.
    */
   private static final long RECOUNT_PATIENCE_MS = 7 * 24 * 3_600_000L;
 
@@ -25,6 +25,7 @@ final class PaneAssembler {
   private final List<PaneReorderBuffer> feeds = new ArrayList<>();
   private CompiledJob compiled;
   private long paneMs;
+  private boolean isGone;
 
   /** The feeds are read from these offsets on. */
   PaneAssembler(int shards, List<Long> offsets, long mostBytes) {
@@ -38,7 +39,9 @@ final class PaneAssembler {
   }
 
   /** The next pane, once every shard's is there or is known to be lost. */
-  Optional<List<PaneResult>> next(long nowMs) {
+  Optional<List<PaneResult>> next(ComposerLog log) {
+    isGone = false;
+    boolean hasExpired = log.nowMs() - paneMs > RECOUNT_PATIENCE_MS;
     List<PaneReorderBuffer> originals = feeds.subList(0, shards);
     if (!originals.stream().allMatch(feed -> feed.wanted().isPresent() || feed.hasLostWanted())) {
       return Optional.empty();
@@ -47,18 +50,24 @@ final class PaneAssembler {
       return Optional.of(IntStream.range(0, shards).mapToObj(this::paneIn).toList());
     }
     if (originals.stream().anyMatch(PaneReorderBuffer::hasLostWanted)) {
+      isGone = !hasExpired;
       return unrecountable(UnrecountableReason.NO_DECISION);
     }
     int[] exact =
         IntStream.range(0, shards)
             .map(s -> feeds.get(s).wanted().orElseThrow().need() == Need.NONE ? s : shards + s)
             .toArray();
-    if (IntStream.of(exact).allMatch(feed -> feeds.get(feed).wanted().isPresent())) {
+    int[] awaited = IntStream.of(exact).filter(feed -> feeds.get(feed).wanted().isEmpty()).toArray();
+    if (awaited.length == 0) {
       return Optional.of(IntStream.of(exact).mapToObj(this::paneIn).toList());
     }
-    return nowMs - paneMs > RECOUNT_PATIENCE_MS
-        ? unrecountable(UnrecountableReason.INPUT_DELETED)
-        : Optional.empty();
+    isGone = !hasExpired && IntStream.of(awaited).anyMatch(feed -> log.hasPassedRecount(feed, paneMs));
+    return isGone || hasExpired ? unrecountable(UnrecountableReason.INPUT_DELETED) : Optional.empty();
+  }
+
+  /** Whether {@link #next} gave only a stand-in, for a pane that the input may still yield. */
+  boolean isGone() {
+    return isGone;
   }
 
   private PaneResult paneIn(int feed) {

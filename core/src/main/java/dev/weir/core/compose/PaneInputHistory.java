@@ -98,6 +98,11 @@ final class PaneInputHistory {
     return Objects.requireNonNullElse(runs.floorKey(firstPaneMs(endMs)), firstPaneMs(endMs));
   }
 
+  /** Whether no pane was sampled, or missed input. */
+  boolean isAllDecoded() {
+    return runs.values().stream().allMatch(run -> run.decoded >= run.events && run.missing == 0);
+  }
+
   /** Adds up the panes between two boundaries. */
   PaneInputCounts between(long fromMs, long toMs) {
     PaneInputCounts sum = new PaneInputCounts(columns);

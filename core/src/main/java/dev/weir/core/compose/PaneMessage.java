@@ -76,11 +76,11 @@ public final class PaneMessage {
     return need;
   }
 
-  long versionMs() {
+  public long versionMs() {
     return versionMs;
   }
 
-  long settledBeforeMs() {
+  public long settledBeforeMs() {
     return settledBeforeMs;
   }
 

@@ -107,7 +107,12 @@ final class QueryComposer {
    * publishes exactly the windows that end after the last one that the previous version closed.
    */
   void succeed(QueryComposer before) {
-    if (columns.meansTheSameAs(before.columns)) {
+    succeed(before, false);
+  }
+
+  /** If it needs exact panes, it takes the open windows over only if all their input was decoded. */
+  void succeed(QueryComposer before, boolean needsExact) {
+    if (columns.meansTheSameAs(before.columns) && (!needsExact || before.history.isAllDecoded())) {
       WireWriter state = new WireWriter(before.bytes());
       before.write(state);
       before.slices.clear();
@@ -139,6 +144,11 @@ final class QueryComposer {
   /** The start of the first pane that the first window which it publishes draws on. */
   long openMs() {
     return history.firstPaneMs(windows.endAfter(startedMs));
+  }
+
+  /** The start of the first pane that any window which closes after a time draws on. */
+  long firstPaneClosingAfter(long timeMs) {
+    return history.firstPaneMs(windows.endAfter(timeMs - composition.closeMs(0)));
   }
 
   /** The first time after a pane's start at which one of its windows opens. */

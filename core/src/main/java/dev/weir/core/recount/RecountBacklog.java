@@ -51,6 +51,7 @@ public final class RecountBacklog {
   private final String recountsId;
   private final long[] resultOffsets;
   private final long[] paneOffsets;
+  private final long[] passedToMs;
   private final NavigableMap<Long, Incomplete> incomplete = new TreeMap<>();
   private final Map<Need, NavigableSet<Long>> waiting = new EnumMap<>(Need.class);
 
@@ -68,6 +69,7 @@ public final class RecountBacklog {
     this.recountsId = recountsId;
     resultOffsets = new long[shards];
     paneOffsets = new long[shards];
+    passedToMs = new long[shards];
     settled = PublicationLedger.startingAt(firstWindowMs);
     Stream.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED).forEach(n -> waiting.put(n, new TreeSet<>()));
   }
@@ -82,6 +84,22 @@ public final class RecountBacklog {
   public void sawPane(long paneMs, int shard, Need need, long nextOffset) {
     paneOffsets[shard] = nextOffset;
     saw(paneMs, shard, need);
+  }
+
+  /**
+   * Notes that a shard has sent all the panes that start in [fromMs, toMs), which are of one
+   * version of the job. Any that it has not seen were deleted unread, and may have been estimates.
+   */
+  public void passPanes(int shard, long fromMs, long toMs) {
+    long lengthMs = jobAt.apply(Math.max(fromMs, toMs - 1)).windowLengthMs();
+    long oldestMs = Math.max(fromMs, toMs - MOST_WINDOWS * lengthMs);
+    long doneMs = Math.max(passedToMs[shard], settled.settledBeforeMs());
+    for (long ms = toMs - lengthMs; ms >= Math.max(oldestMs, doneMs); ms -= lengthMs) {
+      if (!incomplete.containsKey(ms) || !incomplete.get(ms).shards().get(shard)) {
+        saw(ms, shard, Need.DEGRADED);
+      }
+    }
+    passedToMs[shard] = Math.max(passedToMs[shard], toMs);
   }
 
   /** Notes that a shard's results before an offset say nothing that it needs. */

@@ -1,5 +1,8 @@
 package dev.weir.core.compose;
 
+import java.util.OptionalLong;
+import dev.weir.core.job.Job;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static dev.weir.core.compose.CountingJob.PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -272,24 +275,102 @@ class ComposerReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: a window whose pane was deleted is not recounted",
-      withExceptions = AssertionError.class)
   void aPaneThatIsGoneIsReadAgainFromTheInput() {
     begin(2 * SHARDS, 1);
-    topics.leadIn =
-        paneMs ->
-            IntStream.range(0, SHARDS)
-                .mapToObj(shard -> PaneResult.ofRecount(result(9, shard, true)))
-                .toList();
+    List<Long> asked = readExactlyFromTheInput();
     IntStream.range(0, 20 * SHARDS)
         .forEach(i -> merge(result(i / SHARDS, i % SHARDS, true), i != 19));
 
     run(60_000, new Node(true));
 
-    assertThat(topics.published)
-        .hasSize(3)
-        .allMatch(each -> each.window().unrecountable().isEmpty());
+    assertExactRecountsEndingAt(10, 12, 14);
+    assertThat(asked).containsExactly(9L);
+  }
+
+  @Test
+  void aRecountedPaneThatIsGoneIsReadAgainAndHoldsUpNoLaterOne() {
+    begin(2 * SHARDS, 1);
+    List<Long> asked = readExactlyFromTheInput();
+    IntStream.range(0, 30 * SHARDS)
+        .forEach(i -> merge(result(i / SHARDS, i % SHARDS, i != 18 && i != 41), true));
+    PaneResult kept = PaneResult.ofRecount(result(20, 1, true));
+    topics.feeds.get(SHARDS + 1).addAll(PaneMessage.ofRecount(FIRST_PANE_MS, kept).toRecords());
+    Node node = new Node(true);
+    run(60_000, node);
+    assertThat(asked).as("while its recount may yet come").isEmpty();
+
+    topics.recountedBeforeMs = Long.MAX_VALUE;
+    run(5000, node);
+
+    assertExactRecountsEndingAt(10, 12, 14, 22, 24, 26);
+    assertThat(asked).containsExactly(9L);
+  }
+
+  @Test
+  void panesThatOnlyPublishedWindowsDrawOnAreNotReadAgain() {
+    begin(2 * SHARDS, 1);
+    List<Long> asked = readExactlyFromTheInput();
+    IntStream.range(0, 20 * SHARDS)
+        .forEach(i -> merge(result(i / SHARDS, i % SHARDS, true), i != 19));
+    run(60_000, new Node(true));
+    asked.clear();
+
+    topics.feeds.forEach(List::clear);
+    topics.snapshot = Optional.empty();
+    IntStream.range(20 * SHARDS, 24 * SHARDS)
+        .forEach(i -> merge(result(i / SHARDS, i % SHARDS, true), true));
+    run(60_000, new Node(true));
+
+    assertExactRecountsEndingAt(10, 12, 14, 16, 18, 20, 22, 24);
+    assertThat(asked).containsExactlyElementsOf(LongStream.range(10, 20).boxed().toList());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void windowsThatHoldEstimatesWhenRecountsAreTurnedOnAreRecounted(boolean wasSampled) {
+    job = new CountingJob(WindowSpec.hop(2000, 6000), 0.95, Job.Recounts.OFF);
+    changedMs = FIRST_PANE_MS + 10 * PANE_MS;
+    begin(2 * SHARDS, 1);
+    readExactlyFromTheInput();
+    for (int i = 0; i < 20 * SHARDS; i++) {
+      boolean isExact = !wasSampled || i / SHARDS != 9;
+      Result pane = result(i / SHARDS, i % SHARDS, isExact);
+      merge(isExact ? pane : halfDecoded(pane), true);
+    }
+
+    run(60_000, new Node(true));
+
+    assertExactRecountsEndingAt(wasSampled ? new long[] {12, 14} : new long[0]);
+  }
+
+  private static Result halfDecoded(Result pane) {
+    return new Result(
+        pane.windowMs(), pane.shard(), 2, 1, 0, OptionalLong.of(0), 0, 0, pane.answers());
+  }
+
+  /** Gives a list that takes the number of each pane that is read. */
+  private List<Long> readExactlyFromTheInput() {
+    List<Long> asked = new ArrayList<>();
+    topics.leadIn =
+        paneMs -> {
+          long pane = (paneMs - FIRST_PANE_MS) / PANE_MS;
+          asked.add(pane);
+          return IntStream.range(0, SHARDS)
+              .mapToObj(shard -> PaneResult.ofRecount(result((int) pane, shard, true)))
+              .toList();
+        };
+    return asked;
+  }
+
+  private void assertExactRecountsEndingAt(long... ends) {
+    assertThat(topics.published).hasSize(ends.length);
+    for (int i = 0; i < ends.length; i++) {
+      ComposedWindow window = topics.published.get(i).window();
+      assertThat(window.endMs()).isEqualTo(FIRST_PANE_MS + ends[i] * PANE_MS);
+      assertThat(window.unrecountable()).isEmpty();
+      assertThat(window.answer().rows().get(0).measures())
+          .containsExactly(Bound.exact((double) LongStream.range(ends[i] - 6, ends[i]).sum()));
+    }
   }
 
   @Test

@@ -30,6 +30,10 @@ public final class CountingJob {
   }
 
   CountingJob(WindowSpec windows, double confidence) {
+    this(windows, confidence, Job.Recounts.ALL);
+  }
+
+  CountingJob(WindowSpec windows, double confidence, Job.Recounts recounts) {
     Measure count = Measure.of("n", Aggregate.count(Condition.ALWAYS));
     Query stated =
         new Query("q", List.of(0), Condition.ALWAYS, List.of(count), 0.01, confidence, 2000);
@@ -47,7 +51,7 @@ public final class CountingJob {
                 16,
                 16,
                 true,
-                Job.Recounts.ALL,
+                recounts,
                 Job.Bounds.LEARNED));
   }
 

@@ -19,7 +19,7 @@ final class FaultyComposerLog implements ComposerLog {
     /** A claim is an empty entry. */
     private final List<Optional<ComposerLedger>> ledger = new ArrayList<>();
 
-    private Optional<byte[]> snapshot = Optional.empty();
+    Optional<byte[]> snapshot = Optional.empty();
     int epoch;
 
     /** Runs before each request, as if the replica were paused there. */
@@ -31,6 +31,7 @@ final class FaultyComposerLog implements ComposerLog {
     LongFunction<List<PaneResult>> leadIn;
     long nowMs;
     long finishedBeforeMs;
+    long recountedBeforeMs;
     double failureRate;
     int fenced;
     int recordsRead;
@@ -112,6 +113,11 @@ final class FaultyComposerLog implements ComposerLog {
   @Override
   public boolean hasDeliveredAll(int feed, long versionMs) {
     return versionMs < topics.finishedBeforeMs && positions[feed] >= topics.feeds.get(feed).size();
+  }
+
+  @Override
+  public boolean hasPassedRecount(int feed, long paneMs) {
+    return paneMs < topics.recountedBeforeMs && positions[feed] >= topics.feeds.get(feed).size();
   }
 
   @Override

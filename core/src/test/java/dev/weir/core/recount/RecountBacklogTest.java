@@ -40,6 +40,23 @@ class RecountBacklogTest {
   }
 
   @Test
+  void panesThatWereDeletedUnreadAreRecounted() {
+    saw(0, Need.NONE, Need.NONE);
+    backlog.sawPane(window(1), 0, Need.NONE, 1);
+    for (int shard = 0; shard < 2; shard++) {
+      backlog.sawPane(window(3), shard, Need.NONE, 1);
+      backlog.passPanes(shard, window(0), window(3));
+    }
+    assertThat(backlog.next(9)).containsExactly(window(1), window(2));
+
+    backlog.sawPane(window(4), 0, Need.NONE, 2);
+    restart();
+    backlog.passPanes(0, window(0), window(5));
+    backlog.sawPane(window(4), 1, Need.NONE, 2);
+    assertThat(backlog.next(9)).containsExactly(window(1), window(2));
+  }
+
+  @Test
   void anExactWindowThatIsReopenedGoesFirstEvenAfterARestart() {
     saw(0, Need.SAMPLED, Need.SAMPLED);
     saw(1, Need.NONE, Need.NONE);

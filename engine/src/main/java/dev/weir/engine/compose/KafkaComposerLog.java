@@ -1,5 +1,6 @@
 package dev.weir.engine.compose;
 
+import dev.weir.engine.recount.WrittenPaneRecounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindow;
@@ -59,6 +60,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private final NodeContext context;
   private final LeadInReader leadIns;
+  private final WrittenPaneRecounts recounted;
   private final ComposerTopics topics;
   private final ComposerConsumer consumer;
   private final TransactionalId id;
@@ -85,6 +87,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   KafkaComposerLog(NodeContext context, ComposerTopics topics, RecountThreads recounting) {
     this.context = context;
     leadIns = recounting.newLeadInReader();
+    recounted = recounting.newWrittenPaneRecounts();
     this.topics = topics;
 
     consumer = new ComposerConsumer(context.kafka(), topics, context.history());
@@ -142,6 +145,13 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private long end(TopicPartition feed) {
     var ends = context.admin().listOffsets(Map.of(feed, OffsetSpec.latest()));
     return KafkaFutures.await(ends.partitionResult(feed)).offset();
+  }
+
+  @Override
+  public boolean hasPassedRecount(int feed, long paneMs) {
+    TopicPartition partition = topics.feed(feed);
+    return recounted.offsetAfter(partition.partition(), paneMs).stream()
+        .anyMatch(offset -> consumer.position(partition) >= offset);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.weir.engine.recount;
 
+import java.util.Map;
+import java.util.HashMap;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactPartitionScan;
@@ -22,6 +24,8 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
   private final long toMs;
   private final BiConsumer<Long, List<Partial>> sink;
 
+  private final Map<Long, Long> starts = new HashMap<>();
+  private long unstartedMs;
   private long reachedMs;
 
   // Of the pane in hand; the scan is null if there is none.
@@ -41,11 +45,13 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
     this.fromMs = fromMs;
     this.toMs = toMs;
     this.sink = sink;
+    unstartedMs = fromMs;
   }
 
   @Override
   public void take(long windowMs, EventBatch batch) {
     reachedMs = Math.max(reachedMs, Math.max(windowMs, batch.timestampMs()));
+    startPanesTo(reachedMs, batch.baseOffset());
     if (reachedMs < fromMs || reachedMs >= toMs) {
       return;
     }
@@ -62,7 +68,20 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
 
   @Override
   public void finish(long from, long to) {
+    startPanesTo(toMs, to);
     finishPane();
+  }
+
+  /** Once it has finished, the offset at which each pane begins, even an empty one. */
+  Map<Long, Long> starts() {
+    return starts;
+  }
+
+  private void startPanesTo(long timeMs, long offset) {
+    while (unstartedMs <= timeMs && unstartedMs < toMs) {
+      starts.put(unstartedMs, offset);
+      unstartedMs += scanning.compiled().job().windowLengthMs();
+    }
   }
 
   private void finishPane() {

@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import dev.weir.engine.JobHistory;
 import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.Job;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Gives a composer the panes from before a version of the job, or those of a correction. It reads
+ * Gives a composer the panes from before a version of the job, those of its own that are gone, or those of a correction. It reads
  * as many at a time as take little memory and time, since a day has tens of thousands, and each
  * read must first look up its decisions and offsets. One thread owns an instance.
  */
@@ -19,7 +20,7 @@ public final class LeadInReader {
   /** The next run is twice as long if this one was read faster. */
   private static final long QUICK_MS = 10_000;
 
-  private record Wanted(long versionMs, String query, long untilMs) {}
+  private record Wanted(long versionMs, String query, long untilMs, boolean isGone) {}
 
   private final NodeContext context;
   private final RecountCpuThrottle throttle;
@@ -38,13 +39,19 @@ public final class LeadInReader {
 
   /** Every shard's result, or nothing if it is too soon, or if it must be asked again. */
   public Optional<List<PaneResult>> pane(JobVersions.Version version, String query, long paneMs) {
-    return pane(version, query, paneMs, version.firstMs());
+    JobHistory history = context.history().get();
+    boolean isGone = paneMs >= version.firstMs();
+    long untilMs = isGone ? history.endMs(history.at(paneMs)) : version.firstMs();
+    return pane(version, paneMs, new Wanted(version.firstMs(), query, untilMs, isGone));
   }
 
   /** The same for any pane with a result, in a series that goes on until a time. */
   Optional<List<PaneResult>> pane(
       JobVersions.Version version, String query, long paneMs, long untilMs) {
-    Wanted next = new Wanted(version.firstMs(), query, untilMs);
+    return pane(version, paneMs, new Wanted(version.firstMs(), query, untilMs, false));
+  }
+
+  private Optional<List<PaneResult>> pane(JobVersions.Version version, long paneMs, Wanted next) {
     if (!next.equals(wanted) || run.filter(read -> read.has(paneMs)).isEmpty()) {
       wanted = next;
       run = Optional.empty();
@@ -61,7 +68,7 @@ public final class LeadInReader {
     long panes = Math.max(1, Math.min(panesAtATime, LONGEST_RUN_MS / lengthMs));
     long toMs = Math.min(wanted.untilMs(), paneMs + panes * lengthMs);
     long beganMs = context.clock().nowMs();
-    var read = new LeadInRecount(context, throttle, job, wanted.query(), paneMs, toMs, mostBytes);
+    var read = new LeadInRecount(context, throttle, job, wanted.query(), paneMs, toMs, mostBytes, wanted.isGone());
     if (!read.run(wanted.versionMs())) {
       return Optional.empty();
     } else if (read.hasObstacle() && toMs > paneMs + lengthMs) {

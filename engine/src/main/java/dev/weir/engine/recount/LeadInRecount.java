@@ -1,5 +1,8 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.merge.Stragglers;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.compose.LeadIn;
 import dev.weir.core.compose.PaneResult;
@@ -49,8 +52,16 @@ final class LeadInRecount {
   private final long fromMs;
   private final long toMs;
 
+  /** Whether its panes go beside published ones, which stragglers may have left short. */
+  private final boolean notesStragglers;
+
+  private final Map<Long, Long> stragglers = new HashMap<>();
+
   /** By pane, and then for each span of offsets, every shard's partial. */
   private final Map<Long, List<List<Partial>>> partials = new HashMap<>();
+
+  /** By pane, where it was found to begin in each partition. */
+  private final Map<Long, List<MergeDecision.Used>> starts = new HashMap<>();
 
   private final long mostBytes;
   private long bytes;
@@ -68,7 +79,9 @@ final class LeadInRecount {
       String query,
       long fromMs,
       long toMs,
-      long mostBytes) {
+      long mostBytes,
+      boolean notesStragglers) {
+    this.notesStragglers = notesStragglers;
     this.context = context;
     this.throttle = throttle;
     this.job = job;
@@ -124,10 +137,11 @@ final class LeadInRecount {
   private PaneResult pane(long paneMs, int shard) {
     List<Partial> own =
         partials.getOrDefault(paneMs, List.of()).stream().map(ofSpan -> ofSpan.get(shard)).toList();
+    long stragglersBefore = stragglers.getOrDefault(paneMs, 0L);
     boolean isCut = context.source().isCutByTimestamps(paneMs, paneMs + job.windowLengthMs());
     return PaneResult.ofRecount(
         RecountResultBuilder.result(compiled, paneMs, shard, own, MergerReplicas.roomIn(mostBytes))
-            .withCutByTimestamps(isCut));
+            .withCutByTimestamps(isCut).withStragglers(new Stragglers(stragglersBefore, 0)));
   }
 
   /** Reads those of a version's own panes that overlap these. */
@@ -163,6 +177,9 @@ final class LeadInRecount {
             .toList();
     invalidEvents = 0;
     Optional<UnrecountableReason> found = read(ranges, compiled, this::keep);
+    if (notesStragglers && found.isEmpty() && !version.byArrival()) {
+      starts.forEach((paneMs, offsets) -> stragglers.put(paneMs, known.stragglers(paneMs, offsets).before()));
+    }
     return LeadIn.mayDisagree(own, job, query.name())
         ? found.or(() -> requireAgreement(ranges, own))
         : found;
@@ -198,9 +215,17 @@ final class LeadInRecount {
         if (!read.isDone() || read.obstacle().isPresent()) {
           return read.obstacle().or(() -> Optional.of(UnrecountableReason.TOO_LARGE));
         }
+        scans.starts().forEach((paneMs, offset) -> noteStart(paneMs, range.partition(), offset));
       }
     }
     return Optional.empty();
+  }
+
+  private void noteStart(long paneMs, int partition, long offset) {
+    var extent = new PartitionWindowOffsets(offset, offset, false);
+    starts
+        .computeIfAbsent(paneMs, ms -> new ArrayList<>())
+        .add(new MergeDecision.Used(partition, false, extent, false));
   }
 
   private void noteInvalid(int partition, long offset, String why) {

@@ -56,8 +56,11 @@ final class RecountPublisher implements AutoCloseable {
   // The keys of the recount ledger.
   static final String REQUESTS = "requests";
   static final String REPORT = "report";
-  private static final String BACKLOG = "backlog";
+  static final String BACKLOG = "backlog";
   private static final String CLAIM = "coordinator";
+
+  /** An older pane that is absent has merely expired, and by default so has its input. */
+  private static final long LOST_PANE_PATIENCE_MS = 6 * 24 * 3_600_000L;
 
   static final Map<String, Object> PRODUCER =
       Map.ofEntries(
@@ -276,7 +279,13 @@ final class RecountPublisher implements AutoCloseable {
         .get(shard)
         .join(record.value(), record.offset())
         .flatMap(PaneMessage::parse)
-        .ifPresent(pane -> backlog.sawPane(pane.paneMs(), shard, pane.need(), record.offset() + 1));
+        .ifPresent(pane -> takePane(pane, shard, record.offset() + 1));
+  }
+
+  private void takePane(PaneMessage pane, int shard, long nextOffset) {
+    backlog.sawPane(pane.paneMs(), shard, pane.need(), nextOffset);
+    long fromMs = Math.max(pane.versionMs(), context.clock().nowMs() - LOST_PANE_PATIENCE_MS);
+    backlog.passPanes(shard, fromMs, pane.settledBeforeMs());
   }
 
   void request(List<RecountRequest> requests) {

@@ -46,6 +46,10 @@ public final class RecountThreads implements AutoCloseable {
     return new LeadInReader(context, throttle, context.heapFor(HeapShare.LEAD_IN_RECOUNT) / 2);
   }
 
+  public WrittenPaneRecounts newWrittenPaneRecounts() {
+    return new WrittenPaneRecounts(context, throttle);
+  }
+
   /** Starts the coordinator, unless it is running. It looks for stragglers without readers. */
   public synchronized void startCoordinator() {
     if (merges && !hasCoordinator) {
