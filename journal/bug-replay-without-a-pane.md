@@ -12,6 +12,9 @@ A tester of this fix found that its first form declined right windows if several
 
 **Cost.** About 70 bytes for each such window. The fingerprints are in the list of late queries, since older builds refuse a longer record.
 
-**Still open.** Those windows are not recounted either, though their input is whole, so totals over them stay open. Their bill is exact.
+Those windows were not recounted either, which is [a bug of its own](bug-lost-panes-never-recounted.md).
 
-**Tests.** `ComposerReplicaTest.theLedgerTellsAReplay…`, and `aPaneThatIsGoneIsReadAgainFromTheInput`, which is expected to fail.
+The tester also saw replay say that a pane "is gone" when it had only been computed by another build. It now says that the pane cannot be replayed, and the
+line for the pane itself says why.
+
+**Test.** `ComposerReplicaTest.theLedgerTellsAReplay…`.

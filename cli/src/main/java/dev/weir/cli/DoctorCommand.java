@@ -47,10 +47,17 @@ final class DoctorCommand implements Callable<Integer> {
   public Integer call() {
     KafkaSettings kafka = kafkaOptions.connect();
     TopicNames topics = jobOptions.topics();
-    String likelyInput = topic == null ? JobFile.parse(JobFile.defaultText()).topic() : topic;
-    KafkaHealthReport state =
-        BrokerLivenessProbe.look(
-            kafka, topics, Optional.of(new InputProbeConfig(likelyInput, true)));
+    // The job names its input, and can be read only if Kafka is sound.
+    KafkaHealthReport state = look(kafka, topics, Optional.ofNullable(topic));
+    Optional<JobManifest> manifest =
+        state.stuck().isEmpty() ? JobManifest.read(kafka, topics) : Optional.empty();
+    String input =
+        topic != null
+            ? topic
+            : manifest.map(JobManifest::job).orElseGet(() -> JobFile.parse(JobFile.defaultText())).topic();
+    if (topic == null && state.stuck().isEmpty()) {
+      state = look(kafka, topics, Optional.of(input));
+    }
     List<DoctorFinding> findings = new ArrayList<>();
     if (!state.brokers().isEmpty()) { // Else none of the topics exists yet.
       TroubleDetector.ofBrokers(state).map(DoctorFinding::of).ifPresent(findings::add);
@@ -59,9 +66,6 @@ final class DoctorCommand implements Callable<Integer> {
       print(findings, "Settings were not checked. Run this again when Kafka is back.");
       return 1;
     }
-    Optional<JobManifest> manifest = JobManifest.read(kafka, topics);
-    String input =
-        topic == null && manifest.isPresent() ? manifest.get().job().topic() : likelyInput;
     boolean byArrival = manifest.map(JobManifest::byArrival).orElse(true);
     int shards = manifest.map(JobManifest::shards).orElse(1);
     List<TopicSpec> own =
@@ -104,6 +108,10 @@ final class DoctorCommand implements Callable<Integer> {
     return findings.stream().anyMatch(finding -> finding.cost() == DoctorFinding.Cost.FATAL)
         ? 1
         : 0;
+  }
+
+  private static KafkaHealthReport look(KafkaSettings kafka, TopicNames topics, Optional<String> input) {
+    return BrokerLivenessProbe.look(kafka, topics, input.map(name -> new InputProbeConfig(name, true)));
   }
 
   private void print(List<DoctorFinding> findings, String summary) {

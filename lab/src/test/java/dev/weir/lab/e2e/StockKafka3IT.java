@@ -61,6 +61,10 @@ class StockKafka3IT {
       }
       Site.succeed(weir("verify", "--job", job));
       Site.succeed(weir("replay", "--into", "weir.again"));
+      try (ChildProcess doctor = weir("doctor")) {
+        doctor.awaitExit(Site.PATIENCE);
+        assertThat(doctor.output()).contains("DescribeConfigs").doesNotContain("ERROR");
+      }
 
       assertThat(records("weir.again").stream().map(RawResultRecord::text))
           .containsExactlyInAnyOrderElementsOf(

@@ -1,5 +1,6 @@
 package dev.weir.query.sql;
 
+import net.sf.jsqlparser.expression.OverlapsCondition;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -143,6 +144,14 @@ final class SqlParsing {
             test.getLeftExpression().accept(this, context);
             text.append(test.getStringExpression());
             test.getRightExpression().accept(this, context);
+            return text;
+          }
+
+          @Override
+          public <S> StringBuilder visit(OverlapsCondition test, S context) {
+            test.getLeft().accept(this, context);
+            text.append(" OVERLAPS ");
+            test.getRight().accept(this, context);
             return text;
           }
 

@@ -78,6 +78,7 @@ class SqlQueryTest {
       strings = {
         "%s IS DISTINCT FROM 'US'",
         "'US' IS NOT DISTINCT FROM %s",
+        "(CAST(%s AS DATE), DATE '2027-01-02') OVERLAPS (DATE '2027-01-01', DATE '2027-01-03')",
         "%s = 'US'",
         "%s LIKE 'U_'"
       })
