@@ -13,11 +13,9 @@ Reading, while fixing that, showed a third case: a pane that is deleted before t
 It knows that a recount is gone when the coordinator's saved backlog has the pane as settled, and it has read `pane-recounts` to its end since. That holds
 however the record was lost, which watching the topic's id would not. It does not read a pane that only published recounts draw on.
 
-Each pane says before what time its shard has sent them all. The coordinator now recounts those of the last six days that it has not seen.
+Each pane says before what time its shard has sent them all. The coordinator now recounts those of the last six days that it has not seen, and those of a finished version of the job once it has read the topic to its end.
 
 **Cost.** While it waits for a recount, and outside bursts, each composer reads what is new in the recount ledger every 10 s. Nothing says whether a deleted pane
 was exact, so windows that were may get a recount too. If the snapshots are lost as well, that can mean one thread reading a week of input. No format changed.
-
-**Not covered.** If the very last panes of a version of the job are deleted before the coordinator reads them, no later pane shows it, and their plain windows stay estimates.
 
 **Tests.** In `ComposerReplicaTest`: `aPaneThatIsGoneIsReadAgain…`, `aRecountedPaneThatIsGone…`, `panesThatOnlyPublishedWindowsDrawOn…`. `RecountBacklogTest.panesThatWereDeletedUnread…`.

@@ -54,7 +54,10 @@ final class DoctorCommand implements Callable<Integer> {
     String input =
         topic != null
             ? topic
-            : manifest.map(JobManifest::job).orElseGet(() -> JobFile.parse(JobFile.defaultText())).topic();
+            : manifest
+                .map(JobManifest::job)
+                .orElseGet(() -> JobFile.parse(JobFile.defaultText()))
+                .topic();
     if (topic == null && state.stuck().isEmpty()) {
       state = look(kafka, topics, Optional.of(input));
     }
@@ -110,8 +113,10 @@ final class DoctorCommand implements Callable<Integer> {
         : 0;
   }
 
-  private static KafkaHealthReport look(KafkaSettings kafka, TopicNames topics, Optional<String> input) {
-    return BrokerLivenessProbe.look(kafka, topics, input.map(name -> new InputProbeConfig(name, true)));
+  private static KafkaHealthReport look(
+      KafkaSettings kafka, TopicNames topics, Optional<String> input) {
+    return BrokerLivenessProbe.look(
+        kafka, topics, input.map(name -> new InputProbeConfig(name, true)));
   }
 
   private void print(List<DoctorFinding> findings, String summary) {

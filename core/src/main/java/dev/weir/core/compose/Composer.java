@@ -1,9 +1,9 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.job.Job;
 import dev.weir.core.compose.JobVersions.Version;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Job;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;

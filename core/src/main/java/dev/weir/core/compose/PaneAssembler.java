@@ -57,12 +57,16 @@ final class PaneAssembler {
         IntStream.range(0, shards)
             .map(s -> feeds.get(s).wanted().orElseThrow().need() == Need.NONE ? s : shards + s)
             .toArray();
-    int[] awaited = IntStream.of(exact).filter(feed -> feeds.get(feed).wanted().isEmpty()).toArray();
+    int[] awaited =
+        IntStream.of(exact).filter(feed -> feeds.get(feed).wanted().isEmpty()).toArray();
     if (awaited.length == 0) {
       return Optional.of(IntStream.of(exact).mapToObj(this::paneIn).toList());
     }
-    isGone = !hasExpired && IntStream.of(awaited).anyMatch(feed -> log.hasPassedRecount(feed, paneMs));
-    return isGone || hasExpired ? unrecountable(UnrecountableReason.INPUT_DELETED) : Optional.empty();
+    isGone =
+        !hasExpired && IntStream.of(awaited).anyMatch(feed -> log.hasPassedRecount(feed, paneMs));
+    return isGone || hasExpired
+        ? unrecountable(UnrecountableReason.INPUT_DELETED)
+        : Optional.empty();
   }
 
   /** Whether {@link #next} gave only a stand-in, for a pane that the input may still yield. */

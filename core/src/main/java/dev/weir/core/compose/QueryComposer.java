@@ -110,7 +110,9 @@ final class QueryComposer {
     succeed(before, false);
   }
 
-  /** If it needs exact panes, it takes the open windows over only if all their input was decoded. */
+  /**
+   * If it needs exact panes, it takes the open windows over only if all their input was decoded.
+   */
   void succeed(QueryComposer before, boolean needsExact) {
     if (columns.meansTheSameAs(before.columns) && (!needsExact || before.history.isAllDecoded())) {
       WireWriter state = new WireWriter(before.bytes());

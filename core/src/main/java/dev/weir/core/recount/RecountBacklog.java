@@ -7,6 +7,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -44,6 +45,9 @@ public final class RecountBacklog {
   /** About eleven days of 10 s windows, and 300 kB when saved. */
   private static final int MOST_WINDOWS = 100_000;
 
+  /** An older pane that is absent has merely expired, and by default so has its input. */
+  private static final long LOST_PANE_PATIENCE_MS = 6 * 24 * 3_600_000L;
+
   /** A window of which some shards have no result yet. */
   private record Incomplete(BitSet shards, Need need) {}
 
@@ -51,7 +55,10 @@ public final class RecountBacklog {
   private final String recountsId;
   private final long[] resultOffsets;
   private final long[] paneOffsets;
-  private final long[] passedToMs;
+
+  /** By version of the job and shard, the time before which it has looked for absent panes. */
+  private final Map<Long, long[]> passedToMs = new HashMap<>();
+
   private final NavigableMap<Long, Incomplete> incomplete = new TreeMap<>();
   private final Map<Need, NavigableSet<Long>> waiting = new EnumMap<>(Need.class);
 
@@ -69,7 +76,6 @@ public final class RecountBacklog {
     this.recountsId = recountsId;
     resultOffsets = new long[shards];
     paneOffsets = new long[shards];
-    passedToMs = new long[shards];
     settled = PublicationLedger.startingAt(firstWindowMs);
     Stream.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED).forEach(n -> waiting.put(n, new TreeSet<>()));
   }
@@ -87,19 +93,27 @@ public final class RecountBacklog {
   }
 
   /**
-   * Notes that a shard has sent all the panes that start in [fromMs, toMs), which are of one
-   * version of the job. Any that it has not seen were deleted unread, and may have been estimates.
+   * Notes that it has been given all that is left of a shard's panes of a version of the job, from
+   * {@code versionMs} to {@code toMs}. The others were deleted unread, and may have been estimates.
    */
-  public void passPanes(int shard, long fromMs, long toMs) {
-    long lengthMs = jobAt.apply(Math.max(fromMs, toMs - 1)).windowLengthMs();
-    long oldestMs = Math.max(fromMs, toMs - MOST_WINDOWS * lengthMs);
-    long doneMs = Math.max(passedToMs[shard], settled.settledBeforeMs());
+  public void passPanes(int shard, long versionMs, long toMs, long nowMs) {
+    long[] passed = passedToMs.computeIfAbsent(versionMs, ms -> new long[paneOffsets.length]);
+    long lengthMs = jobAt.apply(versionMs).windowLengthMs();
+    long oldestMs = Math.max(nowMs - LOST_PANE_PATIENCE_MS, toMs - MOST_WINDOWS * lengthMs);
+    long doneMs = Math.max(versionMs, Math.max(passed[shard], settled.settledBeforeMs()));
     for (long ms = toMs - lengthMs; ms >= Math.max(oldestMs, doneMs); ms -= lengthMs) {
       if (!incomplete.containsKey(ms) || !incomplete.get(ms).shards().get(shard)) {
         saw(ms, shard, Need.DEGRADED);
       }
     }
-    passedToMs[shard] = Math.max(passedToMs[shard], toMs);
+    passed[shard] = Math.max(passed[shard], toMs);
+  }
+
+  /** Whether {@link #passPanes} has nothing more to find in a version before a time. */
+  public boolean hasPassed(long versionMs, long toMs) {
+    return settled.settledBeforeMs() >= toMs
+        || Arrays.stream(passedToMs.getOrDefault(versionMs, new long[1]))
+            .allMatch(ms -> ms >= toMs);
   }
 
   /** Notes that a shard's results before an offset say nothing that it needs. */

@@ -1,14 +1,12 @@
 package dev.weir.core.compose;
 
-import java.util.OptionalLong;
-import dev.weir.core.job.Job;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static dev.weir.core.compose.CountingJob.PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.compose.FaultyComposerLog.Published;
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
@@ -27,7 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ComposerReplicaTest {
 

@@ -45,13 +45,15 @@ class RecountBacklogTest {
     backlog.sawPane(window(1), 0, Need.NONE, 1);
     for (int shard = 0; shard < 2; shard++) {
       backlog.sawPane(window(3), shard, Need.NONE, 1);
-      backlog.passPanes(shard, window(0), window(3));
+      backlog.passPanes(shard, window(0), window(3), window(4));
     }
     assertThat(backlog.next(9)).containsExactly(window(1), window(2));
+    assertThat(backlog.hasPassed(window(0), window(3))).isTrue();
+    assertThat(backlog.hasPassed(window(0), window(5))).isFalse();
 
     backlog.sawPane(window(4), 0, Need.NONE, 2);
     restart();
-    backlog.passPanes(0, window(0), window(5));
+    backlog.passPanes(0, window(0), window(5), window(6));
     backlog.sawPane(window(4), 1, Need.NONE, 2);
     assertThat(backlog.next(9)).containsExactly(window(1), window(2));
   }

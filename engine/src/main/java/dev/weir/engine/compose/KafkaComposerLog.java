@@ -1,6 +1,5 @@
 package dev.weir.engine.compose;
 
-import dev.weir.engine.recount.WrittenPaneRecounts;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposedWindow;
@@ -20,6 +19,7 @@ import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TransactionalPublisher;
 import dev.weir.engine.recount.LeadInReader;
 import dev.weir.engine.recount.RecountThreads;
+import dev.weir.engine.recount.WrittenPaneRecounts;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;

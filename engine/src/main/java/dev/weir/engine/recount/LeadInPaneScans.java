@@ -1,7 +1,5 @@
 package dev.weir.engine.recount;
 
-import java.util.Map;
-import java.util.HashMap;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactPartitionScan;
@@ -9,7 +7,9 @@ import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**

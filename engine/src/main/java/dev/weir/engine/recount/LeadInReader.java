@@ -1,17 +1,18 @@
 package dev.weir.engine.recount;
 
-import dev.weir.engine.JobHistory;
 import dev.weir.core.compose.JobVersions;
 import dev.weir.core.compose.PaneResult;
 import dev.weir.core.job.Job;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * Gives a composer the panes from before a version of the job, those of its own that are gone, or those of a correction. It reads
- * as many at a time as take little memory and time, since a day has tens of thousands, and each
- * read must first look up its decisions and offsets. One thread owns an instance.
+ * Gives a composer the panes from before a version of the job, those of its own that are gone, or
+ * those of a correction. It reads as many at a time as take little memory and time, since a day has
+ * tens of thousands, and each read must first look up its decisions and offsets. One thread owns an
+ * instance.
  */
 public final class LeadInReader {
 
@@ -68,7 +69,9 @@ public final class LeadInReader {
     long panes = Math.max(1, Math.min(panesAtATime, LONGEST_RUN_MS / lengthMs));
     long toMs = Math.min(wanted.untilMs(), paneMs + panes * lengthMs);
     long beganMs = context.clock().nowMs();
-    var read = new LeadInRecount(context, throttle, job, wanted.query(), paneMs, toMs, mostBytes, wanted.isGone());
+    var read =
+        new LeadInRecount(
+            context, throttle, job, wanted.query(), paneMs, toMs, mostBytes, wanted.isGone());
     if (!read.run(wanted.versionMs())) {
       return Optional.empty();
     } else if (read.hasObstacle() && toMs > paneMs + lengthMs) {

@@ -1,8 +1,5 @@
 package dev.weir.engine.recount;
 
-import dev.weir.core.merge.Stragglers;
-import dev.weir.core.merge.MergeDecision;
-import dev.weir.core.merge.PartitionWindowOffsets;
 import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.compose.LeadIn;
 import dev.weir.core.compose.PaneResult;
@@ -11,6 +8,9 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PartitionWindowOffsets;
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.RecountResultBuilder;
@@ -141,7 +141,8 @@ final class LeadInRecount {
     boolean isCut = context.source().isCutByTimestamps(paneMs, paneMs + job.windowLengthMs());
     return PaneResult.ofRecount(
         RecountResultBuilder.result(compiled, paneMs, shard, own, MergerReplicas.roomIn(mostBytes))
-            .withCutByTimestamps(isCut).withStragglers(new Stragglers(stragglersBefore, 0)));
+            .withCutByTimestamps(isCut)
+            .withStragglers(new Stragglers(stragglersBefore, 0)));
   }
 
   /** Reads those of a version's own panes that overlap these. */
@@ -178,7 +179,8 @@ final class LeadInRecount {
     invalidEvents = 0;
     Optional<UnrecountableReason> found = read(ranges, compiled, this::keep);
     if (notesStragglers && found.isEmpty() && !version.byArrival()) {
-      starts.forEach((paneMs, offsets) -> stragglers.put(paneMs, known.stragglers(paneMs, offsets).before()));
+      starts.forEach(
+          (paneMs, offsets) -> stragglers.put(paneMs, known.stragglers(paneMs, offsets).before()));
     }
     return LeadIn.mayDisagree(own, job, query.name())
         ? found.or(() -> requireAgreement(ranges, own))

@@ -172,6 +172,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     }
     if (nowMs() - checkedMs > CHECK_MS) {
       checkedMs = nowMs();
+      log.passFinishedVersions(reader);
       if (log.isOutdated(reader)) {
         LOG.warn(
             "Topic {} was deleted, so its recounts are made again", context.topics().recounts());

@@ -59,9 +59,6 @@ final class RecountPublisher implements AutoCloseable {
   static final String BACKLOG = "backlog";
   private static final String CLAIM = "coordinator";
 
-  /** An older pane that is absent has merely expired, and by default so has its input. */
-  private static final long LOST_PANE_PATIENCE_MS = 6 * 24 * 3_600_000L;
-
   static final Map<String, Object> PRODUCER =
       Map.ofEntries(
           Map.entry("acks", "all"),
@@ -284,8 +281,28 @@ final class RecountPublisher implements AutoCloseable {
 
   private void takePane(PaneMessage pane, int shard, long nextOffset) {
     backlog.sawPane(pane.paneMs(), shard, pane.need(), nextOffset);
-    long fromMs = Math.max(pane.versionMs(), context.clock().nowMs() - LOST_PANE_PATIENCE_MS);
-    backlog.passPanes(shard, fromMs, pane.settledBeforeMs());
+    backlog.passPanes(shard, pane.versionMs(), pane.settledBeforeMs(), context.clock().nowMs());
+  }
+
+  /** Finds out which of a finished version's last panes are gone, as no later one can show. */
+  void passFinishedVersions(JobTopicRangeReader reader) {
+    JobHistory history = context.history().get();
+    for (JobManifest version : history.versions()) {
+      if (backlog.hasPassed(version.firstWindowMs(), history.endMs(version))
+          || history.unfinished().contains(version)
+          || !history.outline(version).composes()) {
+        continue;
+      }
+      for (TopicPartition panes : followed.subList(shards, followed.size())) {
+        if (follower.position(panes, Duration.ofSeconds(5)) >= reader.end(panes)) {
+          backlog.passPanes(
+              panes.partition(),
+              version.firstWindowMs(),
+              history.endMs(version),
+              context.clock().nowMs());
+        }
+      }
+    }
   }
 
   void request(List<RecountRequest> requests) {

@@ -31,9 +31,13 @@ public final class WrittenPaneRecounts {
     this.throttle = throttle;
   }
 
-  /** An offset before which a shard's recount of a pane was written, if it is known to have been. */
+  /**
+   * An offset before which a shard's recount of a pane was written, if it is known to have been.
+   */
   public OptionalLong offsetAfter(int shard, long paneMs) {
-    if (!isSettled(paneMs) && context.clock().nowMs() - lookedMs >= LOOK_MS && !throttle.isInBurst()) {
+    if (!isSettled(paneMs)
+        && context.clock().nowMs() - lookedMs >= LOOK_MS
+        && !throttle.isInBurst()) {
       lookedMs = context.clock().nowMs();
       try (var reader = new JobTopicRangeReader(context.kafka(), context.admin())) {
         look(reader);

@@ -105,7 +105,8 @@ final class ComposedReplay {
         continue;
       }
       if (window.obstacle().isPresent()) {
-        listener.impossible(startMs, "a pane that query '" + window.query() + "' draws on cannot be replayed");
+        listener.impossible(
+            startMs, "a pane that query '" + window.query() + "' draws on cannot be replayed");
       } else if (!ledger.agreesWith(window)) {
         listener.impossible(
             startMs, "query '" + window.query() + "' was published without one of its panes");
