@@ -36,9 +36,6 @@ final class ProtoFileParser {
                   + " bool string bytes")
               .split(" ", -1));
 
-  private static final Set<String> PASSED_OVER =
-      Set.of("service", "extend", "extensions", "reserved");
-
   private static final TextFormat.Parser FEATURES =
       TextFormat.Parser.newBuilder().setAllowUnknownFields(true).build();
 
@@ -75,9 +72,18 @@ final class ProtoFileParser {
     }
   }
 
-  /** Passes over who may use a type, which an edition can say before it. */
+  /**
+   * A keyword, or else a field's whole type, whose package may be named like a keyword. It passes
+   * over who may use a type, which an edition can say before it.
+   */
   private String firstWord() {
+    if (in.accept(";")) {
+      return ";";
+    }
     String word = in.dottedName();
+    if (word.startsWith("extend.") && in.peek().equals("{")) {
+      return "extend"; // The name of what it extends begins with a dot.
+    }
     boolean isVisibility = word.equals("export") || word.equals("local");
     return isVisibility && Set.of("message", "enum").contains(in.peek()) ? in.next() : word;
   }
@@ -162,14 +168,7 @@ final class ProtoFileParser {
     List<DescriptorProto.Builder> implied = new ArrayList<>();
     in.expect("{");
     while (!in.accept("}")) {
-      if (PASSED_OVER.contains(in.peek()) || in.peek().equals(";")) {
-        passStatement();
-        in.accept(";");
-      } else if (in.accept("option")) {
-        readOption(() -> type.getOptionsBuilder().getFeaturesBuilder());
-      } else if (in.accept("oneof")) {
-        readOneOf(type, implied);
-      } else if (LABELS.containsKey(in.peek())) {
+      if (LABELS.containsKey(in.peek())) {
         Label label = LABELS.get(in.next());
         FieldDescriptorProto.Builder field = readField(in.dottedName(), type, implied);
         field.setLabel(label);
@@ -180,6 +179,10 @@ final class ProtoFileParser {
       } else {
         String word = firstWord();
         switch (word) {
+          case ";" -> {}
+          case "extend", "extensions", "reserved" -> passStatement();
+          case "option" -> readOption(() -> type.getOptionsBuilder().getFeaturesBuilder());
+          case "oneof" -> readOneOf(type, implied);
           case "message" -> readMessage(type.addNestedTypeBuilder().setName(in.next()));
           case "enum" -> readEnum(type.addEnumTypeBuilder());
           default -> readField(word, type, implied);
@@ -194,10 +197,11 @@ final class ProtoFileParser {
     var oneOf = type.addOneofDeclBuilder().setName(in.next());
     in.expect("{");
     while (!in.accept("}")) {
-      if (in.accept("option")) {
+      String word = firstWord();
+      if (word.equals("option")) {
         readOption(() -> oneOf.getOptionsBuilder().getFeaturesBuilder());
-      } else if (!in.accept(";")) {
-        readField(in.dottedName(), type, implied).setOneofIndex(index);
+      } else if (!word.equals(";")) {
+        readField(word, type, implied).setOneofIndex(index);
       }
     }
   }
