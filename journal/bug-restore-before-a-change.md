@@ -8,8 +8,10 @@ version 2. The next to start found only version 1, whose seal had gone too, and 
 **Fix.** It also looks when the topic's end moves, and exits if a version that it knows is absent or different (`JobHistory.requireKeptIn`). It does so
 before it creates that version's topics again. Writing the lost version back was turned down: a node may have published the old one past the boundary by then.
 
+A tester of the fixes found that a node which is only a gateway never looked, and stayed ready with no new windows. It now runs the same `JobTopicWatcher`.
+
 **Cost.** One more small request every few seconds. A node that reads the job topic from a deposed leader, just after a change, can exit needlessly.
 
 **What is left.** A node that starts after a restore takes the time since the backup for empty, as with any loss that leaves no trace in Kafka.
 
-**Test.** `JobHistoryTest.aJobTopicThatHasLostAKnownVersionIsRefused`.
+**Test.** `JobHistoryTest.aJobTopicThatHasLostAKnownVersionIsRefused`, `OwnTopicsIT.aNodeThatIsOnlyAGatewayStopsOnceTheJobTopicHasLostAVersion`.

@@ -12,12 +12,7 @@ import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,16 +25,16 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(JobTopicRepairLoop.class);
 
-  private static final long EVERY_MS = 10_000;
-
   private final NodeContext context;
   private final JobTopicMaintainer ownTopics;
+  private final JobTopicWatcher watcher;
   private volatile String fault = "";
-  private List<Object> lastSeen;
 
   JobTopicRepairLoop(NodeContext context, JobTopicMaintainer ownTopics) {
     this.context = context;
     this.ownTopics = ownTopics;
+    watcher =
+        new JobTopicWatcher(context.kafka(), context.admin(), context.topics(), context.history());
     Gauge.builder("weir.topics.unfit", () -> fault.isEmpty() && context.input().isFit() ? 0 : 1)
         .description("1 while the input or one of the job's topics has a setting that must change")
         .register(context.meters());
@@ -47,7 +42,7 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
 
   @Override
   public void step() {
-    WorkerThread.rest(EVERY_MS);
+    WorkerThread.rest(JobTopicWatcher.EVERY_MS);
     unlessKafkaFails(this::keepHistory); // First, so that it repairs no other job's topics.
     unlessKafkaFails(this::repair);
     unlessKafkaFails(this::keepHistory);
@@ -80,35 +75,18 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
     fault = found;
   }
 
-  /** Reads the topic only if it is a new one, or has changed at either end. */
   private void keepHistory() {
-    String name = context.topics().job();
-    TopicPartition only = new TopicPartition(name, 0);
-    Uuid id =
-        await(context.admin().describeTopics(List.of(name)).allTopicNames()).get(name).topicId();
-    var start = context.admin().listOffsets(Map.of(only, OffsetSpec.earliest()));
-    var end = context.admin().listOffsets(Map.of(only, OffsetSpec.latest()));
-    JobHistory known = context.history().get();
-    List<Object> seen =
-        List.of(
-            id,
-            await(start.partitionResult(only)).offset(),
-            await(end.partitionResult(only)).offset(),
-            known.versions().size());
-    if (seen.equals(lastSeen)) {
-      return;
-    }
-    Optional<JobHistory> stored = JobHistory.read(context.kafka(), context.topics());
-    stored.ifPresent(known::requireKeptIn);
-    if (stored.isEmpty()) {
-      LOG.warn("Topic {} has lost the job's definition, so this node writes it again", name);
-      List<JobManifest> versions = new ArrayList<>(context.history().get().versions());
-      Collections.reverse(versions); // So a build that knows only the first format stays out.
-      versions.forEach(
-          each -> await(context.producer().send(each.toRecord(context.compiled().job()))));
-    }
-    context.history().refresh(); // This ends the node if another job's definition came first.
-    lastSeen = seen;
+    watcher.check(this::writeHistory);
+  }
+
+  private void writeHistory() {
+    LOG.warn(
+        "Topic {} has lost the job's definition, so this node writes it again",
+        context.topics().job());
+    List<JobManifest> versions = new ArrayList<>(context.history().get().versions());
+    Collections.reverse(versions); // So a build that knows only the first format stays out.
+    versions.forEach(
+        each -> await(context.producer().send(each.toRecord(context.compiled().job()))));
   }
 
   @Override

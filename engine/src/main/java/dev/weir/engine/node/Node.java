@@ -143,6 +143,9 @@ public final class Node implements AutoCloseable {
       work(context, options, bootstrap.sessionTimeoutMs(), request);
       closers.push(
           context.start("topics", new JobTopicRepairLoop(context, bootstrap.ownTopics()))::abandon);
+    } else {
+      var watcher = new JobTopicWatcher(kafka, admin, topics, history);
+      closers.push(new WorkerThread("job-topic", watcher, failure)::abandon);
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
   }

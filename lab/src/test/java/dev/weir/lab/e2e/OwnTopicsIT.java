@@ -114,6 +114,23 @@ class OwnTopicsIT {
     assertThat(node.output()).contains("was deleted while this node ran it");
   }
 
+  @Test
+  void aNodeThatIsOnlyAGatewayStopsOnceTheJobTopicHasLostAVersion() throws Exception {
+    ChildProcess worker = site.startNode("--roles", "reader,merger");
+    awaitBothQueriesPast(0);
+    List<ConsumerRecord<byte[], byte[]>> backup = read(topics.job());
+    Path changed = site.write("changed.yaml", site.jobText().replace("> 0", "> 1"));
+    Site.succeed(site.start("apply", "--job", changed));
+    worker.kill();
+    ChildProcess gateway = site.startNode("--roles", "gateway");
+    await().atMost(Site.PATIENCE).until(() -> gateway.output().contains("is running"));
+
+    rollBack(topics.job(), backup);
+
+    assertThat(gateway.awaitExit(Site.PATIENCE)).isNotZero();
+    assertThat(gateway.output()).contains("no longer has version 2");
+  }
+
   private Stream<RawResultRecord> windows() {
     return site.results(topics.results()).stream().filter(record -> !record.isRow());
   }

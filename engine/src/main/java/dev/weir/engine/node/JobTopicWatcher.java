@@ -1,0 +1,79 @@
+package dev.weir.engine.node;
+
+import static dev.weir.kafka.KafkaFutures.await;
+
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobHistoryFollower;
+import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the node if the job topic defines another job, or has gone back to an earlier version. It is
+ * a task of its own on a node that has no {@link JobTopicRepairLoop}.
+ */
+final class JobTopicWatcher implements WorkerThread.Task {
+
+  static final long EVERY_MS = 10_000;
+
+  private static final Logger LOG = LoggerFactory.getLogger(JobTopicWatcher.class);
+
+  private final KafkaSettings kafka;
+  private final Admin admin;
+  private final TopicNames topics;
+  private final JobHistoryFollower history;
+  private List<Object> lastSeen;
+
+  JobTopicWatcher(KafkaSettings kafka, Admin admin, TopicNames topics, JobHistoryFollower history) {
+    this.kafka = kafka;
+    this.admin = admin;
+    this.topics = topics;
+    this.history = history;
+  }
+
+  @Override
+  public void step() {
+    WorkerThread.rest(EVERY_MS);
+    try {
+      check(() -> {});
+    } catch (KafkaException e) {
+      LOG.debug("The job topic cannot be checked now", e);
+    }
+  }
+
+  /** Reads the topic only if it is a new one, or has changed at either end. */
+  void check(Runnable ifEmpty) {
+    String name = topics.job();
+    TopicPartition only = new TopicPartition(name, 0);
+    Uuid id = await(admin.describeTopics(List.of(name)).allTopicNames()).get(name).topicId();
+    var start = admin.listOffsets(Map.of(only, OffsetSpec.earliest()));
+    var end = admin.listOffsets(Map.of(only, OffsetSpec.latest()));
+    JobHistory known = history.get();
+    List<Object> seen =
+        List.of(
+            id,
+            await(start.partitionResult(only)).offset(),
+            await(end.partitionResult(only)).offset(),
+            known.versions().size());
+    if (seen.equals(lastSeen)) {
+      return;
+    }
+    Optional<JobHistory> stored = JobHistory.read(kafka, topics);
+    stored.ifPresentOrElse(known::requireKeptIn, ifEmpty);
+    history.refresh(); // This ends the node if another job's definition came first.
+    lastSeen = seen;
+  }
+
+  @Override
+  public void finish() {}
+}
