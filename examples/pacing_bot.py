@@ -116,14 +116,17 @@ class Pacer:
 
     def demand(self, spent, start, end):
         """What a second of full bidding costs: as in the latest window, or today's mean if more."""
+        # An earlier bot may have bid very little, or only lately. So all of today may be one window's.
+        assumed = spent / self.window_s if self.recent_demand is None else self.recent_demand
         if self.previous and end > self.previous[1] >= self.began:
             exposure = self.exposure(self.previous[1], end)
-            self.recent_demand = (spent - self.previous[0]) / exposure if exposure else self.recent_demand
+            if exposure and spent > self.previous[0]:
+                assumed = self.recent_demand = (spent - self.previous[0]) / exposure
+            elif exposure:
+                # A small share may have won nothing by chance, so it only doubles.
+                assumed = self.recent_demand = assumed * min(0.5, 1 - exposure / (end - self.previous[1]))
         self.previous = spent, end
-        if self.recent_demand is None:
-            # An earlier bot may have bid very little, or only lately. So all of today may be one window's.
-            return spent / self.window_s
-        return max(self.recent_demand, spent / max(1, end - start))
+        return max(assumed, spent / max(self.window_s, end - start))
 
     def has_waited_enough(self, totals, gap):
         """Whether a total's range has stood still, as it does if Weir has no CPU left for recounts."""
@@ -175,7 +178,8 @@ class Pacer:
         end = totals["to"] / 1000
         worst_rate = options.surge * self.demand(estimate, totals["from"] / 1000, end)
         affordable_s = left / worst_rate - self.exposure(end, time.time()) if worst_rate else self.blind_s
-        share = round(max(0, min(1, affordable_s / self.blind_s)), 4)
+        # It never rounds down to nothing, since only bids can show that demand has fallen.
+        share = max(0.0001, round(min(1, affordable_s / self.blind_s), 4)) if affordable_s > 0 else 0
         return share, f"BID {100 * share:g}% {state}" if share else f"HOLD until the next result: {state}"
 
 

@@ -8,6 +8,9 @@ took the time before its start to have been bid in full, and forgot its measure 
 
 **Fix.** Until it has measured a window that lies wholly after its start, it takes a window of full bidding to cost all that was spent today. It keeps its last measure while it holds.
 
+A tester of the fixes saw, by reading, that a small share which won nothing took the bot back to the day's mean, and that a share which was rounded to 0 was never
+measured again. Such a window now only halves the assumed cost (or cuts it by the share, if that is more), and the least share is 0.01%.
+
 **Cost.** A bot that is started in the middle of a day bids a small share for a window or two.
 
-**Test.** `PacingBotTest.itStartsWithASmallShareIfLittleIsLeftHoweverLowTheDaysMeanIs`.
+**Test.** `PacingBotTest.itStartsWithASmallShareIfLittleIsLeftHoweverLowTheDaysMeanIs`, `aSmallShareThatWinsNothingIsOnlyDoubled`, `aShareIsNotRoundedDownToNothing`.

@@ -109,6 +109,27 @@ class PacingBotTest {
   }
 
   @Test
+  void aSmallShareThatWinsNothingIsOnlyDoubled() throws Exception {
+    for (int nth = 1; nth < 50; nth++) {
+      served.add(log.window(nth, 0).commit());
+    }
+    start(served.gateway.url(), "c1", "1000");
+    assertThat(says.readLine()).startsWith("BID 20%");
+
+    served.add(log.window(50, 0).commit());
+
+    assertThat(says.readLine()).startsWith("BID 40%");
+  }
+
+  @Test
+  void aShareIsNotRoundedDownToNothing() throws Exception {
+    served.add(log.window(1, 0).row("c1", "east", 999_600).commit());
+    start(served.gateway.url(), "c1", "1002000", "--surge", "100");
+
+    assertThat(says.readLine()).startsWith("BID 0.01%");
+  }
+
+  @Test
   void itGoesByTheEstimateOnlyOnceNoRecountHasComeForItsPatience() throws Exception {
     served.add(log.window(1, 0).row("c1", "west", bound(300, 50, 650), 1, 0, "accuracy").commit());
     start(served.gateway.url(), "c1", "1000", "--patience", "20");
