@@ -61,6 +61,9 @@ class SavedSumsTest {
     byte[] beforeTheCountsOfEvents = Arrays.copyOf(old, old.length - Integer.BYTES);
     assertThat(parse(old).orElseThrow().toBytes()).startsWith(beforeTheCountsOfEvents);
     assertThat(sums.toBytes()).startsWith(beforeTheCountsOfEvents);
+    byte[] current = stored("sums-v3-with-counts.bin");
+    assertThat(parse(current).orElseThrow().toBytes()).isEqualTo(current);
+    assertThat(sums.toBytes()).isEqualTo(current);
     assertThat(SnapshotIndex.parse(stored("snapshot-v1.bin"), "here", 1)).contains(snapshotIndex);
   }
 
