@@ -7,6 +7,10 @@ earlier time never ended.
 
 **Fix.** The copy is also used when the registry gives no answer. So a node that restarts during an outage now reads on, too.
 
-**Cost.** None. An id with no copy, such as one at the start of junk, still waits for the old address.
+An id with no copy, such as one at the start of junk, still hung the bill (found by reading, while fixing this). A bill now gives up on an address that the job no
+longer names after 30 s, and refuses.
 
-**Test.** `SchemaCacheTest.aCopyIsUsedIfTheRegistryDoesNotAnswer`.
+**What is left.** Replay and nodes' recounts still wait (REGISTRY-1). A recount is written once, so giving up would lose valid events to a short outage. The new
+address is not asked, since nothing says that it has the same ids.
+
+**Test.** `SchemaCacheTest.aCopyIsUsedIfTheRegistryDoesNotAnswer` and `aBillGivesUpOnAFormerRegistryThatStaysSilent`.

@@ -11,8 +11,12 @@ same schema, and those events have only one reading.
 
 A first fix only refused bills that met such an id. That left recounts reading old events by the new schema.
 
-**Cost.** Such events are decoded twice. Records of `<namespace>.schemas` have a hash of the schema at the end of their key. A node that already knows
-an id does not ask again, so it learns of the second schema only when some node is restarted. A recount that meets an event with two readings counts
-it as invalid, and is flagged for that.
+**Cost.** Such events are decoded twice. Records of `<namespace>.schemas` have a hash of the schema at the end of their key. A recount that meets an event with two readings counts
+it as invalid, and is flagged for that. So do results, where a restarted node once read new events rightly and old ones wrongly. The time of an event cannot decide,
+since a producer that is not restarted goes on with its old id.
 
-**Test.** `SchemaCacheTest.anEventOfAReusedIdIsReadByTheSchemaThatItFits` and `anEventThatTheSchemasOfAReusedIdReadDifferentlyIsNotGuessedAt`.
+**A second find.** A tester of the fixes restarted a node while the registry was away. It took the old copy and never asked again, and gave 30 for 1,000. Now every
+node asks again about 16 ids every 5 s, which also tells running nodes. Asking before each batch would close the gap, but stop results whenever the registry does.
+
+**Test.** `SchemaCacheTest.anEventOfAReusedIdIsReadByTheSchemaThatItFits` and `anEventThatTheSchemasOfAReusedIdReadDifferentlyIsNotGuessedAt`,
+`aCopyThatWasTakenInAnOutageIsCheckedOnceTheRegistryIsBack` and `everyIdIsCheckedAgainInItsTurn`.

@@ -36,9 +36,12 @@ public final class SchemaArchive implements WorkerThread.Task {
   /** A job with no registry can get one only by a change, which is announced in good time. */
   private static final long IDLE_MS = 3000;
 
+  private static final Duration CHECK_EVERY = Duration.ofSeconds(5);
+
   private final KafkaSettings kafka;
   private final Supplier<JobHistory> history;
   private final TopicPartition partition;
+  private long checkedNs = System.nanoTime();
 
   // Null until they are needed.
   private Consumer<byte[], byte[]> consumer;
@@ -111,6 +114,11 @@ public final class SchemaArchive implements WorkerThread.Task {
     } catch (KafkaException e) {
       LOG.debug("Topic {} cannot be used now", partition.topic(), e);
       WorkerThread.rest(ROUND.toMillis());
+    }
+    if (System.nanoTime() - checkedNs >= CHECK_EVERY.toNanos()) {
+      JobHistory known = history.get();
+      known.outline(known.latest()).encoding().registry().ifPresent(SavedSchema::checkAgainAt);
+      checkedNs = System.nanoTime();
     }
   }
 

@@ -58,7 +58,7 @@ final class ConfluentFormatReader implements RecordReader {
     if (reader == null) {
       Optional<SchemaRegistry.Registered> schema = registry.find(id);
       if (schema.isEmpty()) {
-        return Decoder.NO_SCHEMA + id;
+        return registry.whyNone(id);
       }
       if (byId.size() >= MOST_SCHEMAS) {
         byId.clear();

@@ -91,7 +91,7 @@ public final class RegistryDecoder implements Decoder {
     String problem = values.decode(buffer, start, readable, into);
     return readable == length
         ? problem
-        : NO_SCHEMA + ConfluentFormatReader.idOf(buffer, start, length);
+        : schemas.whyNone(ConfluentFormatReader.idOf(buffer, start, length));
   }
 
   @Override

@@ -34,6 +34,16 @@ public final class SavedSchema {
         .toList();
   }
 
+  /** Looks for ids that a registry has given to another schema, which then count as unsaved. */
+  public static void checkAgainAt(String address) {
+    SchemaCache.at(address).checkAgain();
+  }
+
+  /** If a registry stays silent, this process takes its schemas with no copy for unreadable. */
+  public static void giveUpIfSilent(String address) {
+    SchemaCache.at(address).giveUpIfSilent();
+  }
+
   /** From now on this process reads by the copy, if the registry cannot give the schema. */
   public void restore() {
     SchemaCache.at(address).noteSaved(id, schema);

@@ -5,6 +5,7 @@ import dev.weir.query.binary.SchemaRegistry.Registered;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -57,6 +58,7 @@ final class SchemaCache {
    */
   private static final Duration TRUSTED_FOR = Duration.ofSeconds(5);
 
+  private static final long LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(Decoder.SCHEMA_LAG_MS);
   private static final long RETRY_MS = 250;
   private static final long REMINDER_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int MOST_IDS = 10_000;
@@ -89,6 +91,9 @@ final class SchemaCache {
 
   private final ExecutorService askersAhead = Executors.newCachedThreadPool(SchemaCache::daemon);
 
+  private volatile int lastCheckedId = -1;
+  private volatile boolean mayGiveUp;
+  private volatile boolean givenUp;
   private volatile boolean failing;
   private volatile long waitsFromNanos;
   private volatile long warnedNanos = System.nanoTime() - REMINDER_NANOS;
@@ -145,6 +150,30 @@ final class SchemaCache {
   }
 
   /**
+   * Asks again about the next few ids that have a schema, since a registry that was restored may
+   * have given one to another. Such a schema becomes {@link #unsaved}, and events are read by both
+   * once it is saved.
+   */
+  void checkAgain() {
+    int after = lastCheckedId;
+    List<Integer> ids =
+        known.keySet().stream()
+            .sorted(Comparator.comparing((Integer id) -> id <= after).thenComparing(id -> id))
+            .limit(MOST_PENDING)
+            .toList();
+    try {
+      for (int id : ids) {
+        lastCheckedId = id;
+        if (copiesOf(id).contains(known.get(id))) {
+          registry.schema(id).ifPresent(schema -> known.put(id, schema));
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("The schema registry at {} does not answer", registry.address(), e);
+    }
+  }
+
+  /**
    * Whether {@link #find} would return at once, with a schema or with none that has been missing
    * for long. The registry is asked in the background as needed.
    */
@@ -157,9 +186,8 @@ final class SchemaCache {
         await(id, asked);
       }
     }
-    long lagNanos = TimeUnit.MILLISECONDS.toNanos(Decoder.SCHEMA_LAG_MS);
     return hasSchema(id)
-        || denial(id, PASSED_FOR).filter(no -> no.atNanos - no.firstNanos >= lagNanos).isPresent();
+        || denial(id, PASSED_FOR).filter(no -> no.atNanos - no.firstNanos >= LAG_NANOS).isPresent();
   }
 
   private void await(int id, CompletableFuture<Boolean> asked) {
@@ -187,20 +215,40 @@ final class SchemaCache {
 
   /**
    * The schema with an id, or empty if the registry says that there is none. It waits for as long
-   * as the registry gives no answer and there is no copy.
+   * as the registry gives no answer and there is no copy, unless it may {@link #giveUpIfSilent}.
    *
    * @throws CancellationException if the thread is interrupted while it waits
    */
   Optional<Registered> find(int id) {
+    long beganNanos = nanos.getAsLong();
     while (!isAnswered(id, TRUSTED_FOR)) {
+      if (givenUp) {
+        saved(id).ifPresent(copy -> known.putIfAbsent(id, copy));
+        break;
+      }
       CompletableFuture<?>[] ahead = askAhead(id);
       if (ask(id)) {
         CompletableFuture.allOf(ahead).join();
+      } else if (mayGiveUp && nanos.getAsLong() - beganNanos >= LAG_NANOS) {
+        givenUp = true;
       } else {
         pause();
       }
     }
     return Optional.ofNullable(known.get(id));
+  }
+
+  /** Only for a process that refuses to answer if it meets a schema that it cannot read. */
+  void giveUpIfSilent() {
+    mayGiveUp = true;
+  }
+
+  /** Why an event is not read, if {@link #find} had no schema for it. */
+  String whyNone(int id) {
+    return givenUp
+        ? "schema %d%sthe job's former registry at %s does not answer"
+            .formatted(id, Decoder.UNREADABLE_SCHEMA, registry.address())
+        : Decoder.NO_SCHEMA + id;
   }
 
   /** Notes that {@link #find} will be asked about an id, so that many can share a round trip. */

@@ -2,6 +2,7 @@ package dev.weir.query.binary;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.weir.core.control.LatestSamplePlans;
@@ -22,6 +23,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -165,8 +167,63 @@ class SchemaCacheTest {
   }
 
   @Test
+  void aCopyThatWasTakenInAnOutageIsCheckedOnceTheRegistryIsBack() {
+    save(record("n", "long", "m", "long"));
+    answer = "{\"error\":\"There is no registry here\"}";
+    Decoder decoder = Decoders.of(job(address));
+    assertThat(read(decoder, 14, 2)).isEqualTo("7");
+    SavedSchema.checkAgainAt(address);
+    answer = served(record("m", "long", "n", "long"));
+
+    SavedSchema.checkAgainAt(address);
+    SavedSchema.unsavedAt(address).forEach(SavedSchema::restore);
+
+    assertThat(read(decoder, 2, 14)).contains(Decoder.UNREADABLE_SCHEMA);
+  }
+
+  @Test
+  void everyIdIsCheckedAgainInItsTurn() {
+    answer = EMPTY_RECORD;
+    for (int id = 0; id < 40; id++) {
+      schemas.noteSaved(id, schemas.find(id).orElseThrow());
+    }
+    answer = served(record("n", "long"));
+
+    for (int round = 0; round < 3; round++) {
+      schemas.checkAgain();
+    }
+
+    assertThat(schemas.unsaved()).hasSize(40);
+  }
+
+  @Test
+  void aBillGivesUpOnAFormerRegistryThatStaysSilent() {
+    SchemaCache former = silentWhileDaysPass();
+    var copy = new SchemaRegistry.Registered("AVRO", "\"int\"", Map.of());
+    former.noteSaved(2, copy);
+    former.giveUpIfSilent();
+
+    assertThat(assertTimeoutPreemptively(Duration.ofMinutes(1), () -> former.find(1))).isEmpty();
+    assertThat(former.whyNone(1)).contains(Decoder.UNREADABLE_SCHEMA, "does not answer");
+    assertThat(former.find(2)).contains(copy);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Known issue: QUERY-6, running nodes do not notice that an id was given out again",
+      value = "Known issue: REGISTRY-1, replay and nodes wait for a registry that has moved",
+      withExceptions = AssertionError.class)
+  void nobodyWaitsForEverForAFormerRegistry() {
+    assertTimeoutPreemptively(Duration.ofSeconds(1), () -> silentWhileDaysPass().find(1));
+  }
+
+  private SchemaCache silentWhileDaysPass() {
+    answer = "{\"error\":\"There is no registry here\"}";
+    return new SchemaCache(address, () -> nanos.addAndGet(TimeUnit.DAYS.toNanos(1)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-6, nodes do not notice at once that an id was given out again",
       withExceptions = AssertionError.class)
   void aRunningNodeNoticesThatAnIdHasAnotherSchema() {
     answer = served(record("n", "long"));
