@@ -13,9 +13,12 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ResultFlattenerTest {
 
@@ -99,6 +102,21 @@ class ResultFlattenerTest {
 
     assertThat(others).doesNotHaveDuplicates();
     assertThat(key(ROW.replace("5.5", "6"), Source.RESULT)).isEqualTo(others.get(0));
+  }
+
+  /** The sink keeps the last row of each key, and the view takes all of a window's correction. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: EXPORT-1, a row that a second correction drops stays in the table",
+      withExceptions = AssertionError.class)
+  void aSecondCorrectionLeavesNoRowOfTheFirst() {
+    String topOne = WINDOW.replace("\"rows\":7", "\"rows\":1");
+    Map<String, JsonNode> table = new HashMap<>();
+    for (String record : List.of(ROW, topOne, ROW.replace("c1", "c2"), topOne)) {
+      flatten(rows, record, Source.CORRECTION).ifPresent(row -> table.put(row.key(), row.value()));
+    }
+
+    assertThat(table.values()).noneMatch(row -> row.path("campaign_id").asText().equals("c1"));
   }
 
   @Test
