@@ -17,7 +17,7 @@ and bill was exact, and every replay was identical. In the scenario where bounds
 
 | Promise | Scenario | What was seen | Cause | State |
 |---|---|---|---|---|
-| P5, P35 | `node-clocks` | A gateway ended itself, "Thread weir-job-file is stuck", a second after its clock jumped 21 minutes ahead | libfaketime moves a thread's CPU clock too, which a real step does not. [The detector](bug-stuck-threads.md) believed that the thread had spun for that long | New; open at this commit |
+| P5, P35 | `node-clocks` | A gateway ended itself, "Thread weir-job-file is stuck", a second after its clock jumped 21 minutes ahead | libfaketime moves a thread's CPU clock too, which a real step does not. [The detector](bug-stuck-threads.md) believed that the thread had spun for that long | Fixed in `9dbe3a57`. One rerun with the same seed broke nothing |
 | P9, P10, P21, P45 | `broker-clocks` | One exact result had 11,712 of 14,950 events, and totals were short for 6 s | A broker's clock stepped back into a final window | [No design can remove it](bug-stragglers.md) for answers given before it is seen |
 | P28 | `slow` | At 700 kbit/s, three of eight windows were 20 to 431 ms late, and marked. None was late at 2 Mbit/s | Two came as [earlier fetches drained](bug-slow-fetch.md). The third came 38 s after the link slowed, and was not traced | Open, as AUDIT-10 |
 | P44 | `change` | A stream "passed over" two windows of the query that replaced its own. It had got `job_changed` | The first judge's error, as below | The present judge finds nothing here, and gives every other verdict alike |
