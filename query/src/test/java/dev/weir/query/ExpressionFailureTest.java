@@ -182,6 +182,20 @@ class ExpressionFailureTest {
   }
 
   @Test
+  void aStoredExpressionThatItsGuardsWouldMakeTooLargeStillRuns() {
+    StringBuilder fee = new StringBuilder("SUM(CASE");
+    for (int i = 0; i < 320; i++) {
+      fee.append(" WHEN word = 'x%d' AND zero * 2 > %d THEN %d".formatted(i, i, i));
+    }
+    String file =
+        file(fee + " ELSE 0 END)", "TRUE", "")
+            .replace("text}", "text, optional: true}")
+            .replace("min: 0}", "min: 0, max: 1000, optional: true}");
+
+    assertThat(decode(JobFile.parse(file, JobFileRules.ofFormat(3)))).isNull();
+  }
+
+  @Test
   void jobsAreEqualIfTheirExpressionsAre() {
     assertThat(job("SUM(zero + 1)", "TRUE", ""))
         .isEqualTo(job("SUM(zero+1)", "TRUE", ""))

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldFormula;
+import dev.weir.core.job.JobFileRules;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
@@ -23,6 +24,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgramBuilder;
 import org.codehaus.commons.compiler.CompileException;
+import org.codehaus.commons.compiler.InternalCompilerException;
 import org.codehaus.janino.ClassBodyEvaluator;
 
 /** An expression as Java code, which Calcite writes and Janino compiles. Any thread may run it. */
@@ -41,7 +43,21 @@ final class CompiledExpression implements FieldFormula {
     digest = node + ":" + node.getType().getFullTypeString();
     inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
     this.scale = scale;
-    code = load(source(translator, List.of(node), fields));
+    code = compile(translator, node, fields);
+  }
+
+  /** A stored version must still run if it fits Java's limit on a method only without guards. */
+  private static Function1<Object, Object> compile(
+      CalciteExpressionParser translator, RexNode node, List<Field> fields)
+      throws CompileException, ReflectiveOperationException {
+    try {
+      return load(source(translator, List.of(node), fields, /* guards= */ true));
+    } catch (InternalCompilerException tooLarge) {
+      if (translator.rules == JobFileRules.CURRENT) {
+        throw tooLarge;
+      }
+      return load(source(translator, List.of(node), fields, /* guards= */ false));
+    }
   }
 
   /** Throws if a part that reads no field fails, since that would make every event invalid. */
@@ -51,7 +67,7 @@ final class CompiledExpression implements FieldFormula {
     if (constants.isEmpty()) {
       return;
     }
-    Function1<Object, Object> all = load(source(translator, constants, List.of()));
+    Function1<Object, Object> all = load(source(translator, constants, List.of(), /* guards= */ true));
     try {
       all.apply(new Object[0]);
     } catch (RuntimeException e) {
@@ -73,9 +89,9 @@ final class CompiledExpression implements FieldFormula {
 
   /** The code gives the value of a single node, and otherwise an array of them. */
   private static String source(
-      CalciteExpressionParser translator, List<RexNode> nodes, List<Field> fields) {
+      CalciteExpressionParser translator, List<RexNode> nodes, List<Field> fields, boolean guards) {
     RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
-    var rewriter = new FlinkCallRewriter(translator.builder, translator.rules);
+    var rewriter = new FlinkCallRewriter(translator.builder, translator.rules, guards);
     var widener = new IntegerWidener(translator.builder);
     nodes.forEach(node -> program.addProject(widener.widen(node).accept(rewriter), null));
     ParameterExpression row = Expressions.parameter(Object.class, "row");

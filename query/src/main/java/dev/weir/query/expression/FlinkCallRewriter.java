@@ -35,8 +35,10 @@ final class FlinkCallRewriter extends RexShuttle {
 
   private final RexBuilder builder;
   private final JobFileRules rules;
+  private final boolean guards;
 
-  FlinkCallRewriter(RexBuilder builder, JobFileRules rules) {
+  FlinkCallRewriter(RexBuilder builder, JobFileRules rules, boolean guards) {
+    this.guards = guards;
     this.rules = rules;
     this.builder = builder;
   }
@@ -50,7 +52,7 @@ final class FlinkCallRewriter extends RexShuttle {
     } else if (call.getKind() == SqlKind.AND || call.getKind() == SqlKind.OR) {
       boolean needsGuards =
           original.getOperands().stream().skip(1).anyMatch(FlinkCallRewriter::mayFail);
-      return needsGuards ? shortCircuited(call) : call;
+      return guards && needsGuards ? shortCircuited(call) : call;
     }
     return switch (call.getOperator().getName()) {
       case "LIKE", "ILIKE" -> like(call);
