@@ -18,5 +18,8 @@ since a producer that is not restarted goes on with its old id.
 **A second find.** A tester of the fixes restarted a node while the registry was away. It took the old copy and never asked again, and gave 30 for 1,000. Now every
 node asks again about 16 ids every 5 s, which also tells running nodes. Asking before each batch would close the gap, but stop results whenever the registry does.
 
+**A third.** The same tester showed that nearly any bytes parse as any Protobuf message, so every event of such an id was invalid. A schema now fits only if it gives
+the job's required fields (`aSchemaThatLacksARequiredFieldIsNoSecondReading`). The price is that an event which is invalid by its own schema can pass by the other.
+
 **Test.** `SchemaCacheTest.anEventOfAReusedIdIsReadByTheSchemaThatItFits` and `anEventThatTheSchemasOfAReusedIdReadDifferentlyIsNotGuessedAt`,
 `aCopyThatWasTakenInAnOutageIsCheckedOnceTheRegistryIsBack` and `everyIdIsCheckedAgainInItsTurn`.

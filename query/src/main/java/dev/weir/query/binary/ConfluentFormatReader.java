@@ -68,7 +68,7 @@ final class ConfluentFormatReader implements RecordReader {
               .distinct()
               .map(each -> readerOf(id, each))
               .toList();
-      reader = readers.size() == 1 ? readers.get(0) : new ReusedIdReader(id, readers);
+      reader = readers.size() == 1 ? readers.get(0) : new ReusedIdReader(id, readers, top);
       byId.put(id, reader);
     }
     return reader.read(buffer, start + HEADER_BYTES, length - HEADER_BYTES, into);

@@ -19,6 +19,9 @@ final class FieldPathNode {
   private final List<Integer> fields = new ArrayList<>();
   private final List<Integer> timestampFields = new ArrayList<>();
 
+  /** Only the top of a tree lists them. */
+  private final List<Integer> requiredFields = new ArrayList<>();
+
   static FieldPathNode treeOf(List<Field> members) {
     FieldPathNode top = new FieldPathNode();
     for (int field = 0; field < members.size(); field++) {
@@ -27,11 +30,18 @@ final class FieldPathNode {
         member = member.inner.computeIfAbsent(name, unused -> new FieldPathNode());
       }
       member.fields.add(field);
+      if (!members.get(field).optional()) {
+        top.requiredFields.add(field);
+      }
       if (members.get(field).type() == Field.Type.TIMESTAMP) {
         member.timestampFields.add(field);
       }
     }
     return top;
+  }
+
+  boolean lacksRequiredField(Object[] values) {
+    return requiredFields.stream().anyMatch(field -> values[field] == null);
   }
 
   FieldPathNode at(String name) {

@@ -7,9 +7,11 @@ import java.util.List;
 /**
  * Reads the events of an id that has stood for several schemas, as after a registry was restored
  * from a backup. Nothing says which of them wrote an event, so it is read by all, and those that it
- * fits must agree.
+ * fits must agree. Nearly any bytes parse as any Protobuf message, so a schema fits only if it also
+ * gives the fields that the job requires.
  */
-record ReusedIdReader(int id, List<RecordReader> readers) implements RecordReader {
+record ReusedIdReader(int id, List<RecordReader> readers, FieldPathNode top)
+    implements RecordReader {
 
   @Override
   public String read(byte[] buffer, int start, int length, Object[] into) {
@@ -22,6 +24,8 @@ record ReusedIdReader(int id, List<RecordReader> readers) implements RecordReade
         return problem;
       } else if (problem != null) {
         misfit = problem;
+      } else if (top.lacksRequiredField(values)) {
+        misfit = "a required field is missing by a schema with the id " + id;
       } else if (agreed == null || Arrays.equals(agreed, values)) {
         agreed = values;
       } else {

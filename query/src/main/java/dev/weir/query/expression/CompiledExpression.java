@@ -67,7 +67,8 @@ final class CompiledExpression implements FieldFormula {
     if (constants.isEmpty()) {
       return;
     }
-    Function1<Object, Object> all = load(source(translator, constants, List.of(), /* guards= */ true));
+    Function1<Object, Object> all =
+        load(source(translator, constants, List.of(), /* guards= */ true));
     try {
       all.apply(new Object[0]);
     } catch (RuntimeException e) {

@@ -167,6 +167,14 @@ class SchemaCacheTest {
   }
 
   @Test
+  void aSchemaThatLacksARequiredFieldIsNoSecondReading() {
+    save(record("other", "long"));
+    answer = served(record("n", "long"));
+
+    assertThat(read(Decoders.of(job(address, /* optional= */ false)), 14)).isEqualTo("7");
+  }
+
+  @Test
   void aCopyThatWasTakenInAnOutageIsCheckedOnceTheRegistryIsBack() {
     save(record("n", "long", "m", "long"));
     answer = "{\"error\":\"There is no registry here\"}";
@@ -296,15 +304,19 @@ class SchemaCacheTest {
   }
 
   private static Job job(String address) {
+    return job(address, /* optional= */ true);
+  }
+
+  private static Job job(String address, boolean optional) {
     return JobFile.parse(
         """
         topic: t
         format: avro
         registry: %s
-        fields: {n: {type: integer, optional: true}}
+        fields: {n: {type: integer, optional: %s}}
         queries: {q: {sql: "SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '1' SECOND)"}}
         """
-            .formatted(address));
+            .formatted(address, optional));
   }
 
   /** It asks first, so that the verdict does not depend on how quick the answer is. */
