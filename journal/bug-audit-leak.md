@@ -35,7 +35,7 @@ for limited tokens therefore no longer shares its sums with one for all groups. 
 of any group that one of its slices lacked. From there they reached ratios, the `low` of signed sums, and totals, so a gateway could not have
 hidden them. The composer now uses their number of events, rounded up to a power of ten, at the field's `max`. A ranking of all groups, which no
 limited token may read, keeps the real amounts. The cost is wider bounds and more `uncertain` rows in such windows, and method 18. Windows that an
-older build composed still have the amounts. The test is `GroupsWithoutARowTest.noBoundTellsWhatTheDroppedGroupsOfAWindowHad`.
+older build composed still have the amounts, which is a known issue. The test is `GroupsWithoutARowTest.noBoundTellsWhatTheDroppedGroupsOfAWindowHad`.
 
 A merger's overflow stratum had the same flaw in every query: the sizes of strata that did not fit, or whose names were too long, went into `unlisted`
 and every `high` to the unit. That sum is now rounded up to a power of ten, so it widens bounds by up to ten times as much until the recount. Its events are not

@@ -49,6 +49,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecurityTest {
 
@@ -274,6 +275,24 @@ class SecurityTest {
 
       assertThat(stream.next().data().at("/unlisted/spend/high").isNull()).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: GATEWAY-20, dropped groups in windows that an older build composed",
+      withExceptions = AssertionError.class)
+  void anOlderBuildsComposedWindowDoesNotTellALimitedTokenWhatItsDroppedGroupsHad()
+      throws Exception {
+    log.change(store, 2, file -> file.replaceFirst("'10' SECOND", "'20' SECOND"));
+    served.add(
+        log.window(2, 0)
+            .with("window_end", Log.START + 4 * Log.WINDOW)
+            .with("reasons", List.of("accuracy"))
+            .unlisted(5151) // Their real amount, which this build would not write.
+            .commit());
+    String[] manager = bearer(new AccessRights(true, MINE, false, tomorrowMs));
+
+    assertThat(served.get(PACING + "latest", manager).text()).doesNotContain("5151");
   }
 
   private void publishABreakdownThatLeavesOut(long spend) {

@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComposerReplicaTest {
 
@@ -410,6 +411,30 @@ class ComposerReplicaTest {
 
     assertThat(topics.published).hasSize(8);
     assertThat(topics.fenced).isLessThan(5);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: COMPOSE-19, a standby fences a composer that is slow but in time",
+      withExceptions = AssertionError.class)
+  void aStandbyDoesNotMakeTheWindowOfASlowComposerLate() {
+    assertThat(publishSlowlyBeside(1)).singleElement().matches(each -> !each.late(), "on time");
+  }
+
+  @Test
+  void aSlowComposerIsOnTimeByItself() {
+    assertThat(publishSlowlyBeside(0)).singleElement().matches(each -> !each.late(), "on time");
+  }
+
+  /** A write takes 1.4 s of the 2 s that a window has. */
+  private List<Published> publishSlowlyBeside(int standbys) {
+    begin(SHARDS, 1);
+    Node[] nodes =
+        IntStream.rangeClosed(0, standbys).mapToObj(n -> new Node(n == 0)).toArray(Node[]::new);
+    topics.whileWriting = () -> run(1400, nodes);
+    runPanes(0, 6, nodes);
+    run(30_000, nodes);
+    return topics.published;
   }
 
   static Stream<WindowSpec> otherWindows() {

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BoundaryOffsetSearchTest {
   private static final long WILD_MS = 1L << 50;
@@ -82,6 +83,16 @@ class BoundaryOffsetSearchTest {
         assertThat(at.offset()).isBetween(boundaryMs - 100, boundaryMs + 200);
       }
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-28, three wrong timestamps together move a missed cut",
+      withExceptions = AssertionError.class)
+  void threeTimestampsFromLaterInTheOutageMoveNoCut() {
+    Arrays.fill(stampsMs, 4100, 4103, 5500);
+
+    assertThat(find(4000, 5000).offset()).isEqualTo(5000);
   }
 
   @Test

@@ -239,23 +239,24 @@ class MergerTest {
   /** Readers send nothing after a version's last window. */
   @Test
   void aMergerThatWaitsForAllPublishesALastWindowWhoseLastPartialNeverFits() {
-    sendMoreThanFits();
+    sendMoreThanFits(SumsSpool.NONE);
 
     assertThat(due(window(100) + 5000)).contains(window(0));
   }
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: KNOWN-21, under --exact a window that outgrows the merger is given up",
+      value = "Known issue: KNOWN-21, under --exact the offsets alone can fill a merger",
       withExceptions = AssertionError.class)
   void aMergerThatWaitsForAllPublishesAWindowOfAnySizeWhole() {
-    sendMoreThanFits();
+    sendMoreThanFits(sums -> Optional.of(() -> sums));
 
     assertThat(answer(0).reasons()).isEmpty();
   }
 
-  private void sendMoreThanFits() {
+  private void sendMoreThanFits(SumsSpool spool) {
     merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
+    merger.spillsTo(spool);
     send(0, 0, 0, 10, true, true);
     IntStream.range(0, 400).forEach(n -> send(0, 1, n, n + 1, n == 0, n == 399));
     int from = (int) merger.rewind(window(2)).orElseThrow();

@@ -16,6 +16,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One busy partition, whose offset at each boundary is that boundary's time. */
 class PastCutsTest {
@@ -68,6 +69,16 @@ class PastCutsTest {
     PartitionCuts cuts = between(WINDOW_MS, 20 * WINDOW_MS);
     assertThat(cuts.offsetAt(5 * WINDOW_MS)).hasValue(50_000);
     assertThat(cuts.offsetAt(20 * WINDOW_MS)).hasValue(100_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-27, live readers lack the cuts of a long backlog",
+      withExceptions = AssertionError.class)
+  void liveReadersHaveTheCutsOfADaysOutage() {
+    cutUntil(DAY_MS);
+
+    assertThat(latest.of(0).offsetAt(WINDOW_MS)).isPresent();
   }
 
   private void cutUntil(long untilMs) {

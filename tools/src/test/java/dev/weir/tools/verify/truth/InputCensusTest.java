@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class InputCensusTest {
 
@@ -61,6 +62,18 @@ class InputCensusTest {
 
     assertThat(census.intactFromMs()).isEqualTo(20_000);
     assertThat(census.acks()).isEqualTo(new AckOutcomeCounts(0, 0, 10));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-13, one idle and expired partition leaves nothing to verify",
+      withExceptions = AssertionError.class)
+  void anIdlePartitionSpoilsNoWindowAfterTheLastOfItsExpiredEvents() {
+    // Their acknowledgement shows that all ten were stamped in the first window.
+    PartitionCensusBuilder partition = partition(0, List.of(acked(0, 10)));
+    partition.deletedBefore(10);
+
+    assertThat(partition.finish(10).intactFromMs()).isEqualTo(10_000);
   }
 
   @Test
