@@ -18,7 +18,22 @@ counts of the groups that fill the hot partitions, in rows that are flagged.
 one, so if that is a stray all the rest seem to be. They are now left out of the dispersion. The first
 allowance also had a whole run to spare, which `LearnedBoundsTest` found too wide.
 
-**Cost.** None without strays, or with single ones. A partial does not say when its strays came, so a few groups with steady strays look like runs. If they are over about 1% of
-the groups, all rows are wider while ranges are skipped: with 2 groups in 40, spend went from 11% to 124%. Those rows were flagged before too.
+**The fix caused a bug,** which a tester of the bounds found. A partial does not say when its strays came, so one campaign that was sent round all partitions looked like
+one long run in every window. It took the other campaigns' bounds from 0.7%, unflagged, to 77%, flagged, on a real node. A stratum with 40% or more of its events away from its home is now taken to be
+spread, and teaches nothing about the others. In the simulator, with half read, the median arm went from 61% back to 0.38%. The price is that a run nearly as large as its group is
+learned less often: one such case went from 95% of rows to 92%.
 
-**Test.** `SkippedRangeCoverageTest.straysThatComeInRunsAreCovered`.
+**A batch of many campaigns** was still missed, as the same tester found. Its strays fall evenly among strata, so they passed for single ones, yet one skipped range hid them all. On a real
+node 87% of unflagged rows held, and in the simulator 37 to 51% of all rows. Now the strays that a window lacks, by the remembered share, may all be in one skipped range. Those
+simulated cases hold in every row.
+
+**Cost.** None without strays. With single ones, bounds are wider in windows that show a smaller share of them than earlier ones: 0.36% became 0.54% in one case. With runs, all rows are far wider while ranges are skipped, and
+rows that were right and unflagged are flagged.
+
+**Still open.**
+
+- BOUNDS-11. A run that outnumbers its group's own events looks like the group's home, so its length is not learned, and about 90% of rows hold. A fix needs each stratum's home from earlier windows; none was tried.
+- BOUNDS-12. One run is remembered as if it came every few windows: five minutes after one of 1,000 events, simulated bounds were 74% where they had been 0.11%. A campaign with steady strays, under
+  40% of its events, still looks like a run too. These bounds hold and are flagged, while without the fix bounds missed, so the fix stays.
+
+**Tests.** In `SkippedRangeCoverageTest`: `straysThatComeInRunsAreCovered`, `oneCampaignThatIsSentRoundAllPartitionsDoesNotFlagTheOthers`, `aBatchOfManyGroupsStraysIsCovered`, and one that is expected to fail for each open bug.

@@ -23,6 +23,9 @@ final class KeyPartitioningDetector {
    */
   private static final int TELLING_STRAYS = 30;
 
+  /** A stratum that is sent round two partitions or more has over this share of strays. */
+  private static final double STRAYS_IF_SPREAD = 0.4;
+
   private final OffsetCoverage coverage;
   private final boolean hasOnePartition;
 
@@ -43,16 +46,24 @@ final class KeyPartitioningDetector {
     canTell = hasOnePartition || coverage.read() - mostRead >= TELLING_STRAYS;
     double events = 0;
     double strays = 0;
+    double ofKeyed = 0;
     for (StratumSums stratum : strata) {
       if (stratum.events() > 1) {
         events += stratum.estimatedEvents();
         strays += strays(stratum);
+        // A tiny stratum may only seem spread, and its strays may be the only ones to learn from.
+        ofKeyed += isKeyed(stratum) || stratum.events() < TELLING_STRAYS ? strays(stratum) : 0;
       }
     }
     double ifSpread = hasOnePartition ? 1 : 1 - (double) mostCovered / (double) coverage.covered();
     areKeysHashed = strays < MOST_STRAYS * ifSpread * events;
-    strayShare = areKeysHashed ? strays / events : 0;
-    strayRun = strayShare == 0 ? 0 : dispersion(strata);
+    strayShare = areKeysHashed ? ofKeyed / events : 0;
+    strayRun = strayShare == 0 ? 0 : dispersion(strata.stream().filter(this::isKeyed).toList());
+  }
+
+  /** False if a stratum is spread. Its strays then say nothing of those of the others. */
+  private boolean isKeyed(StratumSums stratum) {
+    return strays(stratum) < STRAYS_IF_SPREAD * stratum.estimatedEvents();
   }
 
   /**
@@ -79,7 +90,10 @@ final class KeyPartitioningDetector {
     return areKeysHashed;
   }
 
-  /** The share of the events that are strays; 0 unless keys are hashed. */
+  /**
+   * The share of the events that are strays, but for those of spread strata; 0 unless keys are
+   * hashed.
+   */
   double strayShare() {
     return strayShare;
   }

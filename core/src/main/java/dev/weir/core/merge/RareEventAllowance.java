@@ -27,6 +27,7 @@ final class RareEventAllowance {
   private final double strayWorth;
   private final double strayShare;
   private final double strayRun;
+  private final double batchShare;
   private final double skippedShare;
   private final double meanEvents;
 
@@ -50,6 +51,7 @@ final class RareEventAllowance {
     strayShare = history.rare().strayShare();
     // A run that is longer than a skipped range cannot escape.
     strayRun = Math.min(history.rare().strayRun(), sums.unopened().reach());
+    batchShare = history.rare().missedBatch(sums) / (double) sums.counts().events();
     skippedShare = sums.unopened().events() / (double) sums.counts().events();
     List<GroupSums> groups = sums.groups(output);
     meanEvents = groups.stream().mapToDouble(RareEventAllowance::events).average().orElse(0);
@@ -99,8 +101,9 @@ final class RareEventAllowance {
     double runs = strayRun < 2 ? 0 : Math.min(1, UNEVENNESS * skippedShare) * strays / strayRun;
     // The limit has one to spare, which is too dear if that is a whole run.
     double inRuns = strayRun * (escaping(runs) - 1);
+    double inBatch = confidence.poissonLimit(batchShare * Math.max(events(group), meanEvents));
     return Math.max(strayWorth, group.estimator(source).largest())
-        * Math.max(escaping(skippedShare * strays), inRuns);
+        * Math.max(escaping(skippedShare * strays), Math.max(inRuns, inBatch));
   }
 
   /** A group whose partition was read far more than others has no other room for a dear event. */

@@ -99,7 +99,19 @@ public record RareEventHistory(
   /** How many of a window's skipped offsets may be runs of strays that its sample missed. */
   double missedRuns(WindowSums sums, ConfidenceConstants confidence) {
     double escaping = confidence.phantoms() * Math.max(1, sums.samples().exposure());
-    return Math.min(strayShare * (double) sums.counts().events(), strayRun * escaping);
+    double inRuns = Math.min(strayShare * (double) sums.counts().events(), strayRun * escaping);
+    return Math.max(inRuns, missedBatch(sums));
+  }
+
+  /**
+   * The strays that a window lacks, by the share that others had. They may have come together in
+   * one skipped range, and no sample can tell that from their not having come.
+   */
+  double missedBatch(WindowSums sums) {
+    double lacking = (strayShare - sums.homes().strayShare()) * (double) sums.counts().events();
+    return sums.homes().areKeysHashed()
+        ? Math.max(0, Math.min(lacking, sums.unopened().reach()))
+        : 0;
   }
 
   /** All of it as positive values, which is how it is saved. */

@@ -67,6 +67,16 @@ class StoredRecordsTest {
     }
   }
 
+  @Test
+  void aDecisionOfTheCurrentMethodIsWrittenAgainAsItWasStored() throws IOException {
+    for (byte[] example : stored("decision")) {
+      MergeDecision decision = MergeDecision.parse(example).orElseThrow();
+      if (decision.method() == MergeDecision.METHOD) {
+        assertThat(decision.toBytes()).isEqualTo(example);
+      }
+    }
+  }
+
   private static boolean hasCurrentExample(RecordKind kind) throws IOException {
     return stored(kind.name()).stream().anyMatch(example -> isCurrent(kind, example));
   }

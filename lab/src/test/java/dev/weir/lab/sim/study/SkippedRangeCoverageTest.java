@@ -14,6 +14,7 @@ import dev.weir.tools.verify.truth.ExactGroupTotals;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntToDoubleFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -147,6 +148,65 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
+  void oneCampaignThatIsSentRoundAllPartitionsDoesNotFlagTheOthers() {
+    run(
+        new Bursts(1, 6, 3, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) ->
+            LongStream.concat(hashed(partition, 100), events(1, () -> event(99, 1000))));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 9 / 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-11, a run of strays that outnumbers its group is not learned",
+      withExceptions = AssertionError.class)
+  void runsOfStraysThatOutnumberTheirGroupsAreCovered() {
+    run(
+        new Bursts(6, 8, 6, 4, partition -> partition == 0 ? 0.2 : 1),
+        IMPRESSIONS,
+        (partition, inBurst) ->
+            LongStream.concat(
+                partition == 0 ? runOf(inBurst ? 1000 : 200, 0) : hashed(partition, 2),
+                sometimes(partition == 0 ? 0.03 : 0, runOf(400, 10 + random.nextInt(30)))));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  void aBatchOfManyGroupsStraysIsCovered() {
+    run(
+        new Bursts(3, 6, 4, 4, partition -> partition == 0 ? 0.5 : 1),
+        IMPRESSIONS,
+        (partition, inBurst) ->
+            LongStream.concat(
+                hashed(partition, 100),
+                sometimes(
+                    partition == 0 ? 1.0 / BATCHES : 0,
+                    events(900, () -> event(10 + random.nextInt(30), 1000)))));
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-12, one run of strays widens every group's bounds for long",
+      withExceptions = AssertionError.class)
+  void oneRunOfStraysLongAgoDoesNotFlagEveryGroup() {
+    AtomicInteger batches = new AtomicInteger();
+    run(
+        new Bursts(1, 30, 2, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) ->
+            LongStream.concat(
+                hashed(partition, 100), runOf(batches.incrementAndGet() == 10 ? 500 : 0, 11)));
+
+    assertThat(unflagged.answers()).isGreaterThan(rows.answers() / 2);
+  }
+
+  @Test
   void dearStraysAreAllowedForUntilAJobHasReadEnoughToRuleThemOut() {
     run(
         new Bursts(20, 0, 1, 4, partition -> partition == 0 ? 0.1 : 1),
@@ -202,6 +262,17 @@ class SkippedRangeCoverageTest {
         new Bursts(60, 0, 1, 1, partition -> 0.3),
         IMPRESSIONS,
         (partition, inBurst) -> events(1000, () -> event(0, 1000)));
+  }
+
+  /** One campaign fills partition 0, and ten share each of the others, in batches of a size. */
+  private LongStream hashed(int partition, int size) {
+    return partition == 0
+        ? runOf(200, 0)
+        : events(size, () -> event(10 * partition + random.nextInt(10), 1000));
+  }
+
+  private LongStream runOf(int length, int campaign) {
+    return events(length, () -> event(campaign, 1000));
   }
 
   /** One campaign fills partition 0, but for a rare dear event of one that lives elsewhere. */
