@@ -43,6 +43,10 @@ public final class CutsFromDecisions {
   private final Consumer<WindowBoundaryCut> receiver;
   private final NavigableMap<Long, Boundary> held = new TreeMap<>();
   private final Boundary reached = new Boundary();
+  private boolean hasGivenCut;
+
+  /** The latest decision about a topic that the input has replaced, or null. */
+  private MergeDecision ofEarlierTopic;
 
   /** It gives cuts in order of time, and holds so many back, since results come in any order. */
   public CutsFromDecisions(
@@ -59,6 +63,10 @@ public final class CutsFromDecisions {
   /** Takes one shard's next decision. */
   public void add(MergeDecision decision) {
     if (!decision.inputId().equals(topicId)) {
+      boolean isLatest = ofEarlierTopic == null || decision.windowMs() > ofEarlierTopic.windowMs();
+      if (isLatest && !decision.inputId().isEmpty()) {
+        ofEarlierTopic = decision;
+      }
       return;
     }
     Boundary start = held.computeIfAbsent(decision.windowMs(), ms -> new Boundary());
@@ -69,14 +77,31 @@ public final class CutsFromDecisions {
       start.note(used.partition(), isKnown ? used.extent().from() : UNKNOWN);
       end.note(used.partition(), isKnown ? used.extent().to() : UNKNOWN);
     }
-    start.wasRead |= !decision.cutByTimestamps();
-    end.wasRead |= !decision.cutByTimestamps();
+    // Of another method's decision, it cannot be read how the window was cut.
+    boolean wasRead = decision.method() == MergeDecision.METHOD && !decision.cutByTimestamps();
+    start.wasRead |= wasRead;
+    end.wasRead |= wasRead;
     giveAllBut(mostBoundaries);
   }
 
   /** Gives those that it still holds. */
   public void finish() {
     giveAllBut(0);
+    if (!hasGivenCut && ofEarlierTopic != null) {
+      giveEndOfEarlierTopic();
+    }
+  }
+
+  /**
+   * That topic's offsets are of no use. But without a cut that names it, the input would be taken
+   * for the job's first, and the windows before it existed for empty.
+   */
+  private void giveEndOfEarlierTopic() {
+    long afterMs = ofEarlierTopic.windowMs();
+    long atMs = schedule.boundaryAfter(afterMs);
+    String earlierId = ofEarlierTopic.inputId();
+    receiver.accept(
+        new WindowBoundaryCut(afterMs, atMs, atMs, true, WRITER, earlierId, 0, List.of()));
   }
 
   private void giveAllBut(int boundaries) {
@@ -100,6 +125,7 @@ public final class CutsFromDecisions {
     if (!ends.isEmpty()) {
       long afterMs = schedule.boundaryBefore(atMs);
       int partitions = boundary.offsets.length;
+      hasGivenCut = true;
       receiver.accept(
           new WindowBoundaryCut(
               afterMs, atMs, atMs, !boundary.wasRead, WRITER, topicId, partitions, ends));

@@ -49,14 +49,59 @@ class CutsFromDecisionsTest {
     assertThat(table.of(0).hasLossIn(window(3), window(4))).isFalse();
   }
 
+  @Test
+  void ifOnlyAnEarlierTopicIsKnownEveryWindowUntilTheNewOneWasSeenIsLost() {
+    decide(1, "older topic", 10, 20, true);
+    decide(0, "older topic", 0, 10, true);
+    decide(2, "topic", 0, 0, false);
+    rebuilt.finish();
+
+    for (int next = 0; next <= 7; next++) {
+      var end = new WindowBoundaryCut.End(0, 0, 0, false);
+      table =
+          table.plus(
+              new WindowBoundaryCut(
+                  window(next - 1), window(next), window(6), true, "a", "topic", 1, List.of(end)));
+    }
+
+    assertThat(table.of(0).offsetAt(window(1))).isEmpty();
+    for (int stopped = 2; stopped < 6; stopped++) {
+      assertThat(table.of(0).hasLossIn(window(stopped), window(stopped + 1))).isTrue();
+    }
+    assertThat(table.of(0).hasLossIn(window(6), window(7))).isFalse();
+  }
+
+  @Test
+  void aDecisionThatNamesNoTopicIsNoSignOfAnEarlierOne() {
+    decide(0, "", 0, 10, true);
+    rebuilt.finish();
+
+    assertThat(table).isEqualTo(Cuts.table());
+  }
+
+  @Test
+  void anEarlierBuildsDecisionDoesNotShowThatTheLogEndedAtItsCuts() {
+    decide(0, "topic", 0, 10, true, MergeDecision.METHOD - 1);
+    decide(1, "topic", 10, 20, true);
+    rebuilt.finish();
+
+    assertThat(table.of(0).offsetAt(window(0))).hasValue(0);
+    assertThat(table.of(0).logEndedAt(0)).isFalse();
+    assertThat(table.of(0).logEndedAt(10)).isTrue();
+  }
+
   private void decide(int window, String inputId, long from, long to, boolean closed) {
+    decide(window, inputId, from, to, closed, MergeDecision.METHOD);
+  }
+
+  private void decide(int window, String inputId, long from, long to, boolean closed, int method) {
     var used =
         new MergeDecision.Used(0, false, new PartitionWindowOffsets(from, to, closed), false);
     rebuilt.add(
         new MergeDecision(
             window(window),
             0,
-            MergeDecision.METHOD,
+            method,
             inputId,
             List.of(used),
             List.of(),
