@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -31,7 +30,6 @@ import org.apache.kafka.common.header.Header;
  */
 final class ExportProgress {
   private static final String HEADER = "weir.exported";
-  private static final int ENTRY_BYTES = 2 * Long.BYTES;
 
   private final KafkaSettings kafka;
   private final String into;
@@ -40,7 +38,7 @@ final class ExportProgress {
   /** Each source's name in a header. It changes if the source's topic is made again. */
   private final Map<TopicPartition, Long> keys = new HashMap<>();
 
-  private final Map<TopicPartition, Long> next = new HashMap<>();
+  private final Map<TopicPartition, SourcePosition> next = new HashMap<>();
   private final Set<TopicPartition> cutShort = new HashSet<>();
 
   /** Finds out where to go on, once every earlier export is fenced. */
@@ -57,8 +55,9 @@ final class ExportProgress {
       for (TopicPartition source : sources) {
         String name = group + topics.get(source.topic()).topicId() + source.partition();
         keys.put(source, UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits());
-        next.put(source, saved.get(source) == null ? 0 : saved.get(source).offset());
-        if (next.get(source) > 0 && next.get(source) < start(admin, source)) {
+        SourcePosition at = saved.get(source) == null ? SourcePosition.START : SourcePosition.of(saved.get(source));
+        next.put(source, at);
+        if (at.offset() > 0 && at.offset() < start(admin, source)) {
           cutShort.add(source);
         }
       }
@@ -69,17 +68,17 @@ final class ExportProgress {
   }
 
   private void followRows(Admin admin) {
-    Map<TopicPartition, Long> found = new HashMap<>();
+    Map<TopicPartition, SourcePosition> found = new HashMap<>();
     boolean saysAll = true;
     for (int p = 0; p < partitions; p++) {
       var output = new TopicPartition(into, p);
-      Optional<Map<TopicPartition, Long>> said = lastRowOf(output).map(this::offsetsIn);
+      Optional<Map<TopicPartition, SourcePosition>> said = lastRowOf(output).map(this::offsetsIn);
       said.ifPresent(
-          offsets -> offsets.forEach((source, at) -> found.merge(source, at, Math::max)));
+          offsets -> offsets.forEach((source, at) -> found.merge(source, at, SourcePosition::orLater)));
       saysAll &= said.isPresent() ? !said.get().isEmpty() : start(admin, output) == 0;
     }
     if (saysAll) {
-      next.replaceAll((source, offset) -> 0L); // No row was ever made from the others.
+      next.replaceAll((source, offset) -> SourcePosition.START); // No row was ever made from the others.
     }
     next.putAll(found);
   }
@@ -97,21 +96,12 @@ final class ExportProgress {
     return rows.stream().max(Comparator.comparingLong(ConsumerRecord::offset));
   }
 
-  private Map<TopicPartition, Long> offsetsIn(ConsumerRecord<byte[], byte[]> row) {
+  private Map<TopicPartition, SourcePosition> offsetsIn(ConsumerRecord<byte[], byte[]> row) {
     Header header = row.headers().lastHeader(HEADER);
-    var in =
-        ByteBuffer.wrap(header == null || header.value() == null ? new byte[0] : header.value());
-    Map<Long, Long> byKey = new HashMap<>();
-    while (in.remaining() >= ENTRY_BYTES) {
-      byKey.put(in.getLong(), in.getLong());
-    }
-    Map<TopicPartition, Long> offsets = new HashMap<>();
-    keys.forEach((source, key) -> offsets.compute(source, (any, none) -> byKey.get(key)));
-    return offsets;
+    return header == null || header.value() == null ? Map.of() : SourcePosition.inHeader(header.value(), keys);
   }
 
-  /** The first offset of a source that is not yet copied. */
-  long next(TopicPartition source) {
+  SourcePosition next(TopicPartition source) {
     return next.get(source);
   }
 
@@ -122,15 +112,14 @@ final class ExportProgress {
 
   /** The record for a row that was made from another. They must come in their sources' order. */
   ProducerRecord<byte[], byte[]> rowFrom(
-      ConsumerRecord<byte[], byte[]> origin, byte[] key, byte[] value) {
-    next.put(new TopicPartition(origin.topic(), origin.partition()), origin.offset() + 1);
+      ConsumerRecord<byte[], byte[]> origin, SourcePosition after, byte[] key, byte[] value) {
+    next.put(new TopicPartition(origin.topic(), origin.partition()), after);
     int partition = origin.partition() % partitions;
-    var feeding =
-        keys.keySet().stream().filter(s -> s.partition() % partitions == partition).toList();
-    ByteBuffer header = ByteBuffer.allocate(feeding.size() * ENTRY_BYTES);
-    feeding.forEach(source -> header.putLong(keys.get(source)).putLong(next.get(source)));
+    Map<Long, SourcePosition> feeding = new HashMap<>();
+    keys.keySet().stream().filter(source -> source.partition() % partitions == partition)
+        .forEach(source -> feeding.put(keys.get(source), next.get(source)));
     var row = new ProducerRecord<>(into, partition, key, value);
-    row.headers().add(HEADER, header.array());
+    row.headers().add(HEADER, SourcePosition.toHeader(feeding));
     return row;
   }
 }

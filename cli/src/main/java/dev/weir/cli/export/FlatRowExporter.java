@@ -85,7 +85,7 @@ public final class FlatRowExporter implements AutoCloseable {
     String group = consumer.groupMetadata().groupId();
     var progress =
         new ExportProgress(kafka, group, sources, into, producer.partitionsFor(into).size());
-    sources.forEach(source -> consumer.seek(source, progress.next(source)));
+    sources.forEach(source -> consumer.seek(source, progress.next(source).offset()));
     for (TopicPartition source : sources) {
       LongSupplier logStart = () -> consumer.beginningOffsets(Set.of(source)).get(source);
       torn.put(source, new TornWindows(progress.next(source), logStart));
@@ -102,7 +102,7 @@ public final class FlatRowExporter implements AutoCloseable {
         records.forEach(record -> copy(record, progress));
         // Every partition is committed each time, since Kafka forgets an offset that is left alone.
         Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
-        sources.forEach(each -> done.put(each, new OffsetAndMetadata(consumer.position(each))));
+        sources.forEach(each -> done.put(each, torn.get(each).position().at(consumer.position(each)).toGroupOffset()));
         producer.sendOffsetsToTransaction(done, consumer.groupMetadata());
         Transactions.commit(producer);
       }
@@ -134,13 +134,13 @@ public final class FlatRowExporter implements AutoCloseable {
     rows.of(record)
         .flatMap(own -> own.flatten(record.value(), source))
         .filter(row -> !windows.isEndedBy(record.value()))
-        .ifPresent(row -> send(row, record, progress));
+        .ifPresent(row -> send(row, record, windows.position(), progress));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
-  private void send(Row row, ConsumerRecord<byte[], byte[]> origin, ExportProgress progress) {
+  private void send(Row row, ConsumerRecord<byte[], byte[]> origin, SourcePosition after, ExportProgress progress) {
     byte[] key = row.key().getBytes(StandardCharsets.UTF_8);
-    producer.send(progress.rowFrom(origin, key, row.valueBytes()));
+    producer.send(progress.rowFrom(origin, after, key, row.valueBytes()));
   }
 
   @Override

@@ -14,13 +14,19 @@ final class TornWindows {
   private long nextOffset;
 
   /** The rows that have come since a loss; negative if a window has ended since. */
-  private int rowsSinceLoss = -1;
+  private int rowsSinceLoss;
 
-  /** For a reader that begins at an offset. */
-  TornWindows(long fromOffset, LongSupplier logStarts) {
+  /** For a reader that begins where another had got to. */
+  TornWindows(SourcePosition from, LongSupplier logStarts) {
     this.logStarts = logStarts;
-    nextOffset = fromOffset;
+    nextOffset = from.offset();
+    rowsSinceLoss = from.rowsSinceLoss();
     lookAtStart();
+  }
+
+  /** The position after the record that it has just taken. */
+  SourcePosition position() {
+    return new SourcePosition(nextOffset, rowsSinceLoss);
   }
 
   private void lookAtStart() {
@@ -56,7 +62,7 @@ final class TornWindows {
     }
     int rows = result.json().get("rows").asInt();
     boolean isShort = rowsSinceLoss >= 0 && rowsSinceLoss < rows;
-    rowsSinceLoss = -1;
+    rowsSinceLoss = SourcePosition.NO_LOSS;
     // An export that has started again among those rows has not counted them.
     return isShort || nextOffset - 1 - rows < logStart;
   }
