@@ -13,6 +13,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.errors.InvalidProducerEpochException;
@@ -34,6 +37,8 @@ final class TornCommits {
 
   /** Partitions may have seen epochs that the coordinator has forgotten, and a fence adds one. */
   private static final int MOST_FENCES = 50;
+
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
 
   private final List<LabelledPartition> partitions;
 
@@ -57,20 +62,40 @@ final class TornCommits {
     if (suspects.isEmpty() || Collections.disjoint(suspects, differing(tails()))) {
       return;
     }
+    takeTurns(() -> fenceAndCopy(producers.get()), () -> !differing(tails()).isEmpty());
+  }
+
+  /**
+   * A rival's fence is refused in the same way as a forgotten epoch. To fence again at once would
+   * spoil the rival's attempt, and so on in turn. So it first leaves about the time that one takes,
+   * and then looks whether there is still anything to do.
+   */
+  static void takeTurns(Runnable attempt, BooleanSupplier isStillTorn) {
     for (int fences = 1; ; fences++) {
-      Producer<byte[], byte[]> producer = producers.get();
+      long beganNs = System.nanoTime();
       try {
-        producer.initTransactions();
-        List<Tail> tails = tails();
-        differing(tails).forEach(label -> copy(label, tails, producer));
+        attempt.run();
         return;
       } catch (InvalidProducerEpochException stale) {
         if (fences == MOST_FENCES) {
           throw stale;
         }
-      } finally {
-        producer.close(Duration.ZERO);
       }
+      long mostNs = Math.min(2 * (System.nanoTime() - beganNs), LONGEST_PAUSE.toNanos());
+      LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(mostNs + 1));
+      if (!isStillTorn.getAsBoolean()) {
+        return;
+      }
+    }
+  }
+
+  private void fenceAndCopy(Producer<byte[], byte[]> producer) {
+    try {
+      producer.initTransactions();
+      List<Tail> tails = tails();
+      differing(tails).forEach(label -> copy(label, tails, producer));
+    } finally {
+      producer.close(Duration.ZERO);
     }
   }
 
