@@ -71,6 +71,14 @@ class PaceTest {
   }
 
   @Test
+  void itDoesSoForABurstThatArrivedWithinTheLateness() throws Exception {
+    publish(0, 1000, 100);
+    lose(1, 1000, 5000);
+
+    assertThat(pace(2)).isEqualTo(100 + 100 + 5000 * CAP);
+  }
+
+  @Test
   void itDoesSoWhenThereIsNoOtherWindow() throws Exception {
     lose(0, 5000, 40);
 

@@ -55,7 +55,8 @@ final class ExportProgress {
       for (TopicPartition source : sources) {
         String name = group + topics.get(source.topic()).topicId() + source.partition();
         keys.put(source, UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits());
-        SourcePosition at = saved.get(source) == null ? SourcePosition.START : SourcePosition.of(saved.get(source));
+        SourcePosition at =
+            saved.get(source) == null ? SourcePosition.START : SourcePosition.of(saved.get(source));
         next.put(source, at);
         if (at.offset() > 0 && at.offset() < start(admin, source)) {
           cutShort.add(source);
@@ -74,11 +75,13 @@ final class ExportProgress {
       var output = new TopicPartition(into, p);
       Optional<Map<TopicPartition, SourcePosition>> said = lastRowOf(output).map(this::offsetsIn);
       said.ifPresent(
-          offsets -> offsets.forEach((source, at) -> found.merge(source, at, SourcePosition::orLater)));
+          offsets ->
+              offsets.forEach((source, at) -> found.merge(source, at, SourcePosition::orLater)));
       saysAll &= said.isPresent() ? !said.get().isEmpty() : start(admin, output) == 0;
     }
     if (saysAll) {
-      next.replaceAll((source, offset) -> SourcePosition.START); // No row was ever made from the others.
+      next.replaceAll(
+          (source, offset) -> SourcePosition.START); // No row was ever made from the others.
     }
     next.putAll(found);
   }
@@ -98,7 +101,9 @@ final class ExportProgress {
 
   private Map<TopicPartition, SourcePosition> offsetsIn(ConsumerRecord<byte[], byte[]> row) {
     Header header = row.headers().lastHeader(HEADER);
-    return header == null || header.value() == null ? Map.of() : SourcePosition.inHeader(header.value(), keys);
+    return header == null || header.value() == null
+        ? Map.of()
+        : SourcePosition.inHeader(header.value(), keys);
   }
 
   SourcePosition next(TopicPartition source) {
@@ -116,7 +121,8 @@ final class ExportProgress {
     next.put(new TopicPartition(origin.topic(), origin.partition()), after);
     int partition = origin.partition() % partitions;
     Map<Long, SourcePosition> feeding = new HashMap<>();
-    keys.keySet().stream().filter(source -> source.partition() % partitions == partition)
+    keys.keySet().stream()
+        .filter(source -> source.partition() % partitions == partition)
         .forEach(source -> feeding.put(keys.get(source), next.get(source)));
     var row = new ProducerRecord<>(into, partition, key, value);
     row.headers().add(HEADER, SourcePosition.toHeader(feeding));

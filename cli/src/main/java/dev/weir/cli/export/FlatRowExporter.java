@@ -102,7 +102,10 @@ public final class FlatRowExporter implements AutoCloseable {
         records.forEach(record -> copy(record, progress));
         // Every partition is committed each time, since Kafka forgets an offset that is left alone.
         Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
-        sources.forEach(each -> done.put(each, torn.get(each).position().at(consumer.position(each)).toGroupOffset()));
+        sources.forEach(
+            each ->
+                done.put(
+                    each, torn.get(each).position().at(consumer.position(each)).toGroupOffset()));
         producer.sendOffsetsToTransaction(done, consumer.groupMetadata());
         Transactions.commit(producer);
       }
@@ -138,7 +141,11 @@ public final class FlatRowExporter implements AutoCloseable {
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
-  private void send(Row row, ConsumerRecord<byte[], byte[]> origin, SourcePosition after, ExportProgress progress) {
+  private void send(
+      Row row,
+      ConsumerRecord<byte[], byte[]> origin,
+      SourcePosition after,
+      ExportProgress progress) {
     byte[] key = row.key().getBytes(StandardCharsets.UTF_8);
     producer.send(progress.rowFrom(origin, after, key, row.valueBytes()));
   }

@@ -41,7 +41,9 @@ record RangeEvents(
       isOpen |= shard.certainty() == Certainty.OPEN;
       isKnown &= shard.events().isKnown();
     }
-    return new RangeEvents(isOpen ? 0 : all, isOpen ? all : 0, (double) missing, 0, isKnown);
+    // In event time it may also lack what arrived before or after it, which is not in `all`.
+    long mostIfOpen = Math.max(all, missing);
+    return new RangeEvents(isOpen ? 0 : all, isOpen ? mostIfOpen : 0, (double) missing, 0, isKnown);
   }
 
   RangeEvents plus(RangeEvents other) {
