@@ -8,6 +8,10 @@ If the job was changed during the stop, the new version also published those win
 **Fix.** A job's first cut was already put one offset before the log's start, so that whoever reads from it meets the loss. Now every cut by timestamps is, if it falls at the log's start and
 no earlier cut or reader has placed the offsets before that.
 
-**Cost.** A job that starts in the past, on a partition whose events of that time have all expired, has those windows flagged and refused, as on a topic that brokers stamp.
+A tester of this fix then got the same empty bill, and exact zeros as results, when the log began with a marker or a late event, so that the boundaries fell just past its start.
+Now the first missed boundary after a loss is moved back wherever it falls, and so is each that falls with it. 
+A long run of late events with several different times at the log's start may still get round the rule; that was not tried.
+
+**Cost.** If the loss is wholly inside the first window of a stop, the second is refused too. A job that starts in the past, on a partition whose events of that time have all expired, has those windows flagged and refused, as on a topic that brokers stamp.
 
 **Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`.

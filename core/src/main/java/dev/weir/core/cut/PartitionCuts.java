@@ -135,7 +135,7 @@ public final class PartitionCuts {
   }
 
   /** Whether the end was read near a boundary. */
-  boolean wasReadAt(long boundaryMs) {
+  public boolean wasReadAt(long boundaryMs) {
     return offsetAt(boundaryMs).isPresent() && !entryAt(boundaryMs).byTimestamps();
   }
 

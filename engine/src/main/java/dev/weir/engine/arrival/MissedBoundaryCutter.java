@@ -1,6 +1,7 @@
 package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.cut.PartitionCuts;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.cut.CutSchedule;
@@ -72,6 +73,12 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     /** The offsets before this are known to lie before its next boundary, even if deleted. */
     long placed;
 
+    /**
+     * Where the boundaries of a deleted stretch fall. That is past the log's start if the log now
+     * begins with a marker or a late event. Empty until the first of them is found.
+     */
+    OptionalLong afterLoss = OptionalLong.empty();
+
     long nextMs;
     boolean isFirstCut;
 
@@ -87,6 +94,13 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       at =
           new Stamp(end.truncated() ? end.offset() : accepted.of(end.partition()).lastOffset(), -1);
       placed = at.offset();
+      PartitionCuts own = accepted.of(end.partition());
+      if (isFirstCut) {
+        afterLoss = OptionalLong.of(start);
+      } else if (placed == start - 1 && !own.wasReadAt(own.lastMs())) {
+        // The last cut may have been moved back already, and that must not go on for ever.
+        afterLoss = OptionalLong.of(start + BoundaryOffsetSearch.NEIGHBOURS);
+      }
     }
 
     /**
@@ -148,7 +162,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     WindowBoundaryCut.End cut(long boundaryMs) {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
       placed = Math.max(placed, readBefore(nextMs));
-      boolean followsLoss = at.offset() == start && placed < start;
+      afterLoss = OptionalLong.of(afterLoss.orElse(at.offset()));
+      boolean followsLoss = at.offset() <= afterLoss.getAsLong() && placed < start;
       boolean isTruncated = end.truncated() || isShortOfResult;
       isFirstCut = isShortOfResult = false;
       nextMs = schedule.boundaryAfter(boundaryMs);

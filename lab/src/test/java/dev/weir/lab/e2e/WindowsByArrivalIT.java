@@ -25,6 +25,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Jobs on a topic whose records keep their producers' timestamps. */
@@ -211,8 +213,9 @@ class WindowsByArrivalIT {
     }
   }
 
-  @Test
-  void inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing(boolean aLateEventIsLeft) throws Exception {
     try (Site site = new Site(folder, "2s");
         var producer = Impressions.producer(Map.of());
         Admin admin = site.kafka().admin()) {
@@ -227,6 +230,10 @@ class WindowsByArrivalIT {
       producer.flush();
       var input = new TopicPartition(site.input(), 0);
       admin.deleteRecords(Map.of(input, RecordsToDelete.beforeOffset(-1))).all().get();
+      if (aLateEventIsLeft) {
+        send(producer, site, lostMs - 3_600_000);
+        producer.flush();
+      }
       Wait.untilTime(lostMs + 2 * Site.WINDOW_MS);
 
       String namespace = JobFile.parse(site.jobText()).namespace();
