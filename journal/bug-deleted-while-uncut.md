@@ -12,6 +12,9 @@ A tester of this fix then got the same empty bill, and exact zeros as results, w
 Now the first missed boundary after a loss is moved back wherever it falls, and so is each that falls with it. 
 A long run of late events with several different times at the log's start may still get round the rule; that was not tried.
 
+That fix's test then failed now and then, which showed a third way round. While the next cut is near or overdue, a reader at the last cut did not fetch at all, and so
+never met the loss. After a cut by timestamps it now fetches once.
+
 **Cost.** If the loss is wholly inside the first window of a stop, the second is refused too. A job that starts in the past, on a partition whose events of that time have all expired, has those windows flagged and refused, as on a topic that brokers stamp.
 
-**Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`.
+**Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`, `CutInputLogTest.cutsBeforeTheLogsStart…`.

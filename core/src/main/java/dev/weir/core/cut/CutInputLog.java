@@ -35,6 +35,9 @@ public final class CutInputLog implements InputLog {
 
   private final Map<Integer, Sighting> sightings = new HashMap<>();
 
+  /** By partition, the last offset at which the log answered a fetch. */
+  private final Map<Integer, Long> answeredAt = new HashMap<>();
+
   public CutInputLog(UntimedInputLog log, CutSchedule schedule) {
     this(log, schedule, new NodeSightings());
   }
@@ -113,7 +116,8 @@ public final class CutInputLog implements InputLog {
       Connection connection,
       List<Want> wants,
       Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
-    List<Want> placeable = wants.stream().filter(this::mayBePlaced).toList();
+    List<Want> placeable =
+        wants.stream().filter(want -> mayBePlaced(want) || mayBeDeleted(want)).toList();
     log.fetch(
         connection,
         placeable,
@@ -121,7 +125,9 @@ public final class CutInputLog implements InputLog {
           Map<Integer, Fetched<?>> placed = new HashMap<>();
           for (Want want : wants) {
             Fetched<?> fetched = answers.get(want.partition());
-            if (fetched == null && !placeable.contains(want)) {
+            if (fetched != null && fetched.outcome() == Outcome.READ) {
+              answeredAt.put(want.partition(), want.offset());
+            } else if (fetched == null && !placeable.contains(want)) {
               fetched = new Fetched<>(Outcome.READ, List.of(), want.offset(), -1);
             }
             PartitionCuts cuts = log.cuts().of(want.partition());
@@ -140,6 +146,17 @@ public final class CutInputLog implements InputLog {
   private boolean mayBePlaced(Want want) {
     PartitionCuts cuts = log.cuts().of(want.partition());
     return isWellBeforeCut(cuts) || want.offset() < sighting(want.partition(), cuts).end();
+  }
+
+  /**
+   * A cut by timestamps lies before the log's start if it follows a loss. Only a fetch shows that,
+   * so it proves no window empty until there has been one.
+   */
+  private boolean mayBeDeleted(Want want) {
+    PartitionCuts cuts = log.cuts().of(want.partition());
+    return !cuts.isEmpty()
+        && !cuts.wasReadAt(cuts.lastMs())
+        && answeredAt.getOrDefault(want.partition(), -1L) != want.offset();
   }
 
   private boolean isWellBeforeCut(PartitionCuts cuts) {

@@ -132,6 +132,20 @@ class CutInputLogTest {
   }
 
   @Test
+  void cutsBeforeTheLogsStartProveNoWindowEmptyWhileTheNextCutIsOverdue() {
+    log.start = log.end = 1;
+    log.nowMs = window(3) + 100;
+    var beforeStart = List.of(new WindowBoundaryCut.End(0, 0, 0, false));
+    log.cuts = log.cuts.plus(Cuts.of(1, true, "topic", 1, beforeStart));
+    log.cuts = log.cuts.plus(Cuts.of(2, true, "topic", 1, beforeStart));
+    runUntil(window(3) + 600, 0);
+    log.cuts = log.cuts.plus(read(3, 1));
+    runUntil(window(3) + 1600, 0);
+
+    assertThat(used(1).lossy()).isTrue();
+  }
+
+  @Test
   void aBacklogWhoseCutsAreForgottenIsLeftToRecountsAndNotTakenForLost() {
     log.end = 5000;
     log.nowMs = window(5);

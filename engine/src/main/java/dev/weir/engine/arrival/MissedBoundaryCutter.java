@@ -1,10 +1,10 @@
 package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.AcceptedCuts;
-import dev.weir.core.cut.PartitionCuts;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.cut.CutSchedule;
+import dev.weir.core.cut.PartitionCuts;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;

@@ -25,9 +25,9 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs on a topic whose records keep their producers' timestamps. */
 class WindowsByArrivalIT {
@@ -215,7 +215,8 @@ class WindowsByArrivalIT {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing(boolean aLateEventIsLeft) throws Exception {
+  void inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing(boolean aLateEventIsLeft)
+      throws Exception {
     try (Site site = new Site(folder, "2s");
         var producer = Impressions.producer(Map.of());
         Admin admin = site.kafka().admin()) {
