@@ -20,12 +20,12 @@ allowance also had a whole run to spare, which `LearnedBoundsTest` found too wid
 
 **The fix caused a bug,** which a tester of the bounds found. A partial does not say when its strays came, so one campaign that was sent round all partitions looked like
 one long run in every window. It took the other campaigns' bounds from 0.7%, unflagged, to 77%, flagged, on a real node. A stratum with 40% or more of its events away from its home is now taken to be
-spread, and teaches nothing about the others. In the simulator, with half read, the median arm went from 61% back to 0.38%. The price is that a run nearly as large as its group is
+spread, and teaches nothing about the others. In the simulator, with half read, the median arm went from 61% back to 0.38%. On a real node, with an eighth read, it was 3%. The price is that a run nearly as large as its group is
 learned less often: one such case went from 95% of rows to 92%.
 
 **A batch of many campaigns** was still missed, as the same tester found. Its strays fall evenly among strata, so they passed for single ones, yet one skipped range hid them all. On a real
 node 87% of unflagged rows held, and in the simulator 37 to 51% of all rows. Now the strays that a window lacks, by the remembered share, may all be in one skipped range. Those
-simulated cases hold in every row.
+simulated cases hold in every row. So did one run on a real node, but every row that skipped was flagged, with a median arm of 48% where earlier runs had 13 to 30%.
 
 **Cost.** None without strays. With single ones, bounds are wider in windows that show a smaller share of them than earlier ones: 0.36% became 0.54% in one case. With runs, all rows are far wider while ranges are skipped, and
 rows that were right and unflagged are flagged.

@@ -177,17 +177,19 @@ class SkippedRangeCoverageTest {
 
   @Test
   void aBatchOfManyGroupsStraysIsCovered() {
+    AtomicInteger batches = new AtomicInteger();
     run(
         new Bursts(3, 6, 4, 4, partition -> partition == 0 ? 0.5 : 1),
         IMPRESSIONS,
-        (partition, inBurst) ->
-            LongStream.concat(
-                hashed(partition, 100),
-                sometimes(
-                    partition == 0 ? 1.0 / BATCHES : 0,
-                    events(900, () -> event(10 + random.nextInt(30), 1000)))));
+        (partition, inBurst) -> {
+          boolean flushes = partition == 0 && batches.incrementAndGet() % (BATCHES - 7) == 0;
+          return LongStream.concat(
+              hashed(partition, 100),
+              events(flushes ? 900 : 0, () -> event(10 + random.nextInt(30), 1000)));
+        });
 
     assertThat(rows.share()).isGreaterThan(STATED);
+    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
   }
 
   @Test
