@@ -32,6 +32,7 @@ public final class PartitionTail {
   private final TopicPartition partition;
   private final long sinceMs;
   private long end = -1;
+  private long lastDamaged = -1;
   private OptionalLong trimmedAtMs = OptionalLong.empty();
 
   /** It need not read what was written before {@code sinceMs}. */
@@ -80,6 +81,15 @@ public final class PartitionTail {
     return trimmedAtMs;
   }
 
+  /** Whether any read has passed over a damaged record after an offset. */
+  public boolean isDamagedAfter(long offset) {
+    return lastDamaged > offset;
+  }
+
+  private void noteDamage(TopicPartition damaged, long offset) {
+    lastDamaged = Math.max(lastDamaged, offset);
+  }
+
   private void readBack(
       Consumer<byte[], byte[]> consumer, Predicate<ConsumerRecord<byte[], byte[]>> isEnough) {
     List<TopicPartition> only = List.of(partition);
@@ -118,7 +128,9 @@ public final class PartitionTail {
       consumer.seek(partition, from);
       long progressNs = System.nanoTime();
       for (long reached = from; reached < to; ) {
-        for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(10))) {
+        for (var record :
+            DamagedBatches.pollPast(
+                consumer, Duration.ofMillis(10), PartitionTail.this::noteDamage)) {
           if (record.offset() < to) {
             hasEnough |= isEnough.test(record);
             oldestMs = Math.min(oldestMs, record.timestamp());

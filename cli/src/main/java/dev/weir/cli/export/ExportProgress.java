@@ -73,7 +73,10 @@ final class ExportProgress {
     boolean saysAll = true;
     for (int p = 0; p < partitions; p++) {
       var output = new TopicPartition(into, p);
-      Optional<Map<TopicPartition, SourcePosition>> said = lastRowOf(output).map(this::offsetsIn);
+      var tail = new PartitionTail(PartitionTail.consumersOf(kafka), output, 0);
+      Map<TopicPartition, SourcePosition> saved = new HashMap<>(next);
+      saved.keySet().removeIf(source -> source.partition() % partitions != output.partition());
+      var said = positionsIn(tail, keys, saved);
       said.ifPresent(
           offsets ->
               offsets.forEach((source, at) -> found.merge(source, at, SourcePosition::orLater)));
@@ -91,15 +94,33 @@ final class ExportProgress {
     return await(offsets.partitionResult(partition)).offset();
   }
 
-  private Optional<ConsumerRecord<byte[], byte[]>> lastRowOf(TopicPartition output) {
-    var tail = new PartitionTail(PartitionTail.consumersOf(kafka), output, 0);
+  /**
+   * What a partition's last row says. If later rows are damaged, the group's offsets speak for
+   * them.
+   */
+  static Optional<Map<TopicPartition, SourcePosition>> positionsIn(
+      PartitionTail tail,
+      Map<TopicPartition, Long> keys,
+      Map<TopicPartition, SourcePosition> saved) {
+    var last = lastRowOf(tail);
+    var said = last.map(row -> offsetsIn(row, keys));
+    if (!tail.isDamagedAfter(last.map(ConsumerRecord::offset).orElse(-1L))) {
+      return said;
+    }
+    Map<TopicPartition, SourcePosition> latest = new HashMap<>(said.orElse(Map.of()));
+    saved.forEach((source, at) -> latest.merge(source, at, SourcePosition::orLater));
+    return Optional.of(latest);
+  }
+
+  private static Optional<ConsumerRecord<byte[], byte[]>> lastRowOf(PartitionTail tail) {
     tail.read(IsolationLevel.READ_UNCOMMITTED, any -> true);
     List<ConsumerRecord<byte[], byte[]>> rows = new ArrayList<>();
     tail.read(IsolationLevel.READ_COMMITTED, rows::add);
     return rows.stream().max(Comparator.comparingLong(ConsumerRecord::offset));
   }
 
-  private Map<TopicPartition, SourcePosition> offsetsIn(ConsumerRecord<byte[], byte[]> row) {
+  private static Map<TopicPartition, SourcePosition> offsetsIn(
+      ConsumerRecord<byte[], byte[]> row, Map<TopicPartition, Long> keys) {
     Header header = row.headers().lastHeader(HEADER);
     return header == null || header.value() == null
         ? Map.of()
