@@ -22,6 +22,7 @@ import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.log.BrokerClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -100,6 +101,9 @@ public final class Node implements AutoCloseable {
   }
 
   private void open(Options options, MeterRegistry meters, StartupRetrier retrier) {
+    if (options.exact()) {
+      BrokerClient.takeNoTurnsInThisProcess();
+    }
     KafkaSettings kafka = options.kafka();
     Job given =
         JobBootstrap.givenJob(

@@ -407,6 +407,11 @@ public final class BrokerClient implements AutoCloseable {
         });
   }
 
+  /** For a process that must fetch all of its input, however late that makes a commit. */
+  public static void takeNoTurnsInThisProcess() {
+    SharedLink.OF_THIS_PROCESS.takeNoTurns();
+  }
+
   /** See {@link SharedLink#keepClear}. */
   public void keepLinkClear(long dueInMs) {
     link.keepClear(dueInMs, time.hiResClockMs());

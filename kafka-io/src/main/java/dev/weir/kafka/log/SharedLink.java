@@ -65,10 +65,16 @@ final class SharedLink {
   private Object holder;
   private long heldUntilMs;
   private long clearUntilMs = Long.MIN_VALUE;
+  private boolean takesTurns = true;
 
   /** One that is told of no round trip, and so never takes a response for slow. */
   static SharedLink neverSlow() {
     return new SharedLink();
+  }
+
+  /** From now on admits every fetch at once. Turns leave the link idle for part of the time. */
+  synchronized void takeNoTurns() {
+    takesTurns = false;
   }
 
   /** The most bytes that a fetch may ask a broker for now. If it is empty, ask again soon. */
@@ -101,7 +107,7 @@ final class SharedLink {
   }
 
   private boolean isSlow(long nowMs) {
-    return nowMs < slowUntilMs;
+    return takesTurns && nowMs < slowUntilMs;
   }
 
   /** Ends a fetch's turn, and learns from it. One that failed has brought no bytes. */

@@ -71,6 +71,36 @@ class SharedLinkTest {
   }
 
   @Test
+  void aNodeThatShedsNothingHasTheWholeOfASlowLink() {
+    link.takeNoTurns();
+    arrive(TRICKLING);
+    link.keepClear(0, nowMs);
+
+    assertThat(admit("first")).hasValue(Integer.MAX_VALUE);
+    assertThat(admit("second")).hasValue(Integer.MAX_VALUE);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: turns leave a slow link with a long round trip idle most of the time",
+      withExceptions = AssertionError.class)
+  void turnsUseOverHalfOfALongLink() {
+    long bytesPerMs = 1800;
+    long roundTripMs = 60;
+    SharedLink far = new SharedLink();
+    far.answeredIn(roundTripMs);
+    Response last = new Response(1000 * bytesPerMs, roundTripMs, 1000);
+    for (int fetch = 0; fetch < 30; fetch++) {
+      nowMs += last.tookMs();
+      far.arrived("fetch", "broker", last, nowMs);
+      long bytes = far.admit("fetch", "broker", nowMs).orElseThrow();
+      last = new Response(bytes, roundTripMs, bytes / bytesPerMs);
+    }
+
+    assertThat(last.transferMs()).isGreaterThan(last.waitMs());
+  }
+
+  @Test
   void aFrozenBrokerHoldsOthersUpOnlyForAMoment() {
     arrive(TRICKLING);
     assertThat(admit("frozen")).isPresent();
