@@ -6,8 +6,9 @@ The stop's windows were published as exact zeros, and a bill for 3,000 events wa
 **Cause.** [Restoring the cuts](bug-lost-cuts.md) passed over every decision about another topic id. So nothing was restored, and the new topic was taken for the job's first.
 
 **Fix.** If no cut of the present topic can be restored, `CutsFromDecisions` writes one cut under the earlier topic's id, at the end of its last result.
+If the decisions are gone too, the job's manifest gives the id, and the cut is at the job's first boundary.
 The new topic then replaces it as if the cuts had been kept: every window until it was first seen is lost. The cut has no offsets, since their log is gone.
 
-**Cost.** None beyond that of a new input with the cuts kept. It takes one decision about the earlier topic: if the decisions are gone too, the past is cut by timestamps.
+**Cost.** A job that has lost both cuts and decisions, and whose input was ever created again, refuses its whole past: nothing says when the new topic began.
 
-**Test.** `CutsFromDecisionsTest.ifOnlyAnEarlierTopicIsKnownEveryWindowUntilTheNewOneWasSeenIsLost`.
+**Tests.** `CutsFromDecisionsTest.ifOnlyAnEarlierTopicIsKnownEveryWindowUntilTheNewOneWasSeenIsLost` and `withNoDecisionsTheJobsFirstInputShowsThatTheTopicIsNew`.

@@ -45,8 +45,10 @@ public final class CutsFromDecisions {
   private final Boundary reached = new Boundary();
   private boolean hasGivenCut;
 
-  /** The latest decision about a topic that the input has replaced, or null. */
-  private MergeDecision ofEarlierTopic;
+  /** The latest topic that the input is known to have replaced, and a boundary that was of it. */
+  private String earlierId = "";
+
+  private long earlierUntilMs;
 
   /** It gives cuts in order of time, and holds so many back, since results come in any order. */
   public CutsFromDecisions(
@@ -60,13 +62,18 @@ public final class CutsFromDecisions {
     this.receiver = receiver;
   }
 
+  /** Notes which topic was the input at a boundary. An empty id says nothing. */
+  public void noteInput(String id, long boundaryMs) {
+    if (!id.isEmpty() && !id.equals(topicId) && boundaryMs > earlierUntilMs) {
+      earlierId = id;
+      earlierUntilMs = boundaryMs;
+    }
+  }
+
   /** Takes one shard's next decision. */
   public void add(MergeDecision decision) {
     if (!decision.inputId().equals(topicId)) {
-      boolean isLatest = ofEarlierTopic == null || decision.windowMs() > ofEarlierTopic.windowMs();
-      if (isLatest && !decision.inputId().isEmpty()) {
-        ofEarlierTopic = decision;
-      }
+      noteInput(decision.inputId(), schedule.boundaryAfter(decision.windowMs()));
       return;
     }
     Boundary start = held.computeIfAbsent(decision.windowMs(), ms -> new Boundary());
@@ -87,7 +94,7 @@ public final class CutsFromDecisions {
   /** Gives those that it still holds. */
   public void finish() {
     giveAllBut(0);
-    if (!hasGivenCut && ofEarlierTopic != null) {
+    if (!hasGivenCut && !earlierId.isEmpty()) {
       giveEndOfEarlierTopic();
     }
   }
@@ -97,9 +104,8 @@ public final class CutsFromDecisions {
    * for the job's first, and the windows before it existed for empty.
    */
   private void giveEndOfEarlierTopic() {
-    long afterMs = ofEarlierTopic.windowMs();
-    long atMs = schedule.boundaryAfter(afterMs);
-    String earlierId = ofEarlierTopic.inputId();
+    long atMs = earlierUntilMs;
+    long afterMs = schedule.boundaryBefore(atMs);
     receiver.accept(
         new WindowBoundaryCut(afterMs, atMs, atMs, true, WRITER, earlierId, 0, List.of()));
   }

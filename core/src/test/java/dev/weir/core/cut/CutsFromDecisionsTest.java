@@ -55,14 +55,7 @@ class CutsFromDecisionsTest {
     decide(0, "older topic", 0, 10, true);
     decide(2, "topic", 0, 0, false);
     rebuilt.finish();
-
-    for (int next = 0; next <= 7; next++) {
-      var end = new WindowBoundaryCut.End(0, 0, 0, false);
-      table =
-          table.plus(
-              new WindowBoundaryCut(
-                  window(next - 1), window(next), window(6), true, "a", "topic", 1, List.of(end)));
-    }
+    cutAfreshInWindowSix();
 
     assertThat(table.of(0).offsetAt(window(1))).isEmpty();
     for (int stopped = 2; stopped < 6; stopped++) {
@@ -72,7 +65,19 @@ class CutsFromDecisionsTest {
   }
 
   @Test
-  void aDecisionThatNamesNoTopicIsNoSignOfAnEarlierOne() {
+  void withNoDecisionsTheJobsFirstInputShowsThatTheTopicIsNew() {
+    rebuilt.noteInput("older topic", window(0));
+    rebuilt.finish();
+    cutAfreshInWindowSix();
+
+    assertThat(table.of(0).hasLossIn(window(0), window(1))).isTrue();
+    assertThat(table.of(0).hasLossIn(window(5), window(6))).isTrue();
+    assertThat(table.of(0).hasLossIn(window(6), window(7))).isFalse();
+  }
+
+  @Test
+  void thePresentTopicOrNoneIsNoSignOfAnEarlierOne() {
+    rebuilt.noteInput("topic", window(0));
     decide(0, "", 0, 10, true);
     rebuilt.finish();
 
@@ -88,6 +93,16 @@ class CutsFromDecisionsTest {
     assertThat(table.of(0).offsetAt(window(0))).hasValue(0);
     assertThat(table.of(0).logEndedAt(0)).isFalse();
     assertThat(table.of(0).logEndedAt(10)).isTrue();
+  }
+
+  private void cutAfreshInWindowSix() {
+    for (int next = 0; next <= 7; next++) {
+      var end = new WindowBoundaryCut.End(0, 0, 0, false);
+      table =
+          table.plus(
+              new WindowBoundaryCut(
+                  window(next - 1), window(next), window(6), true, "a", "topic", 1, List.of(end)));
+    }
   }
 
   private void decide(int window, String inputId, long from, long to, boolean closed) {

@@ -44,6 +44,10 @@ final class LostCutRestorer {
     int boundaries = Math.toIntExact(setup.bytesForCuts() / 2 / bytesEach);
     var rebuilt =
         new CutsFromDecisions(cuts.schedule(), input.topicId(), boundaries, this::propose);
+    long firstMs = setup.first().firstWindowMs();
+    if (setup.first().inputId() != null && firstMs <= setup.clock().nowMs()) {
+      rebuilt.noteInput(setup.first().inputId(), firstMs);
+    }
     var topics = new TopicNames(setup.job().namespace());
     try (var decisions = DecisionsTopicReader.ofShard(setup.kafka(), topics, 0)) {
       decisions.forEachResult(rebuilt::add);
