@@ -8,6 +8,7 @@ was made for each event and not once, when the job is read.
 
 **Fix.** Every part of an expression that reads no field is evaluated when a job file is read, and the file is refused if one fails. Flink fails too.
 A version that is already stored is still read (`JobFileRules`), or a job that once had this mistake could never start again.
+A tester of this fix did the same harm with `cost / (10 / 100)`, so a constant divisor of 0 is refused too.
 
 **Cost.** One more class is compiled for each expression that has such a part. A constant that fails is refused even in a branch that no event takes.
 

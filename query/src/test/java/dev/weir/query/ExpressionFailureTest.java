@@ -172,7 +172,9 @@ class ExpressionFailureTest {
         "TO_TIMESTAMP(word) >= '2027-01-01T00:00:00Z'",
         "TO_TIMESTAMP(word) IN ('2027-01-01 00:00:00', '2027-01-15T08:00:00')",
         "CAST(TO_TIMESTAMP(word) AS DATE) = CAST('soon' AS DATE)",
-        "(zero > 0) = CAST('perhaps' AS BOOLEAN)"
+        "(zero > 0) = CAST('perhaps' AS BOOLEAN)",
+        "zero / (10 / 100) > 1",
+        "MOD(zero, 0) = 1"
       })
   void aConstantThatWouldFailOnEveryEventIsRefusedOnlyInANewFile(String where) {
     String file = file("COUNT(*)", where, "");

@@ -23,6 +23,7 @@ import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgramBuilder;
+import org.apache.calcite.sql.SqlKind;
 import org.codehaus.commons.compiler.CompileException;
 import org.codehaus.commons.compiler.InternalCompilerException;
 import org.codehaus.janino.ClassBodyEvaluator;
@@ -63,7 +64,30 @@ final class CompiledExpression implements FieldFormula {
   /** Throws if a part that reads no field fails, since that would make every event invalid. */
   static void checkConstants(CalciteExpressionParser translator, RexNode node)
       throws CompileException, ReflectiveOperationException {
-    List<RexNode> constants = constantCalls(node).distinct().toList();
+    checkEach(translator, constantCalls(node).distinct().toList());
+    for (RexNode divisor : constantDivisors(node).distinct().toList()) {
+      var code = load(source(translator, List.of(divisor), List.of(), /* guards= */ true));
+      if (code.apply(new Object[0]) instanceof Number value && value.doubleValue() == 0) {
+        throw new ExpressionException(
+            "a constant in it is a divisor of 0. Integers divide without a remainder.");
+      }
+    }
+  }
+
+  private static Stream<RexNode> constantDivisors(RexNode node) {
+    if (!(node instanceof RexCall call)) {
+      return Stream.empty();
+    }
+    boolean divides = call.isA(SqlKind.MOD) || call.getOperator().getName().startsWith("/");
+    return Stream.concat(
+        call.getOperands().stream().flatMap(CompiledExpression::constantDivisors),
+        call.getOperands().stream()
+            .skip(1)
+            .filter(each -> divides && RelOptUtil.InputFinder.bits(each).isEmpty()));
+  }
+
+  private static void checkEach(CalciteExpressionParser translator, List<RexNode> constants)
+      throws CompileException, ReflectiveOperationException {
     if (constants.isEmpty()) {
       return;
     }
