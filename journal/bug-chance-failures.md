@@ -25,3 +25,6 @@ variance then grows by far more than the share that was lost ([the measurements]
 A test that shows an open bug is marked `@ExpectedToFail`, and `scripts/test` counts those apart.
 
 **Cost.** The suite takes about two minutes longer.
+
+`ForgedBatchesIT` once parsed a bill's header as a row. The tests read a bill's output and its log as one text, and took the first line for the header.
+They now leave out lines of the log. That the extra line was one, from cutting a boundary, is inferred.

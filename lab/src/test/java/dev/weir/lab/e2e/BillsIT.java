@@ -13,6 +13,7 @@ import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -175,12 +176,16 @@ class BillsIT {
         "recount", "--namespace", namespace, "--from", fromMs, "--to", System.currentTimeMillis());
   }
 
+  /** A bill's lines after its header. It logs among them, as when it cuts a boundary itself. */
+  static Stream<String> rowsOf(String output) {
+    assertThat(output).containsPattern("(?m)^from,to,");
+    return output.lines().filter(line -> !line.matches("\\S+Z (INFO|WARN) .*|from,to,.*"));
+  }
+
   /** The impressions in the bill from a time until now. */
   static long billed(Site site, long fromMs) {
-    return Site.succeed(bill(site, fromMs))
-        .lines()
+    return rowsOf(Site.succeed(bill(site, fromMs)))
         .filter(line -> !line.contains(" invalid")) // A remark, and no row.
-        .skip(1)
         .mapToLong(line -> Long.parseLong(line.split(",", -1)[5]))
         .sum();
   }

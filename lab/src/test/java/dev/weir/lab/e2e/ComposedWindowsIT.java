@@ -140,7 +140,7 @@ class ComposedWindowsIT {
                 open.windowStart(),
                 "--to",
                 open.windowStart() + 1);
-        assertThat(csv.lines().skip(1))
+        assertThat(BillsIT.rowsOf(csv))
             .isNotEmpty()
             .containsExactlyInAnyOrderElementsOf(
                 truth(open).entrySet().stream()

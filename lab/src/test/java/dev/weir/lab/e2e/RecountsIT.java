@@ -104,7 +104,7 @@ class RecountsIT {
       String csv = site.run("recount", "--from", fromMs, "--to", System.currentTimeMillis());
       assertThat(csv).startsWith("from,to,campaign_id,region,spend,impressions,clicks,ctr\n");
       assertThat(
-              csv.lines().skip(1).mapToLong(line -> Long.parseLong(line.split(",", -1)[4])).sum())
+              BillsIT.rowsOf(csv).mapToLong(line -> Long.parseLong(line.split(",", -1)[4])).sum())
           .isEqualTo(events.spend());
       site.verify("--wait-for-recounts", 100);
 
