@@ -123,6 +123,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
 - [Tests that could fail, or pass, by chance (KNOWN-11)](bug-chance-failures.md)
 - [One broker's clock was ahead for a moment](bug-clock-ahead.md)
+- [A node ended itself when its clock jumped](bug-clock-jump-ends-node.md)
 - [Campaign ids with one hash code stopped all results (PACING-1)](bug-colliding-names.md)
 - [Cursors passed over transactions that were still open (GATEWAY-7, GATEWAY-11, KNOWN-12, AUDIT-12, AUDIT-13)](bug-commit-order.md)
 - [A commit that Kafka's client sends again](bug-commit-sent-again.md)
@@ -135,6 +136,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [One invalid event could hold a reader for good](bug-dead-letter-wait.md)
 - [By arrival, input that was deleted before it was cut was billed as nothing](bug-deleted-while-uncut.md)
 - [A gateway beside a deposed leader served an old window as the latest (AUDIT-5)](bug-deposed-leader.md)
+- [`weir doctor` asked for the example's topic](bug-doctor-asked-for-the-example.md)
 - [A start far in the past stopped results, or ran out of memory (INPUT-7)](bug-early-start.md)
 - [An empty breakdown over skipped ranges had no flag (COMPOSE-16, KNOWN-25)](bug-empty-breakdown-unflagged.md)
 - [An empty search by time was taken for an empty log](bug-empty-search.md)
@@ -143,6 +145,9 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`--exact` gave windows up](bug-exact-gives-up.md)
 - [A quiet partition whose events had expired made windows unbillable](bug-expired-idle-partition.md)
 - [A restarted export turned to another query, or refused its own](bug-export-changes-query.md)
+- [An export kept a short recount after stragglers](bug-export-corrections.md)
+- [A restarted export gave a damaged window as whole](bug-export-damage-forgotten.md)
+- [A restarted export repeated rows if its own last batch was damaged](bug-export-damaged-output.md)
 - [One long name stopped `weir export` for good](bug-export-long-emoji.md)
 - [An export gave a window as whole when retention had taken most of its rows](bug-export-trimmed-window.md)
 - [A badly written time made every event invalid](bug-failing-constant.md)
@@ -153,9 +158,11 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
 - [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](bug-gateway-heap.md)
 - [What had no row was not allowed for (QUERY-3, COMPOSE-10)](bug-groups-without-a-row.md)
+- [A job with a very long CASE no longer ran after an upgrade](bug-guards-outgrow-a-method.md)
 - [Two nodes could disagree on when a partition is handed over](bug-handover-race.md)
 - [The shares of the heap added up to more than the heap (KNOWN-13)](bug-heap-budget.md)
 - [A reader thread without partitions stopped its node's recounts (PACING-2)](bug-idle-thread-stops-recounts.md)
+- [Integers overflowed at 32 bits, and wrapped round unnoticed beside a decimal](bug-integer-overflow.md)
 - [The job file was misread without a word (QUERY-11, KNOWN-23)](bug-job-file-misread.md)
 - [Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)](bug-job-outgrows-heap.md)
 - [The dashboard showed an exact 0 for a 64-bit id (GATEWAY-12)](bug-large-group-id.md)
@@ -165,7 +172,10 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A window that took events by two latenesses (KNOWN-18)](bug-lateness-shortened.md)
 - [A ledger that is lost, or behind](bug-ledger-behind.md)
 - [A long hopping window held only a few hundred groups (COMPOSE-13)](bug-long-hop.md)
+- [By arrival, a stop that lost both the cuts and the input was billed as zero](bug-lost-cuts-and-input.md)
 - [By arrival, lost cuts were made afresh, and bills changed](bug-lost-cuts.md)
+- [Windows were never recounted once their panes were deleted](bug-lost-panes-never-recounted.md)
+- [A bill hung for ever after the schema registry moved](bug-moved-registry.md)
 - [A breakdown's total was exact and a third too low (GATEWAY-2)](bug-nameless-parts.md)
 - [A nested member placed a sampled event (QUERY-5)](bug-nested-time.md)
 - [With the documented ACLs, a new broker opened every bound (OPERATIONS-2)](bug-new-broker-under-acls.md)
@@ -174,11 +184,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A partition that was added during a split was overlooked](bug-overlooked-partition.md)
 - [The bot spent its budget again, or overspent (GATEWAY-5, GATEWAY-16)](bug-pace-after-change.md)
 - [`pace` was below what was spent, just after a change of a query in event time (GATEWAY-5)](bug-pace-beside-a-change.md)
+- [`pace` missed a lost burst that arrived within a window's lateness](bug-pace-in-a-late-burst.md)
 - [`pace` was too low if the day's first burst was lost (KNOWN-24)](bug-pace-in-a-lost-burst.md)
 - [After a power cut, the remains of a window were exact and billed (AUDIT-2)](bug-power-cut-input.md)
 - [After a power cut, a shard never published again (AUDIT-1, KNOWN-15)](bug-power-cut-transactions.md)
 - [A node's partials went to a deposed leader for as long as a split lasted](bug-producer-stays-with-deposed-leader.md)
 - [Protobuf schemas that a registry accepts made events invalid (QUERY-6, by reading)](bug-protobuf-editions.md)
+- [The new Protobuf parser refused custom options, and dropped some fields](bug-protobuf-keywords.md)
 - [One Protobuf event stopped a node (QUERY-1, QUERY-13)](bug-protobuf-memory.md)
 - [A publisher that could not reach one broker left a window uncounted](bug-publisher-cut-off-from-leader.md)
 - [An open window took on a confidence that its bounds did not have (COMPOSE-17)](bug-raised-confidence.md)
@@ -187,14 +199,17 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [One batch stopped every node (INPUT-1, PACING-5)](bug-record-length.md)
 - [One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)](bug-recount-too-large.md)
 - [Recounts and bills that never came (KNOWN-27)](bug-recounts-that-never-come.md)
-- [A bill hung after a registry moved, and was empty after an id was given out again](bug-registry-moved-or-reset.md)
+- [Turning recounts on gave open windows up as too large](bug-recounts-turned-on.md)
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
 - [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](bug-replaced-query.md)
 - [Replay held every decision](bug-replay-memory.md)
 - [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
 - [A restarted bot bid in full on a budget that was nearly gone](bug-restarted-bot.md)
 - [After a restore from before a change of job, every window came twice](bug-restore-before-a-change.md)
+- [Cuts restored from an earlier build's decisions got whole windows refused](bug-restored-cuts-of-earlier-build.md)
+- [A bill was 0 after a registry gave a lost schema's id to another](bug-reused-schema-id.md)
 - [Strays that come in runs were missed (BOUNDS-1)](bug-runs-of-strays.md)
+- [A field's type was not checked against the job's own schema](bug-schema-type-unchecked.md)
 - [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
 - [Ways in which a shard stopped for good](bug-shard-stalls.md)
 - [A shard stopped after a link had failed for three seconds](bug-silent-admin-connection.md)
@@ -206,16 +221,22 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Very small nodes left input unread where they should have skipped (AUDIT-11)](bug-small-nodes-never-skipped.md)
 - [One stale job file undid a change (COMPOSE-11)](bug-stale-file-wins.md)
 - [By arrival, a large abort at a missed boundary stopped the job (INPUT-3)](bug-stalled-cuts.md)
+- [A stored job with OVERLAPS over a subquery could not be read](bug-stored-overlaps-refused.md)
 - [Events stamped inside a final window](bug-stragglers.md)
 - [A stream and a total beside a change of the job (P44, P47)](bug-stream-past-a-replacement.md)
 - [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](bug-stuck-threads.md)
 - [A sum stopped at 2⁶³ units (PUBLISH-1)](bug-sum-stops-at-largest-long.md)
+- [`weir tail --where` missed decimals](bug-tail-where-decimal.md)
 - [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](bug-times-and-decimals-as-text.md)
 - [Own topics that were made or placed badly](bug-topics-made-by-others.md)
+- [Two mergers fenced each other for a minute over a torn commit](bug-torn-commit-duel.md)
+- [A TRIM with no character crashed the parser, and escapes in a string were ignored](bug-trim-and-escapes.md)
+- [One pause left an `--exact` node late for good on a slow link](bug-turns-under-exact.md)
 - [Failures that were never explained (KNOWN-28, KNOWN-30)](bug-unexplained-failures.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](bug-unknown-schema.md)
 - [Bounds over unread input missed too often (BOUNDS-2 to 5, KNOWN-8)](bug-unread-input-worst-case.md)
 - [Fixes that had no test (KNOWN-31)](bug-untested-fixes.md)
+- [An upgraded node refused the file that its job already had](bug-upgrade-with-own-file.md)
 - [Accepted SQL made valid events invalid (QUERY-4)](bug-valid-events-invalid.md)
 - [`weir verify` took a record over 16 MiB for valid (INPUT-1)](bug-verify-long-record.md)
 - [`verify` failed right results over schemas that nodes could read (KNOWN-26)](bug-verify-schemas.md)
