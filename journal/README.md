@@ -231,6 +231,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Own topics that were made or placed badly](bug-topics-made-by-others.md)
 - [Two mergers fenced each other for a minute over a torn commit](bug-torn-commit-duel.md)
 - [A TRIM with no character crashed the parser, and escapes in a string were ignored](bug-trim-and-escapes.md)
+- [A stored job with `TRY_CAST(... AS INT)` stopped every upgraded node](bug-try-cast-refused.md)
 - [One pause left an `--exact` node late for good on a slow link](bug-turns-under-exact.md)
 - [Failures that were never explained (KNOWN-28, KNOWN-30)](bug-unexplained-failures.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](bug-unknown-schema.md)

@@ -184,6 +184,13 @@ class ExpressionFailureTest {
   }
 
   @Test
+  void aTryCastOfAnIntegerToAnIntegerCompiles() {
+    String where = "TRY_CAST(CASE WHEN zero > 0 THEN 1 ELSE 0 END AS INT) = 0";
+
+    assertThat(JobFile.parse(file("COUNT(*)", where, ""))).isNotNull();
+  }
+
+  @Test
   void aStoredExpressionThatItsGuardsWouldMakeTooLargeStillRuns() {
     StringBuilder fee = new StringBuilder("SUM(CASE");
     for (int i = 0; i < 320; i++) {

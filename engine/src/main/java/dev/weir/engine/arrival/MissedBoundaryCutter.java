@@ -162,7 +162,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     WindowBoundaryCut.End cut(long boundaryMs) {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
       placed = Math.max(placed, readBefore(nextMs));
-      afterLoss = OptionalLong.of(afterLoss.orElse(at.offset()));
+      afterLoss =
+          OptionalLong.of(
+              afterLoss.orElse(Math.max(at.offset(), start + BoundaryOffsetSearch.NEIGHBOURS)));
       boolean followsLoss = at.offset() <= afterLoss.getAsLong() && placed < start;
       boolean isTruncated = end.truncated() || isShortOfResult;
       isFirstCut = isShortOfResult = false;

@@ -214,8 +214,8 @@ class WindowsByArrivalIT {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing(boolean aLateEventIsLeft)
+  @ValueSource(longs = {0, 3_600_000, 1000})
+  void inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing(long ageOfWhatIsLeftMs)
       throws Exception {
     try (Site site = new Site(folder, "2s");
         var producer = Impressions.producer(Map.of());
@@ -226,13 +226,17 @@ class WindowsByArrivalIT {
       node.kill();
       long lostMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
       lostMs += Site.WINDOW_MS;
+      if (ageOfWhatIsLeftMs == 1000) { // Its stamp is then inside the stop.
+        lostMs += Site.WINDOW_MS;
+        send(producer, site, System.currentTimeMillis());
+      }
       Wait.untilTime(lostMs);
       send(producer, site, lostMs);
       producer.flush();
       var input = new TopicPartition(site.input(), 0);
       admin.deleteRecords(Map.of(input, RecordsToDelete.beforeOffset(-1))).all().get();
-      if (aLateEventIsLeft) {
-        send(producer, site, lostMs - 3_600_000);
+      if (ageOfWhatIsLeftMs > 0) {
+        send(producer, site, lostMs - ageOfWhatIsLeftMs);
         producer.flush();
       }
       Wait.untilTime(lostMs + 2 * Site.WINDOW_MS);

@@ -52,7 +52,8 @@ final class IntegerWidener {
     RexCall call = checked(unchecked);
     RelDataType type = call.getType();
     String name = call.getOperator().getName();
-    boolean isCast = call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST));
+    // Janino often cannot compile a TRY_CAST that narrows, so none is made to.
+    boolean isCast = call.isA(SqlKind.CAST) || (call.isA(SqlKind.SAFE_CAST) && !isNarrow(call));
     boolean isArithmetic =
         SqlTypeUtil.isNumeric(type) && (ARITHMETIC.contains(name) || isCastOfCalcites(call));
     boolean takesAny =
