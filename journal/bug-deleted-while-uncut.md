@@ -11,8 +11,12 @@ no earlier cut or reader has placed the offsets before that.
 A tester of this fix then got the same empty bill, and exact zeros as results, when the log began with a marker or a late event, so that the boundaries fell just past its start.
 Now the first missed boundary after a loss is moved back wherever it falls, and so is each that falls with it. 
 A second tester got round that with one late event whose stamp lay inside the stop, so every boundary within five records of the start is now moved back too.
-By reading, a longer run of such events still gets round it. That tester also found that a moved cut could overrule a result whose cuts were lost, and
-have it recounted as 0. A cut before the log's start now overrules nothing; only that tester's script has checked this.
+By reading, a longer run of such events still gets round it.
+
+**Still open.** That tester also lost the cuts and the input while some windows were read but unpublished. Their right results were then recounted as exact zeros. Letting
+no cut before the log's start overrule a result did not mend it. The moved cuts lie after those results' offsets, which seems to pass for stragglers. Left to try: refuse any
+range that begins before the log's start, unless a decision shows it to be empty.
+
 
 That fix's test then failed now and then, which showed a third way round. While the next cut is near or overdue, a reader at the last cut did not fetch at all, and so
 never met the loss. After a cut by timestamps it now fetches once.
