@@ -49,8 +49,10 @@ The last two were tried at those prices.
   It flags the same rows of a job that never has a stray, for ever, and those are right today. Nothing cheaper can work: until a stray is read the two
   jobs have the same sample, so a row that is unflagged in one is unflagged in the other. The miss, by contrast, ends with the first stray that is read, after about 1/q rows.
 - **KNOWN-22.** With a whole aborted range allowed for on every topic, the test went from 67% to 98%. The reference load's median bound went from 1.6% to 9.7% with nine
-  tenths read, and from 4.4% to 13% with half. Nothing that a reader fetches could do better. Only the broker knows more: `DescribeProducers` shows whether a partition has had a
-  transaction. But its answer lists every producer of the last day, and each shard would have to wait for it at every close that skipped, on every topic that has no
-  transactions, to mend the few windows before a topic's first marker is read. That was not built.
+  tenths read, and from 4.4% to 13% with half. Nothing that a reader fetches could do better. Only the broker knows more, and
+  [it is now asked](bug-first-abort.md).
 
 Two tests of width were given calm windows first, since a young job's bounds are now wider. Their old workloads are kept as expected failures (BOUNDS-10).
+They cannot pass together with `dearStraysAreAllowedForUntilAJobHasReadEnoughToRuleThemOut`: a first window in which every stray was skipped has the sample of one with none.
+`LearnedBoundsTest.aYoungJobAllowsForOnlyAFewEventsAtTheCapAndSoonForNone` limits the cost. With eight groups and a twentieth read, `high` is 15 caps above the estimate in a job's first
+window, about 3 after one to three calm ones, and 0.02 after four.

@@ -30,10 +30,14 @@ simulated cases hold in every row. So did one run on a real node, but every row 
 **Cost.** None without strays. With single ones, bounds are wider in windows that show a smaller share of them than earlier ones: 0.36% became 0.54% in one case. With runs, all rows are far wider while ranges are skipped, and
 rows that were right and unflagged are flagged.
 
-**Still open.**
+Runs that outnumber their group's own events were [fixed later](bug-long-runs-of-strays.md).
 
-- BOUNDS-11. A run that outnumbers its group's own events looks like the group's home, so its length is not learned, and about 90% of rows hold. A fix needs each stratum's home from earlier windows; none was tried.
-- BOUNDS-12. One run is remembered as if it came every few windows: five minutes after one of 1,000 events, simulated bounds were 74% where they had been 0.11%. A campaign with steady strays, under
-  40% of its events, still looks like a run too. These bounds hold and are flagged, while without the fix bounds missed, so the fix stays.
+**Still open:** BOUNDS-12. One run is remembered as if it came every few windows: five minutes after one of 1,000 events, simulated bounds were 74% where they had been 0.11%. A campaign with steady strays, under
+40% of its events, still looks like a run too. These bounds hold and are flagged, while without the fix bounds missed, so the fix stays.
 
-**Tests.** In `SkippedRangeCoverageTest`: `straysThatComeInRunsAreCovered`, `oneCampaignThatIsSentRoundAllPartitionsDoesNotFlagTheOthers`, `aBatchOfManyGroupsStraysIsCovered`, and one that is expected to fail for each open bug.
+- **Forgetting a lone run was built, and undone.** A first run in the calm was kept apart, and no longer allowed for after 20 windows without a second. The median arm five minutes later went from 73% to 0.11%.
+  But if runs then came back with a burst, of which a fifth was read, 124 of 1,488 rows were unflagged and 12 of those missed, where 4 had been unflagged and 3 had missed. Until such a run is read
+  the two cases have the same sample, so whatever narrows one uncovers the other. A wide, flagged bound is the lesser fault.
+- **Steady strays** cannot be told from one run in each window, since a partial does not say when its strays came. Taking them for steady would uncover a producer that flushes on a timer. That was not built.
+
+**Tests.** In `SkippedRangeCoverageTest`: `straysThatComeInRunsAreCovered`, `oneCampaignThatIsSentRoundAllPartitionsDoesNotFlagTheOthers`, `aBatchOfManyGroupsStraysIsCovered`, and two that are expected to fail.

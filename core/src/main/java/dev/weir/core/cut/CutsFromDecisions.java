@@ -85,7 +85,7 @@ public final class CutsFromDecisions {
       end.note(used.partition(), isKnown ? used.extent().to() : UNKNOWN);
     }
     // Of another method's decision, it cannot be read how the window was cut.
-    boolean wasRead = decision.method() == MergeDecision.METHOD && !decision.cutByTimestamps();
+    boolean wasRead = decision.isOfKnownMethod() && !decision.cutByTimestamps();
     start.wasRead |= wasRead;
     end.wasRead |= wasRead;
     giveAllBut(mostBoundaries);

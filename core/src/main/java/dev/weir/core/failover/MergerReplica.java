@@ -233,6 +233,9 @@ public final class MergerReplica {
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
     log.lostWindows().ifPresent(merger::inputWasLost);
     merger.inputHas(partitions.getAsInt());
+    if (log.inputHasTransactions()) {
+      merger.inputHasTransactions();
+    }
     merger.rewind(nowMs).ifPresent(log::followPartials);
     askForEdges(nowMs);
     Optional<Long> due =

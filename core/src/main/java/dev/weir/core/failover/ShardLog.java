@@ -65,6 +65,11 @@ public interface ShardLog {
     return -1;
   }
 
+  /** Whether the input's leaders have said that a producer uses transactions. It does not wait. */
+  default boolean inputHasTransactions() {
+    return false;
+  }
+
   /** Which windows a lost tail of the input may have reached. A new object comes with each loss. */
   default Optional<LongPredicate> lostWindows() {
     return Optional.empty();

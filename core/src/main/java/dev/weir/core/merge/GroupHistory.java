@@ -21,6 +21,7 @@ import java.util.function.Function;
  * @param emptyShare the highest share of a recent window's offsets that held no event
  * @param windowsSkipped how many earlier windows have had their blocks compared
  * @param rare what earlier windows and this one show of rare events
+ * @param runsHideHashing whether keys are hashed, and only runs of strays make them seem spread
  */
 public record GroupHistory(
     BitSet newGroups,
@@ -30,7 +31,8 @@ public record GroupHistory(
     SortedMap<Integer, LargeEventRateEstimator> newTails,
     float emptyShare,
     int windowsSkipped,
-    RareEventHistory rare) {
+    RareEventHistory rare,
+    boolean runsHideHashing) {
 
   static GroupHistory none() {
     return new GroupHistory(
@@ -41,7 +43,8 @@ public record GroupHistory(
         new TreeMap<>(),
         0,
         0,
-        RareEventHistory.EMPTY);
+        RareEventHistory.EMPTY,
+        false);
   }
 
   static long place(int group, int source) {
@@ -56,7 +59,7 @@ public record GroupHistory(
     return spreads.isEmpty() ? 0 : spreads.getOrDefault(place(group, source), 0f);
   }
 
-  void write(WireWriter out) {
+  void write(WireWriter out, int method) {
     out.bytes(newGroups.toByteArray());
     write(outliers, out);
     write(spreads, out);
@@ -65,6 +68,9 @@ public record GroupHistory(
     out.shortReal(emptyShare).number(windowsSkipped);
     out.shortReal(rare.offsetsRead()).shortReal(rare.strayShare()).shortReal(rare.strayRun());
     write(rare.strayWorths(), out);
+    if (method > MergeDecision.OLDEST_METHOD) {
+      out.flag(runsHideHashing);
+    }
   }
 
   private static void writeTails(
@@ -78,7 +84,7 @@ public record GroupHistory(
     byPlace.forEach((place, value) -> out.number(place.longValue()).shortReal(value));
   }
 
-  static GroupHistory read(WireReader in) {
+  static GroupHistory read(WireReader in, int method) {
     return new GroupHistory(
         BitSet.valueOf(in.bytes()),
         floats(in, WireReader::number),
@@ -88,7 +94,8 @@ public record GroupHistory(
         in.shortReal(),
         in.integer(),
         new RareEventHistory(
-            in.shortReal(), in.shortReal(), in.shortReal(), floats(in, WireReader::integer)));
+            in.shortReal(), in.shortReal(), in.shortReal(), floats(in, WireReader::integer)),
+        method > MergeDecision.OLDEST_METHOD && in.flag());
   }
 
   private static <K> SortedMap<K, Float> floats(WireReader in, Function<WireReader, K> key) {

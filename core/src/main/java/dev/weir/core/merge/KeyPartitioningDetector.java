@@ -15,7 +15,7 @@ final class KeyPartitioningDetector {
    * A stratum has a home partition if at most this share of its events are strays. The same limit,
    * over all strata, makes a topic hashed.
    */
-  private static final double MOST_STRAYS = 0.1;
+  static final double MOST_STRAYS = 0.1;
 
   /**
    * Seeing no strays is evidence of hashed keys only if spread keys would have caused at least this
@@ -120,8 +120,7 @@ final class KeyPartitioningDetector {
     }
     // The stratum's home partition may have had a far higher keep probability than the partitions
     // of its strays.
-    long coveredElsewhere = coverage.covered() - coverage.covered(stratum.home());
-    double each = (double) coveredElsewhere / Math.max(1, readElsewhere(stratum));
+    double each = coverage.oneReadStandsForOutside(stratum.home());
     return Math.min(stratum.estimatedEvents(), each * (stratum.events() - stratum.eventsAtHome()));
   }
 

@@ -11,7 +11,7 @@ import java.util.Optional;
  * What a merger chose for one result. With the readers' sampling records and the input log, it
  * gives the same result again.
  *
- * @param method the {@link #METHOD} that made the result. Of a decision by another, only the
+ * @param method the {@link #METHOD} that made the result. Unless {@link #isOfKnownMethod}, only the
  *     window, the shard, the input's id and each partition's extent and loss can be read.
  * @param inputId Kafka's id for the topic that the extents are in; empty if that is not known
  * @param used for each partition, where the window lies in it
@@ -39,7 +39,13 @@ public record MergeDecision(
    * move a digit, so that replay declines older windows instead of giving other rows for them. That
    * includes adding a field to the published records.
    */
-  public static final int METHOD = 18;
+  public static final int METHOD = 19;
+
+  /**
+   * The oldest method that this build computes alike. It lacks only {@link
+   * GroupHistory#runsHideHashing}, and is still written for the windows that do without that.
+   */
+  public static final int OLDEST_METHOD = 18;
 
   private static final int FIRST_METHOD_WITH_EXTENTS = 7;
 
@@ -139,6 +145,15 @@ public record MergeDecision(
         cutByTimestamps);
   }
 
+  /** Whether this build can read all of it, and replay it. */
+  public boolean isOfKnownMethod() {
+    return isKnown(method);
+  }
+
+  private static boolean isKnown(int method) {
+    return method >= OLDEST_METHOD && method <= METHOD;
+  }
+
   public byte[] toBytes() {
     // `weir recount` reads this first part from records of any age, so its format must never
     // change.
@@ -148,7 +163,7 @@ public record MergeDecision(
 
     used.forEach(each -> out.flag(each.isSafe()));
     out.list(partials, (id, to) -> to.word(id)).number(room);
-    priorEvidence.write(out);
+    priorEvidence.write(out, method);
     past.write(out);
     late.forEach(out::flag);
     // The rest is absent unless it is needed, so that most records are as they always were.
@@ -178,7 +193,7 @@ public record MergeDecision(
       inputId = Objects.requireNonNull(in.text());
       extents = readExtents(in);
     }
-    if (method != METHOD) {
+    if (!isKnown(method)) {
       PriorWindowEvidence none = new PriorWindowEvidence(false, List.of(), List.of());
       return new MergeDecision(
           windowMs,
@@ -196,7 +211,7 @@ public record MergeDecision(
     extents.forEach(e -> used.add(new Used(e.partition(), e.lossy(), e.extent(), in.flag())));
     List<Long> partials = in.list(WireReader::word);
     int room = in.integer();
-    PriorWindowEvidence priorEvidence = PriorWindowEvidence.read(in);
+    PriorWindowEvidence priorEvidence = PriorWindowEvidence.read(in, method);
     PastStratumRates past = PastStratumRates.read(in);
     List<Boolean> late = new ArrayList<>();
     priorEvidence.plannedTooSmall().forEach(query -> late.add(in.flag()));

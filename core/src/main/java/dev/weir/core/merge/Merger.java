@@ -145,6 +145,14 @@ public final class Merger {
     }
   }
 
+  /** Tells it that the input has transactions, though readers may have skipped all of them. */
+  public void inputHasTransactions() {
+    if (ledger.outliers().emptyShare() == 0) {
+      ledger = ledger.remembering(ledger.outliers().withAMarker());
+      pending.values().forEach(window -> window.draft = null);
+    }
+  }
+
   /**
    * Tells it that the input was deleted and created again, perhaps with fewer partitions. Windows
    * that had begun by then may have had events in partitions that no reader will ever report.
@@ -464,7 +472,7 @@ public final class Merger {
         new MergeDecision(
             windowMs,
             shard,
-            MergeDecision.METHOD,
+            priorEvidence.method(),
             "",
             used,
             ids,
@@ -586,6 +594,7 @@ public final class Merger {
           learnedWindowMs = windowMs;
           plan = planner.learn(window.draft.sums());
           pastRates = PastStratumRates.of(compiled, window.draft.sums());
+          StratumHomeHistory.learn(window.draft.sums());
           rowsKeptShare = window.draft.sums().rowsKeptShare();
         }
       } else if (committed.boundaries().byTime().containsKey(windowMs)) {

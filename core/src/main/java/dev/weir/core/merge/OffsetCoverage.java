@@ -95,6 +95,11 @@ final class OffsetCoverage {
     return allRead;
   }
 
+  /** How many covered offsets each one that was read stands for, in all partitions but one. */
+  double oneReadStandsForOutside(int partition) {
+    return (double) (allCovered - covered[partition]) / Math.max(1, allRead - read(partition));
+  }
+
   long unread(int partition) {
     return unread[partition];
   }

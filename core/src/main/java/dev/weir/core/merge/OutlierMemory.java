@@ -76,10 +76,11 @@ public record OutlierMemory(
   GroupHistory recall(
       int query,
       CompiledJob.Output output,
-      List<GroupSums> groups,
+      WindowSums sums,
       BitSet newGroups,
       LargeEventHistory now,
       RareEventHistory rareSoFar) {
+    List<GroupSums> groups = sums.groups(output);
     return new GroupHistory(
         newGroups,
         recallBlocks(query, groups),
@@ -88,7 +89,10 @@ public record OutlierMemory(
         now.rates(query, output.sources().size()),
         emptyShare,
         windowsSkipped,
-        rareSoFar.of(query));
+        rareSoFar.of(query),
+        rareSoFar.strayRun() >= StrayRuns.LONG
+            && !sums.homes().areKeysHashed()
+            && StratumHomeHistory.areManyAtHome(sums));
   }
 
   private SortedMap<Long, Float> recallBlocks(int query, List<GroupSums> groups) {
@@ -113,6 +117,11 @@ public record OutlierMemory(
         (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare),
         Math.min(MOST_WINDOWS_COUNTED, windowsSkipped + (sums.skipsAny() ? 1 : 0)),
         rare.after(compiled, sums));
+  }
+
+  /** The memory as if one transaction's marker had been read, among very many events. */
+  OutlierMemory withAMarker() {
+    return new OutlierMemory(residuals, tails, Float.MIN_NORMAL, windowsSkipped, rare);
   }
 
   /** The memory after one more recount. */

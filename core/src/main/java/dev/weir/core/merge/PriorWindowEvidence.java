@@ -28,14 +28,21 @@ public record PriorWindowEvidence(
         false, Collections.nCopies(queries, new BitSet()), Collections.nCopies(queries, blank));
   }
 
-  void write(WireWriter out) {
+  /** The oldest method that gives the same result from it, so that older builds can read it. */
+  int method() {
+    return histories.stream().anyMatch(GroupHistory::runsHideHashing)
+        ? MergeDecision.METHOD
+        : MergeDecision.OLDEST_METHOD;
+  }
+
+  void write(WireWriter out, int method) {
     out.flag(recentInvalid).number(plannedTooSmall.size());
     plannedTooSmall.forEach(groups -> out.bytes(groups.toByteArray()));
     out.number(histories.size());
-    histories.forEach(history -> history.write(out));
+    histories.forEach(history -> history.write(out, method));
   }
 
-  static PriorWindowEvidence read(WireReader in) {
+  static PriorWindowEvidence read(WireReader in, int method) {
     boolean recentInvalid = in.flag();
     List<BitSet> groups = new ArrayList<>();
     for (int left = in.integer(); left > 0; left--) {
@@ -43,7 +50,7 @@ public record PriorWindowEvidence(
     }
     List<GroupHistory> histories = new ArrayList<>();
     for (int left = in.integer(); left > 0; left--) {
-      histories.add(GroupHistory.read(in));
+      histories.add(GroupHistory.read(in, method));
     }
     return new PriorWindowEvidence(recentInvalid, groups, histories);
   }

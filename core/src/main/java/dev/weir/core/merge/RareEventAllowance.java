@@ -24,6 +24,7 @@ final class RareEventAllowance {
   private final int source;
   private final ConfidenceConstants confidence;
   private final double cap;
+  private final boolean areKeysHashed;
   private final double strayWorth;
   private final double strayShare;
   private final double strayRun;
@@ -47,6 +48,7 @@ final class RareEventAllowance {
     this.source = source;
     confidence = ConfidenceConstants.stated(output.query().confidence());
     cap = compiled.cap(output.sources().get(source).channel());
+    areKeysHashed = sums.homes().areKeysHashed() || history.runsHideHashing();
     strayWorth = history.rare().strayWorths().getOrDefault(source, 0f);
     strayShare = history.rare().strayShare();
     // A run that is longer than a skipped range cannot escape.
@@ -93,7 +95,7 @@ final class RareEventAllowance {
    * they follow the sizes of groups, so a small one is allowed as many as the mean.
    */
   private double ofStrays(GroupSums group) {
-    if (strayShare == 0 || !sums.homes().areKeysHashed()) {
+    if (strayShare == 0 || !areKeysHashed) {
       return 0;
     }
     double expected = strayShare * Math.max(events(group), meanEvents);

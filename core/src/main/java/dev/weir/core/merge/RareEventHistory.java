@@ -49,7 +49,9 @@ public record RareEventHistory(
                 (double) sums.counts().eventsRead(),
                 (double) sums.unopened().events() / sums.samples().exposure())
             : (double) sums.counts().events();
-    double share = sums.homes().strayShare();
+    StrayRuns before = StratumHomeHistory.runsBefore(sums);
+    double share = Math.max(sums.homes().strayShare(), before.share());
+    double run = Math.max(sums.homes().strayRun(), before.length());
     SortedMap<Integer, Float> worths = new TreeMap<>();
     strayWorths.forEach((sum, worth) -> worths.put(sum, (float) (WORTH_KEPT * worth)));
     for (int query = 0; share > 0 && query < compiled.outputs().size(); query++) {
@@ -63,7 +65,7 @@ public record RareEventHistory(
     return new RareEventHistory(
         (float) (offsetsRead + read),
         (float) Math.max(share, SHARE_KEPT * strayShare),
-        (float) Math.max(sums.homes().strayRun(), WORTH_KEPT * strayRun),
+        (float) Math.max(run, WORTH_KEPT * strayRun),
         worths);
   }
 

@@ -86,7 +86,7 @@ public final class SamplePlanner {
       if (sums.skipsAny()) {
         List<GroupSums> groups = sums.groups(output);
         histories.add(
-            outliers.recall(q, output, groups, ratioVariance.get(q).newGroups(groups), now, rare));
+            outliers.recall(q, output, sums, ratioVariance.get(q).newGroups(groups), now, rare));
       }
     }
     return new PriorWindowEvidence(

@@ -45,6 +45,11 @@ public final class StratumSums {
   private double eventsAtHome;
   private double eventsBehindAStray;
 
+  /** Its home in earlier windows, and the events that were certainly not there. */
+  private final int earlierHome;
+
+  private double eventsAway;
+
   /** Σc(c − 1)/n over its cells, each with c of the n events that its partial read. */
   private double pairs;
 
@@ -58,6 +63,7 @@ public final class StratumSums {
       BreakdownRowReservoir.Capacity rowCapacity) {
     this.member = member;
     name = member.stratum().name();
+    earlierHome = member.homeHistory().home();
     addsTo = member.addsTo();
     this.number = number;
     estimators = new RatioEstimator[compiled.terms().size()];
@@ -98,6 +104,7 @@ public final class StratumSums {
     double votes = (double) cell.number();
     vote(partition, votes);
     eventsBehindAStray += 2 * votes < added ? added - votes : 0;
+    eventsAway += partition == earlierHome ? added - votes : votes;
     if (!partial.ranges().isEmpty()) {
       eventsSkipped += cell.shortReal();
       int length = cell.count();
@@ -234,6 +241,11 @@ public final class StratumSums {
    */
   double eventsBehindAStray() {
     return eventsBehindAStray;
+  }
+
+  /** The events that were certainly outside a partition; 0 unless that was its earlier home. */
+  double eventsAwayFrom(int partition) {
+    return partition == earlierHome && partition != KeyPartitioningDetector.NONE ? eventsAway : 0;
   }
 
   /** Its share of the events that a reader reads, on average over its own events. */

@@ -12,8 +12,8 @@ import java.util.Map;
 /**
  * A cache of the group that each stratum belongs to in each query, and of the sources that it adds
  * to. Both follow from the stratum's name alone, and most strata recur, so they are kept from
- * window to window instead of being worked out just before a deadline. The cache cannot change a
- * result.
+ * window to window instead of being worked out just before a deadline. It also keeps where each
+ * stratum has lived, which reaches a result only through its decision.
  */
 final class StratumToGroupCache {
 
@@ -26,6 +26,7 @@ final class StratumToGroupCache {
     private final int nameBytes;
     private final GroupKey[] keys;
     private final boolean[][] addsTo;
+    private final StratumHomeHistory homeHistory = new StratumHomeHistory();
 
     private Member(Stratum stratum, GroupKey[] keys, boolean[][] addsTo) {
       this.stratum = stratum;
@@ -36,6 +37,10 @@ final class StratumToGroupCache {
 
     Stratum stratum() {
       return stratum;
+    }
+
+    StratumHomeHistory homeHistory() {
+      return homeHistory;
     }
 
     /** How long its name is in a result. */

@@ -86,7 +86,7 @@ class CutsFromDecisionsTest {
 
   @Test
   void anEarlierBuildsDecisionDoesNotShowThatTheLogEndedAtItsCuts() {
-    decide(0, "topic", 0, 10, true, MergeDecision.METHOD - 1);
+    decide(0, "topic", 0, 10, true, MergeDecision.OLDEST_METHOD - 1);
     decide(1, "topic", 10, 20, true);
     rebuilt.finish();
 

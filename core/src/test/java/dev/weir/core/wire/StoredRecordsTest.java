@@ -71,7 +71,7 @@ class StoredRecordsTest {
   void aDecisionOfTheCurrentMethodIsWrittenAgainAsItWasStored() throws IOException {
     for (byte[] example : stored("decision")) {
       MergeDecision decision = MergeDecision.parse(example).orElseThrow();
-      if (decision.method() == MergeDecision.METHOD) {
+      if (decision.isOfKnownMethod()) {
         assertThat(decision.toBytes()).isEqualTo(example);
       }
     }

@@ -62,6 +62,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final WindowOffsetLookups offsetLookups;
   private final DecisionLookups decisionLookups;
   private final InputLossWatcher losses;
+  private final InputTransactionWatcher transactions;
   private final TransactionalId id;
   private final ReceiptWriter receipts;
 
@@ -87,7 +88,12 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private long checksChangerAtMs;
 
   KafkaShardLog(
-      NodeContext context, int shard, WindowOffsetLookups offsetLookups, InputLossWatcher losses) {
+      NodeContext context,
+      int shard,
+      WindowOffsetLookups offsetLookups,
+      InputLossWatcher losses,
+      InputTransactionWatcher transactions) {
+    this.transactions = transactions;
     this.losses = losses;
     this.offsetLookups = offsetLookups;
     this.context = context;
@@ -151,6 +157,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   @Override
   public Optional<LongPredicate> lostWindows() {
     return losses.lostWindows();
+  }
+
+  @Override
+  public boolean inputHasTransactions() {
+    return transactions.hasSeenAny();
   }
 
   @Override

@@ -29,6 +29,8 @@ public final class MergerReplicas implements AutoCloseable {
   private WorkerThread edgeWorker;
   private InputLossWatcher lossWatcher;
   private WorkerThread lossWorker;
+  private InputTransactionWatcher transactionWatcher;
+  private WorkerThread transactionWorker;
 
   public MergerReplicas(NodeContext context) {
     this.context = context;
@@ -71,7 +73,7 @@ public final class MergerReplicas implements AutoCloseable {
             context.manifest().firstWindowMs(),
             startedMs,
             ThreadLocalRandom.current().nextLong());
-    var log = new KafkaShardLog(context, shard, edges(), losses());
+    var log = new KafkaShardLog(context, shard, edges(), losses(), transactions());
     var task = new MergerReplicaTask(setup, nodes, log, metrics, context.closeTimes());
     var heartbeats = new HeartbeatSender(context, task.replica(), log, shard);
     return new Running(
@@ -95,6 +97,19 @@ public final class MergerReplicas implements AutoCloseable {
       lossWorker = context.start("input-ends", lossWatcher);
     }
     return lossWatcher;
+  }
+
+  private InputTransactionWatcher transactions() {
+    if (transactionWatcher == null) {
+      transactionWatcher =
+          new InputTransactionWatcher(
+              context.kafka(),
+              context.compiled().job(),
+              context.manifest().firstWindowMs(),
+              context.clock()::nowMs);
+      transactionWorker = context.start("input-transactions", transactionWatcher);
+    }
+    return transactionWatcher;
   }
 
   public synchronized List<Integer> shards() {
@@ -124,6 +139,7 @@ public final class MergerReplicas implements AutoCloseable {
     running.clear();
     if (edgeWorker != null) {
       lossWorker.abandon();
+      transactionWorker.abandon();
       edgeWorker.close();
     }
   }

@@ -145,7 +145,7 @@ public final class Replay implements AutoCloseable {
   private void replay(
       List<MergeDecision> shards, Map<Long, SamplingRecord> samplingRecords, Listener listener) {
     long windowMs = shards.get(0).windowMs();
-    if (shards.stream().anyMatch(decision -> decision.method() != MergeDecision.METHOD)) {
+    if (shards.stream().anyMatch(decision -> !decision.isOfKnownMethod())) {
       listener.impossible(windowMs, "its bounds were computed by another version of Weir");
       return;
     }

@@ -86,6 +86,11 @@ final class SamplingPipeline {
     merger.hear(LargestEventsReport.parse(recount.toBytes()).orElseThrow());
   }
 
+  /** Tells the merger what leaders say once a transaction has begun. */
+  void inputHasTransactions() {
+    merger.inputHasTransactions();
+  }
+
   Merger.Draft run(WindowPopulation window, ReadBudget budget) {
     return run(window, (partition, timeMs) -> budget);
   }

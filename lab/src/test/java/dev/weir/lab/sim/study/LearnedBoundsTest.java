@@ -61,6 +61,47 @@ class LearnedBoundsTest {
   }
 
   @Test
+  void aYoungJobAllowsForOnlyAFewEventsAtTheCapAndSoonForNone() {
+    double[] caps = new double[5];
+    for (int calm = 0; calm < caps.length; calm++) {
+      use(SimulatedJobs.pacing(95));
+      windowMs = SimulatedJobs.START_MS;
+      for (int window = 0; window < calm; window++) {
+        read(0, ofCampaigns(0, 4), block -> 1);
+        read(1, ofCampaigns(4, 4), block -> 1);
+        publish();
+      }
+      Bound spend = spend(skipInPartitionOne().result(), 0);
+      caps[calm] = (spend.high() - spend.estimate()) / 1e6;
+    }
+
+    assertThat(caps[0]).isLessThan(16);
+    assertThat(Math.max(caps[1], Math.max(caps[2], caps[3]))).isLessThan(3.5);
+    assertThat(caps[4]).isLessThan(0.04);
+  }
+
+  @Test
+  void onlyAWindowWhoseRunsOfStraysHideThatKeysAreHashedNeedsTheLatestMethod() {
+    readCalmWindows(ofCampaigns(4, 4));
+    Merger.Draft plain = skipInPartitionOne();
+    assertThat(plain.decision().method()).isEqualTo(MergeDecision.OLDEST_METHOD);
+    assertReplays(plain);
+
+    readWithARunOf(5, 1);
+    readWithARunOf(0, 1);
+    Merger.Draft hidden = readWithARunOf(60, 0.5);
+
+    assertThat(hidden.decision().method()).isEqualTo(MergeDecision.METHOD);
+    assertReplays(hidden);
+  }
+
+  private Merger.Draft readWithARunOf(int blocks, double keep) {
+    read(0, ofCampaigns(0, 4), block -> 1);
+    read(1, block -> event(block < blocks ? 0 : 4 + random.nextInt(4), PRICE), block -> keep);
+    return publish();
+  }
+
+  @Test
   void aGroupWhosePartitionWasReadInFullIsTightButNotExact() {
     readCalmWindows(ofCampaigns(4, 4));
     Result result = skipInPartitionOne().result();

@@ -46,6 +46,7 @@ class SkippedRangeCoverageTest {
   private final CoverageCount unflagged = new CoverageCount();
   private double abortChance;
   private int markersAfterABatch;
+  private boolean leadersAnswer;
 
   @Test
   void dearEventsOutsideTheirKeysPartitionAreCovered() {
@@ -160,9 +161,6 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-11, a run of strays that outnumbers its group is not learned",
-      withExceptions = AssertionError.class)
   void runsOfStraysThatOutnumberTheirGroupsAreCovered() {
     run(
         new Bursts(6, 8, 6, 4, partition -> partition == 0 ? 0.2 : 1),
@@ -209,6 +207,34 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
+  void aCampaignThatMovesToAnotherPartitionDoesNotFlagTheOthers() {
+    AtomicInteger batches = new AtomicInteger();
+    run(
+        new Bursts(1, 6, 3, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) -> {
+          int home = batches.getAndIncrement() < 3 * 4 * BATCHES ? 1 : 2;
+          return LongStream.concat(hashed(partition, 100), runOf(partition == home ? 10 : 0, 99));
+        });
+
+    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 9 / 10);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-12, one campaign's steady strays widen every group's bounds",
+      withExceptions = AssertionError.class)
+  void oneCampaignsSteadyStraysDoNotFlagEveryGroup() {
+    run(
+        new Bursts(1, 6, 2, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) ->
+            LongStream.concat(hashed(partition, 100), runOf(partition == 0 ? 2 : 0, 11)));
+
+    assertThat(unflagged.answers()).isGreaterThan(rows.answers() / 2);
+  }
+
+  @Test
   void dearStraysAreAllowedForUntilAJobHasReadEnoughToRuleThemOut() {
     run(
         new Bursts(20, 0, 1, 4, partition -> partition == 0 ? 0.1 : 1),
@@ -249,8 +275,17 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
+  void aFirstAbortIsCoveredOnceLeadersHaveToldOfItsTransaction() {
+    leadersAnswer = true;
+    runIntoAFirstAbort();
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
   @ExpectedToFail(
-      value = "Known issue: KNOWN-22, a topic's first transaction aborts wholly in a skipped range",
+      value =
+          "Known issue: KNOWN-22, a first abort is all skipped, and no leader tells of it in time",
       withExceptions = AssertionError.class)
   void aFirstAbortIsCoveredThoughItWasSkipped() {
     runIntoAFirstAbort();
@@ -299,9 +334,18 @@ class SkippedRangeCoverageTest {
         WindowPopulation window = window(bursts, index, batches);
         SamplingPipeline.Budgets budgets =
             (p, ms) -> new ReadBudget(bursts.keep().applyAsDouble(p), Double.POSITIVE_INFINITY);
+        if (leadersAnswer && hasAbort(window)) {
+          pipeline.inputHasTransactions();
+        }
         judge(pipeline.run(window, budgets).result(), window, measure);
       }
     }
+  }
+
+  private static boolean hasAbort(WindowPopulation window) {
+    return window.partitions().stream()
+        .flatMap(List::stream)
+        .anyMatch(batch -> batch.events() == 0);
   }
 
   private void judge(Result result, WindowPopulation window, int measure) {
