@@ -141,7 +141,8 @@ public final class PartitionCuts {
 
   /**
    * Whether a boundary was cut by timestamps, with no loss and no change of leader since the log's
-   * end was last read at one. All that readers had seen was then still there when it was cut.
+   * end was last read at one. All that readers had seen was then still there when it was cut. If
+   * no end was ever read, these may be cuts that replace lost ones, which readers had gone by.
    */
   boolean wasMissedWithoutLoss(long boundaryMs) {
     if (offsetAt(boundaryMs).isEmpty() || wasReadAt(boundaryMs)) {
@@ -149,12 +150,12 @@ public final class PartitionCuts {
     }
     int index = firstWhere(entry -> entry.untilMs() >= boundaryMs);
     int epoch = get(index).leaderEpoch();
-    for (int i = index; i > 0 && get(i).byTimestamps(); i--) {
-      if (get(i).followsLoss() || get(i - 1).leaderEpoch() != epoch) {
+    for (int i = index; get(i).byTimestamps(); i--) {
+      if (i == 0 || get(i).followsLoss() || get(i - 1).leaderEpoch() != epoch) {
         return false;
       }
     }
-    return index > 0 && epoch >= 0;
+    return epoch >= 0;
   }
 
   private Entry entryAt(long boundaryMs) {

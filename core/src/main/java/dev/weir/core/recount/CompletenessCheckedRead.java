@@ -117,12 +117,16 @@ public final class CompletenessCheckedRead {
       startIsProven = position == 0 && originalTopic;
     } else if (knownStart >= logStart) {
       position = logStart;
-    } else if (knownLast.closed() && knownLast.to() == knownStart) {
+    } else if (isKnownToBeEmpty()) {
       position = knownStart; // The window had no events, so retention cannot have deleted any.
       close();
     } else {
       fail(UnrecountableReason.INPUT_DELETED);
     }
+  }
+
+  private boolean isKnownToBeEmpty() {
+    return knownLast.closed() && knownLast.to() == knownStart;
   }
 
   /** Gives it the offset that is recorded as the range's first. */
@@ -214,10 +218,13 @@ public final class CompletenessCheckedRead {
 
   /**
    * Tells it that the offset at its position cannot be read. That is no loss if the range has
-   * already ended.
+   * already ended. But cuts that were made again after a deletion lie beyond what results covered,
+   * so to begin at the known end is not to have read up to it.
    */
   public void cannotGoOn(UnrecountableReason why) {
-    if (isAtKnownEnd()) {
+    boolean beginsInDeleted =
+        why == UnrecountableReason.INPUT_DELETED && startIsRecorded && !hasStarted();
+    if (beginsInDeleted ? isKnownToBeEmpty() : isAtKnownEnd()) {
       close();
     } else {
       fail(why);

@@ -99,6 +99,13 @@ class AcceptedCutsTest {
     assertThat(table.plus(missed(3, 0, true)).of(0).wasMissedWithoutLoss(window(3))).isFalse();
   }
 
+  @Test
+  void cutsThatWereAllMadeAfreshOverruleNoResult() {
+    var first = Cuts.of(1, true, "topic", 1, List.of(new WindowBoundaryCut.End(0, 3, 0, false)));
+
+    assertThat(table(first, missed(2, 0, false)).of(0).wasMissedWithoutLoss(window(2))).isFalse();
+  }
+
   private static WindowBoundaryCut missed(int window, int epoch, boolean truncated) {
     var end = new WindowBoundaryCut.End(0, 12, epoch, truncated);
     return Cuts.of(window, true, "topic", 1, List.of(end));

@@ -133,6 +133,20 @@ class ExactPartitionScanTest {
     assertExact(scan, Toy.sum(10, 20));
   }
 
+  @Test
+  void aDeletedCutBeyondAResultsOffsetsDoesNotMakeItsWindowEmpty() {
+    assertThat(atDeletedCut(49, 10, 20).obstacle()).contains(UnrecountableReason.INPUT_DELETED);
+    assertThat(atDeletedCut(49, 10, 49).obstacle()).contains(UnrecountableReason.INPUT_DELETED);
+    assertThat(atDeletedCut(20, 20, 20).obstacle()).isEmpty();
+  }
+
+  private ExactPartitionScan atDeletedCut(long cut, long resultFrom, long resultTo) {
+    ExactPartitionScan scan = scan(new PartitionWindowOffsets(resultFrom, resultTo, true));
+    scan.read().locatedExactly(cut);
+    scan.read().cannotGoOn(UnrecountableReason.INPUT_DELETED);
+    return scan;
+  }
+
   /** One of a window that results put at offsets 15 to 25. */
   private ExactPartitionScan cutAt(long offset, LongPredicate overrules) {
     ExactPartitionScan scan = scan(new PartitionWindowOffsets(15, 25, false));

@@ -151,10 +151,7 @@ final class RecountInputReader implements AutoCloseable {
       read.fail(UnrecountableReason.INPUT_LOST);
     } else if (place.isRecorded()) {
       read.locatedExactly(place.offset());
-      // A cut before the log's start may have been put there for a loss.
-      boolean isInLog = place.offset() >= place.logStart();
-      read.letOverrule(
-          boundaryMs -> isInLog && log.overrulesResults(range.partition(), boundaryMs));
+      read.letOverrule(boundaryMs -> log.overrulesResults(range.partition(), boundaryMs));
     } else {
       beginAt(SearchedStart.of(place));
     }
