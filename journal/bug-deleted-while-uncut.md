@@ -11,16 +11,19 @@ no earlier cut or reader has placed the offsets before that.
 A tester of this fix then got the same empty bill, and exact zeros as results, when the log began with a marker or a late event, so that the boundaries fell just past its start.
 Now the first missed boundary after a loss is moved back wherever it falls, and so is each that falls with it. 
 A second tester got round that with one late event whose stamp lay inside the stop, so every boundary within five records of the start is now moved back too.
-By reading, a longer run of such events still gets round it.
+By reading, a longer run of such events got round that, so a run that would leave the next window empty is now not believed either, however long it is (`DeletedStretch`).
+Also by reading, a marker at the log's start hid a loss from a job that starts in the past. It no longer does if it was written after the job's first boundary.
 
-**Still open.** That tester also lost the cuts and the input while some windows were read but unpublished. Their right results were then recounted as exact zeros. Letting
-no cut before the log's start overrule a result did not mend it. The moved cuts lie after those results' offsets, which seems to pass for stragglers. Left to try: refuse any
-range that begins before the log's start, unless a decision shows it to be empty.
+**Why no rule is sound (INPUT-14).** Take two histories. In one, events arrive until noon and are deleted, and then a producer sends what it had buffered since eleven. In the other, those
+events arrive on time, and all that was deleted is older. The logs are the same. The only rule that is right in the first refuses every window of the stop, and after a stop longer than
+the retention that is all the input there is, with its bills. So late events that fill several windows without a gap are believed. The loss is still flagged and refused, but in earlier windows than it reached.
 
+A boundary that is moved back takes its window's surviving events into a later window. That was suspected of making `low` too high, but the window is those offsets, and says `cut_by`. Marking a loss in place of moving the
+cut would also give up every earlier window that is still unpublished.
 
 That fix's test then failed now and then, which showed a third way round. While the next cut is near or overdue, a reader at the last cut did not fetch at all, and so
 never met the loss. After a cut by timestamps it now fetches once.
 
-**Cost.** If the loss is wholly inside the first window of a stop, the second is refused too. A job that starts in the past, on a partition whose events of that time have all expired, has those windows flagged and refused, as on a topic that brokers stamp.
+**Cost.** If the loss is wholly inside the first window of a stop, the second is refused too. If the first events left are followed by empty windows, those and the next are refused. A job that starts in the past, on a partition whose events of that time have all expired, has those windows flagged and refused, as on a topic that brokers stamp.
 
-**Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`, `CutInputLogTest.cutsBeforeTheLogsStart…`.
+**Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`, `CutInputLogTest.cutsBeforeTheLogsStart…`, and `DeletedStretchTest`, where one is expected to fail.

@@ -1,5 +1,6 @@
 package dev.weir.engine.arrival;
 
+import dev.weir.core.cut.DeletedStretch;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
@@ -73,12 +74,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     /** The offsets before this are known to lie before its next boundary, even if deleted. */
     long placed;
 
-    /**
-     * Where the boundaries of a deleted stretch fall. That is past the log's start if the log now
-     * begins with a marker or a late event. Empty until the first of them is found.
-     */
-    OptionalLong afterLoss = OptionalLong.empty();
-
+    DeletedStretch deleted;
     long nextMs;
     boolean isFirstCut;
 
@@ -94,13 +90,10 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       at =
           new Stamp(end.truncated() ? end.offset() : accepted.of(end.partition()).lastOffset(), -1);
       placed = at.offset();
-      PartitionCuts own = accepted.of(end.partition());
-      if (isFirstCut) {
-        afterLoss = OptionalLong.of(start);
-      } else if (placed == start - 1 && !own.wasReadAt(own.lastMs())) {
-        // The last cut may have been moved back already, and that must not go on for ever.
-        afterLoss = OptionalLong.of(start + BoundaryOffsetSearch.NEIGHBOURS);
-      }
+      deleted =
+          isFirstCut
+              ? DeletedStretch.ofNewJob(start, start)
+              : DeletedStretch.after(accepted.of(end.partition()), start);
     }
 
     /**
@@ -125,6 +118,11 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
               o -> probe().read(partition, o, end.offset()), end.offset(), clock.nowMs());
       try {
         at = isFirstCut ? search.findFirst(from, nextMs, hint) : search.find(from, nextMs, hint);
+        if (isFirstCut && found != null && found.offset() == start && at.offset() > start) {
+          List<Stamp> first = probe().read(partition, start, end.offset());
+          deleted =
+              DeletedStretch.ofNewJob(start, first.isEmpty() ? end.offset() : first.get(0).offset());
+        }
       } catch (TimeoutException | OffsetOutOfRangeException e) {
         if (!answers(partition)) {
           return false;
@@ -154,22 +152,15 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       return Math.min(end.offset(), Math.max(reached, read));
     }
 
-    /**
-     * This partition's entry in the cut at a boundary. Records before the log's start are gone, and
-     * any that no cut or reader has placed may have come after the boundary. So a cut at the log's
-     * start is then moved one offset earlier, where readers and bills will meet the loss.
-     */
-    WindowBoundaryCut.End cut(long boundaryMs) {
+    /** This partition's entry in the cut at a boundary, where the last missed one is given. */
+    WindowBoundaryCut.End cut(long boundaryMs, long lastMs) {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
       placed = Math.max(placed, readBefore(nextMs));
-      afterLoss =
-          OptionalLong.of(
-              afterLoss.orElse(Math.max(at.offset(), start + BoundaryOffsetSearch.NEIGHBOURS)));
-      boolean followsLoss = at.offset() <= afterLoss.getAsLong() && placed < start;
+      boolean isBeforeGap = schedule.boundaryAfter(nextMs) <= Math.min(lastMs, at.timestampMs());
+      long offset = deleted.cut(at.offset(), placed, isBeforeGap);
       boolean isTruncated = end.truncated() || isShortOfResult;
       isFirstCut = isShortOfResult = false;
       nextMs = schedule.boundaryAfter(boundaryMs);
-      long offset = followsLoss ? start - 1 : at.offset();
       return new WindowBoundaryCut.End(end.partition(), offset, end.leaderEpoch(), isTruncated);
     }
   }
@@ -369,7 +360,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         node,
         topic.topicId(),
         topic.partitions(),
-        due.stream().map(each -> each.cut(boundaryMs)).toList());
+        due.stream().map(each -> each.cut(boundaryMs, lastMs)).toList());
   }
 
   /**
