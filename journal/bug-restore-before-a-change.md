@@ -12,6 +12,6 @@ A tester of the fixes found that a node which is only a gateway never looked, an
 
 **Cost.** One more small request every few seconds. A node that reads the job topic from a deposed leader, just after a change, can exit needlessly.
 
-**What is left.** A node that starts after a restore takes the time since the backup for empty, as with any loss that leaves no trace in Kafka.
+**What is left.** The time since the backup is [another matter](bug-restore-passes-for-quiet.md).
 
 **Test.** `JobHistoryTest.aJobTopicThatHasLostAKnownVersionIsRefused`, `OwnTopicsIT.aNodeThatIsOnlyAGatewayStopsOnceTheJobTopicHasLostAVersion`.

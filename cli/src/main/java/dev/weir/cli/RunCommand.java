@@ -43,7 +43,7 @@ final class RunCommand implements Callable<Integer> {
       names = "--data-dir",
       required = true,
       paramLabel = "DIR",
-      description = "The node's own folder. Nothing in it matters: all state is in Kafka.")
+      description = "The node's own folder. All state is in Kafka; a note here only shows a restore of Kafka.")
   private Path dataDir;
 
   @Option(
@@ -103,6 +103,7 @@ final class RunCommand implements Callable<Integer> {
             jobText(),
             job != null,
             name(),
+            dataDir,
             EnumSet.copyOf(roles),
             cpus,
             exact,

@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import java.nio.file.Path;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
@@ -15,6 +16,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * What the threads of one node share, for one version of the job. Each part is safe for any thread.
  *
  * @param node a name that is unique to the process
+ * @param folder its own, which may be empty at every start
  * @param producer for small control messages; it retries for ever
  * @param bulkProducer the same for partials, sampling records and dead letters. It has connections
  *     of its own, so that a heartbeat never waits behind them.
@@ -22,6 +24,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  */
 public record NodeContext(
     String node,
+    Path folder,
     CompiledJob compiled,
     JobManifest manifest,
     JobHistoryFollower history,
@@ -43,6 +46,7 @@ public record NodeContext(
   public NodeContext withProducer(Producer<byte[], byte[]> other) {
     return new NodeContext(
         node,
+        folder,
         compiled,
         manifest,
         history,
@@ -66,6 +70,7 @@ public record NodeContext(
       JobManifest version, Producer<byte[], byte[]> control, Producer<byte[], byte[]> bulk) {
     return new NodeContext(
         node,
+        folder,
         new CompiledJob(history.get().job(version)),
         version,
         history,

@@ -1,5 +1,7 @@
 package dev.weir.engine.loss;
 
+import java.util.stream.LongStream;
+import java.util.OptionalLong;
 import static dev.weir.kafka.KafkaFutures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -32,20 +34,29 @@ final class InputEndsTopic implements AutoCloseable {
   /** Only the last record of ends is needed, but it may be junk, or from a node that was behind. */
   private static final int RECENT_RECORDS = 50;
 
+  /** A running node writes its status more often than this. */
+  private static final long STATUS_GAP_MS = 4000;
+
+  /** Every reader passes over it. */
+  private static final byte[] PROBE = "probe".getBytes(UTF_8);
+
   private final KafkaSettings kafka;
   private final TopicPartition ofEnds;
   private final TopicPartition ofLosses;
+  private final TopicPartition ofStatus;
   private final Consumer<byte[], byte[]> consumer;
   private Producer<byte[], byte[]> producer;
 
   private final Set<InputLoss> losses = new HashSet<>();
   private InputEnds ends = InputEnds.NONE;
   private TailChecksums tails = TailChecksums.NONE;
+  private ReachedEnd reached = ReachedEnd.NONE;
 
   InputEndsTopic(KafkaSettings kafka, TopicNames topics) {
     this.kafka = kafka;
     ofEnds = new TopicPartition(topics.inputEnds(), 0);
     ofLosses = new TopicPartition(topics.inputEnds(), TopicNames.INPUT_LOSSES);
+    ofStatus = new TopicPartition(topics.status(), 0);
     consumer = kafka.consumer(Map.of("isolation.level", "read_uncommitted"));
   }
 
@@ -62,9 +73,7 @@ final class InputEndsTopic implements AutoCloseable {
     }
     long giveUpNs = System.nanoTime() + PATIENCE.toNanos();
     while (both.stream().anyMatch(each -> consumer.position(each, PATIENCE) < until.get(each))) {
-      if (System.nanoTime() - giveUpNs > 0) {
-        throw new TimeoutException("Cannot read " + ofEnds.topic());
-      }
+      requireTimeUntil(giveUpNs);
       poll(Duration.ofMillis(20));
     }
   }
@@ -82,9 +91,65 @@ final class InputEndsTopic implements AutoCloseable {
     }
   }
 
+  /**
+   * Finds out whether Kafka has gone back to before an end that the topic once had, and if so gives
+   * the stamp of the last record that survived. A topic that was only created again has none so old.
+   */
+  OptionalLong restoredToMs(ReachedEnd once) {
+    long end = consumer.endOffsets(List.of(ofEnds), PATIENCE).get(ofEnds);
+    if (end >= once.offset()) {
+      return OptionalLong.empty();
+    } else if (send(ofEnds, "probe", PROBE) >= once.offset()) {
+      return OptionalLong.empty(); // That end was a deposed leader's, which cannot acknowledge.
+    } else if (hasStatusFromJustBefore(once.timeMs())) {
+      reached = ReachedEnd.NONE; // Only this topic has lost records.
+      return OptionalLong.empty();
+    }
+    LongStream.Builder stamps = LongStream.builder();
+    try (var recent = kafka.consumer(Map.of("isolation.level", "read_uncommitted"))) {
+      recent.assign(List.of(ofEnds));
+      recent.seek(ofEnds, Math.max(0, end - RECENT_RECORDS));
+      long giveUpNs = System.nanoTime() + PATIENCE.toNanos();
+      while (recent.position(ofEnds, PATIENCE) < end) {
+        requireTimeUntil(giveUpNs);
+        DamagedBatches.pollPast(recent, Duration.ofMillis(20))
+            .forEach(record -> stamps.add(record.timestamp()));
+      }
+    }
+    reached = ReachedEnd.NONE;
+    return stamps.build().filter(timeMs -> timeMs <= once.timeMs()).max();
+  }
+
+  private boolean hasStatusFromJustBefore(long timeMs) {
+    var first = consumer.offsetsForTimes(Map.of(ofStatus, timeMs - STATUS_GAP_MS), PATIENCE).get(ofStatus);
+    return first != null && first.timestamp() <= timeMs;
+  }
+
+  /** After a restore, what it knew is of a log that is gone. */
+  void forgetEnds() {
+    ends = InputEnds.NONE;
+    tails = TailChecksums.NONE;
+    consumer.seekToEnd(List.of(ofEnds));
+    consumer.seekToBeginning(List.of(ofLosses));
+  }
+
+  /** The furthest that it has read. */
+  ReachedEnd reached() {
+    return reached;
+  }
+
+  private void requireTimeUntil(long giveUpNs) {
+    if (System.nanoTime() - giveUpNs > 0) {
+      throw new TimeoutException("Cannot read " + ofEnds.topic());
+    }
+  }
+
   private void poll(Duration timeout) {
     for (var record : DamagedBatches.pollPast(consumer, timeout)) {
       if (record.partition() == ofEnds.partition()) {
+        if (record.offset() >= reached.offset()) {
+          reached = new ReachedEnd(record.offset() + 1, record.timestamp());
+        }
         InputEnds.parse(record.value()).ifPresent(saved -> ends = ends.plus(saved));
         TailChecksums.parse(record.value()).ifPresent(saved -> tails = saved);
       } else {
@@ -122,7 +187,7 @@ final class InputEndsTopic implements AutoCloseable {
     losses.add(loss);
   }
 
-  private void send(TopicPartition to, String key, byte[] value) {
+  private long send(TopicPartition to, String key, byte[] value) {
     if (producer == null) {
       producer =
           kafka.producer(
@@ -138,9 +203,9 @@ final class InputEndsTopic implements AutoCloseable {
                   "delivery.timeout.ms",
                   3000));
     }
-    await(
+    return await(
         producer.send(
-            new ProducerRecord<>(to.topic(), to.partition(), key.getBytes(UTF_8), value)));
+            new ProducerRecord<>(to.topic(), to.partition(), key.getBytes(UTF_8), value))).offset();
   }
 
   @Override

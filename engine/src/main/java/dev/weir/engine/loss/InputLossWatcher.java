@@ -1,5 +1,6 @@
 package dev.weir.engine.loss;
 
+import java.util.OptionalLong;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.InputLoss;
 import dev.weir.core.recount.TailChecksums;
@@ -34,6 +35,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
 
   private static final Duration EVERY = Duration.ofMillis(200);
 
+  private static final Duration RESTORE_CHECK = Duration.ofSeconds(1);
+
   private static final int LOOKS_BETWEEN_TAILS = 5;
 
   /** After this, a partition that has not answered no longer holds results up. */
@@ -42,11 +45,14 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private static final Duration BILL_PATIENCE = Duration.ofSeconds(60);
 
   private final NodeContext context;
+  private final String jobId;
   private final BooleanSupplier savesEnds;
   private final InputEndsTopic topic;
   private final InputLossDetector detector;
   private final long startedNs = System.nanoTime();
 
+  private ReachedEnd noted;
+  private long restoreCheckedNs = startedNs - RESTORE_CHECK.toNanos();
   private boolean hasCaughtUp;
   private long looks;
   private volatile boolean hasLooked;
@@ -58,6 +64,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
     this.context = context;
     this.savesEnds = savesEnds;
     topic = new InputEndsTopic(context.kafka(), context.topics());
+    jobId = context.history().get().first().id();
+    noted = ReachedEnd.readFrom(context.folder(), jobId);
     String input = context.compiled().job().topic();
     detector = new InputLossDetector(context.kafka(), input, context.clock()::nowMs);
   }
@@ -102,6 +110,10 @@ public final class InputLossWatcher implements WorkerThread.Task {
         hasCaughtUp = true;
       }
       topic.losses().forEach(this::hear);
+      if (System.nanoTime() - restoreCheckedNs >= RESTORE_CHECK.toNanos()) {
+        checkForRestore();
+        restoreCheckedNs = System.nanoTime();
+      }
       if (!hasLooked || savesEnds.getAsBoolean()) {
         look();
       }
@@ -110,6 +122,34 @@ public final class InputLossWatcher implements WorkerThread.Task {
       LOG.debug("The input's ends cannot be checked or saved", e);
       hasCaughtUp = false;
       WorkerThread.rest(EVERY.toMillis());
+    }
+  }
+
+  /**
+   * A restore takes the saved ends back together with the input, and may bring back the same leader
+   * epochs. Only a node that remembers later ends can tell.
+   */
+  private void checkForRestore() {
+    ReachedEnd once = topic.reached().offset() > noted.offset() ? topic.reached() : noted;
+    boolean isNew = !once.equals(noted);
+    noted = once; // Until any loss is saved.
+    OptionalLong restoredToMs = once.offset() > 0 ? topic.restoredToMs(once) : OptionalLong.empty();
+    if (restoredToMs.isPresent()) {
+      long fromMs = restoredToMs.getAsLong();
+      if (topic.losses().stream().noneMatch(l -> l.seenMs() <= fromMs && l.toMs() > once.timeMs())) {
+        InputLoss loss = new InputLoss(fromMs, fromMs, context.clock().nowMs());
+        LOG.error(
+            "Kafka has gone back in time, as after a restore from a backup. Windows from {} to {} cannot be exact",
+            Instant.ofEpochMilli(loss.fromMs()),
+            Instant.ofEpochMilli(loss.toMs()));
+        hear(loss);
+        topic.save(loss);
+      }
+      topic.forgetEnds();
+    }
+    if (isNew || !topic.reached().equals(noted)) {
+      noted = topic.reached();
+      noted.writeTo(context.folder(), jobId);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import java.nio.file.Path;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.engine.HeapBudget;
@@ -36,7 +37,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
 
-/** One running node. It keeps nothing of its own: all that matters is in Kafka. */
+/** One running node. It needs nothing of its own: all its state is in Kafka. */
 public final class Node implements AutoCloseable {
 
   /** For {@link Options#startMs}: the oldest event that the log holds. */
@@ -55,6 +56,7 @@ public final class Node implements AutoCloseable {
    * @param jobFile the job to begin, or to change the running one to
    * @param mayChangeJob false if the file is only a default, which leaves a running job as it is
    * @param name unique to the process
+   * @param folder its own, which may be empty at every start
    * @param cpus the CPU that the whole process may use, or infinity for all that it is granted
    * @param exact never shed: be late instead
    * @param startMs where a new job begins; empty for when this process started
@@ -65,6 +67,7 @@ public final class Node implements AutoCloseable {
       String jobFile,
       boolean mayChangeJob,
       String name,
+      Path folder,
       Set<Role> roles,
       double cpus,
       boolean exact,
@@ -186,6 +189,7 @@ public final class Node implements AutoCloseable {
     closers.push(source::close);
     return new NodeContext(
         options.name(),
+        options.folder(),
         new CompiledJob(job),
         latest,
         history,

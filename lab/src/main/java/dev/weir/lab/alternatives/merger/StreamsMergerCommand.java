@@ -99,12 +99,12 @@ public final class StreamsMergerCommand implements Callable<Integer> {
   }
 
   /** A node with no role makes the topics and agrees the manifest. */
-  private static JobManifest found(KafkaSettings kafka, String jobText, String name) {
+  private JobManifest found(KafkaSettings kafka, String jobText, String name) {
     long seed = new SecureRandom().nextLong() >>> 11;
     HeapBudget heap = HeapBudget.of(false, false, false, OptionalLong.empty());
     var options =
         new Node.Options(
-            kafka, jobText, false, name, Set.of(), 1, false, heap, OptionalLong.empty(), seed);
+            kafka, jobText, false, name, dataDir, Set.of(), 1, false, heap, OptionalLong.empty(), seed);
     try (Node node = Node.start(options, new SimpleMeterRegistry(), excuse -> {})) {
       return node.manifest();
     }

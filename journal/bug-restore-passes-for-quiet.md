@@ -1,0 +1,19 @@
+# After a restore from a backup, the time since the backup was an exact zero
+
+**How it showed.** A tester of operations restored Kafka from a backup. The next node to start published the windows since the backup as exact and unflagged zeros, and they were billed.
+
+**Cause.** A loss is found by comparing the input with its [saved ends](bug-power-cut-input.md), and a restore takes both back together. Even a node that ran on could miss it, since the input may come
+back in the very leader epoch that it last saw.
+
+**Fix.** Each merger remembers how far the flushed `input-ends` topic had got, and notes that in its data folder (`ReachedEnd`). Once a second it asks for that topic's end. If it is lower, a write
+shows that the answer was not a deposed leader's, and the status topic shows that more than this one topic went back. The node then records a loss from the last record that survived to the present.
+Results, recounts and bills treat that as any other loss.
+
+**What no design can remove (INPUT-15).** A restored Kafka is the same as one that was down since the backup. So a bill before any node has started, or a node with an empty folder, has nothing to go by.
+
+**Why a node that runs on leaves a gap in the results.** It has published those windows, and consumers may have read them. A second, empty result would break the promise that a result is final, and
+would replace the good one in a table. Totals count such windows as missing. A node that is started again does not know what was published, and so gives them flagged results.
+
+**Cost.** One small request and one small write to the data folder each second. Windows between the restore and the node's start are refused too, though their input may be whole.
+
+**Tests.** `RestoreIT`, where one is expected to fail.
