@@ -49,7 +49,10 @@ A window that only follows stragglers gets its ordinary recount. In event time, 
 had stayed exact (found by reading, while writing this). One thread reads all the window's panes, so a long window of a large job takes long, and other recounts wait for each pane.
 A window with more groups than fit an eighth of the recounts' heap stays open, and the log says so. With `recounts: off` totals stay open, as they do over any unread input.
 
-**Still open.** A composed window's one recount is exact without stragglers that lie in its last pane, or further back than the next result shows, as its result is.
+**A composed window's recount** was exact without stragglers in its last pane, even if it was made long after the next result had shown them. The composer of recounts now looks at the next pane, if it holds it,
+and then gives the window no recount (`after_stragglers`), but only its correction. It does not wait for that pane: every composed recount would be a pane later, and a clock can step back after any wait.
+
+**Still open.** A recount that is made before stragglers show lacks them, as the result does. So does a composed window's if they lie further back than the next result, or if the composer had not yet read that result.
 
 **Cost.** Two optional fields in a `window` record, and optional tails in a decision and in saved sums. A late window
 may wait up to 5 s for a neighbour's decision; one that can be on time never waits. An older coordinator or gateway
@@ -57,6 +60,6 @@ ignores the fields, so the fix holds once every node is upgraded. Each gateway h
 A job has one more topic. The recount of a window that did not know its end comes about one window later. With `recounts: off`, one node
 follows the results. An older gateway rejects saved sums that hold a correction.
 
-**Tests.** `MergerTest` (four tests, from `aResultSaysHowManyStragglersItFollows…`), `ShortWindowsTest`, `ComposerTest` (four tests, from `theWindowAfterStragglers…`),
+**Tests.** `MergerTest` (four tests, from `aResultSaysHowManyStragglersItFollows…`), `ShortWindowsTest`, `ComposerReplicaTest.aWindowIsNotRecountedAsExact…`, `ComposerTest` (four tests, from `theWindowAfterStragglers…`),
 `ExactPartitionScanTest.theWindowAfterStragglersIsRecountedWithoutThem`,
 `BillTest.stragglersAreFollowedBackIntoAWindowWhoseResultWasNotClosed`, the three tests after it, `RecountBacklogTest`, and the four tests of stragglers in `LostInputIT`.

@@ -60,7 +60,7 @@ final class PaneAssembler {
     int[] awaited =
         IntStream.of(exact).filter(feed -> feeds.get(feed).wanted().isEmpty()).toArray();
     if (awaited.length == 0) {
-      return Optional.of(IntStream.of(exact).mapToObj(this::paneIn).toList());
+      return Optional.of(IntStream.of(exact).mapToObj(this::exactPaneIn).toList());
     }
     isGone =
         !hasExpired && IntStream.of(awaited).anyMatch(feed -> log.hasPassedRecount(feed, paneMs));
@@ -72,6 +72,26 @@ final class PaneAssembler {
   /** Whether {@link #next} gave only a stand-in, for a pane that the input may still yield. */
   boolean isGone() {
     return isGone;
+  }
+
+  /**
+   * A result that was exact is short if the next one follows stragglers. That one is not waited
+   * for, since stragglers can come after any wait.
+   */
+  private PaneResult exactPaneIn(int feed) {
+    PaneResult pane = paneIn(feed);
+    Optional<UnrecountableReason> afterStragglers =
+        Optional.of(UnrecountableReason.AFTER_STRAGGLERS);
+    boolean isShort =
+        feed < shards
+            && feeds
+                .get(feed)
+                .at(paneMs + compiled.job().windowLengthMs())
+                .filter(next -> next.need() == Need.OPEN)
+                .flatMap(next -> next.pane(compiled))
+                .filter(next -> next.obstacle().equals(afterStragglers))
+                .isPresent();
+    return isShort ? new PaneResult(pane.result(), false, afterStragglers) : pane;
   }
 
   private PaneResult paneIn(int feed) {

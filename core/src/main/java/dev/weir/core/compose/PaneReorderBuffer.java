@@ -71,7 +71,12 @@ final class PaneReorderBuffer {
    * that the composer has not yet heard of.
    */
   Optional<PaneMessage> wanted() {
-    return Optional.ofNullable(held.get(wantedMs))
+    return at(wantedMs);
+  }
+
+  /** The pane that starts at a time, if it has come and is of the wanted one's version. */
+  Optional<PaneMessage> at(long paneMs) {
+    return Optional.ofNullable(held.get(paneMs))
         .map(Held::message)
         .filter(message -> message.versionMs() == wantedVersionMs);
   }

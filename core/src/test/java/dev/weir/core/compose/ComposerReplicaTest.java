@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.merge.Stragglers;
 import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static dev.weir.core.compose.CountingJob.PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -39,6 +40,7 @@ class ComposerReplicaTest {
   private CountingJob job = new CountingJob(WindowSpec.hop(2000, 6000));
   private FaultyComposerLog.Topics topics;
   private CountingJob nextJob = job;
+  private long bufferBytes = BUFFER_BYTES;
   private long changedMs = Long.MAX_VALUE;
   private final PublicationLedger[] ledgers = new PublicationLedger[SHARDS];
   private final List<ComposerLedger> written = new ArrayList<>();
@@ -56,7 +58,7 @@ class ComposerReplicaTest {
               timeMs < changedMs
                   ? new JobVersions.Version(FIRST_PANE_MS, changedMs, job.compiled)
                   : new JobVersions.Version(changedMs, Long.MAX_VALUE, nextJob.compiled);
-      var setup = new ComposerReplica.Setup(versions, SHARDS, ofRecounts, BUFFER_BYTES);
+      var setup = new ComposerReplica.Setup(versions, SHARDS, ofRecounts, bufferBytes);
       replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this);
     }
 
@@ -303,6 +305,29 @@ class ComposerReplicaTest {
 
     assertExactRecountsEndingAt(10, 12, 14, 22, 24, 26);
     assertThat(asked).containsExactly(9L);
+  }
+
+  @Test
+  void aWindowIsNotRecountedAsExactOnceItsLastPaneIsKnownToBeShort() {
+    bufferBytes = 1 << 20;
+    begin(2 * SHARDS, 1);
+    for (int i = 0; i < 6 * SHARDS; i++) {
+      merge(result(i / SHARDS, i % SHARDS, i != 8), true);
+    }
+    var answers = result(6, 0, true).answers();
+    Result next =
+        new Result(FIRST_PANE_MS + 6 * PANE_MS, 0, 1, 1, 0, OptionalLong.empty(), 0, 0, answers);
+    merge(next.withStragglers(new Stragglers(5, 0)), true);
+    Node node = new Node(true);
+    run(10_000, node);
+    PaneResult recount = PaneResult.ofRecount(result(4, 0, true));
+    topics.feeds.get(SHARDS).addAll(PaneMessage.ofRecount(FIRST_PANE_MS, recount).toRecords());
+
+    run(10_000, node);
+
+    assertThat(topics.published)
+        .singleElement()
+        .matches(each -> each.window().unrecountable().isPresent());
   }
 
   @Test
