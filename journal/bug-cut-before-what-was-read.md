@@ -31,7 +31,10 @@ Both windows were then `input_lost`, since a lost tail leaves the same overlap. 
 read at a boundary, and the log did not end before the result, nothing was lost. So the merger now only doubts a window that starts before an unclosed predecessor's
 end, and a recount or a bill lets such a cut overrule the result.
 
-**What is left.** The raced result is final. It is flagged and has no upper bound, but it counts events of the next window. Only a round trip to the cuts before every
+The merger itself also used a partial that reached past a cut of which it had heard, unless the reader had withdrawn it in time (found by reading, while replacing a test). It now leaves such a partial out
+(`MergerTest.aPartialThatReachesPastAKnownCut…`). To use no partial of an uncut partition would end the race, but a partial sums several partitions, so any leader's failure would cost a result most of what was read.
+
+**What is left.** A result that is committed before its merger hears of the cut is final. It is flagged and has no upper bound, but it counts events of the next window. Only a round trip to the cuts before every
 result that lacks a cut could prevent that, and the cuts' broker being away is a usual reason for lacking one. If the leader changed as well, the windows are still
 `input_lost`: a result does not say in which epoch its offsets were read.
 

@@ -181,6 +181,7 @@ public final class MergerReplica {
       log.followPartials(ledgerAtStart.resumeOffset());
       merger = new Merger(setup.compiled(), setup.settings(), ledgerAtStart, 0, setup.startedMs());
       merger.spillsTo(log.spool());
+      merger.windowsAreByArrival(log.isByArrival());
       owedSinceMs = merger.owedSinceMs();
       become(STANDBY);
     }

@@ -60,6 +60,11 @@ public interface ShardLog {
   /** How many partitions the input has, once that is known for every window that has ended. */
   OptionalInt inputPartitions();
 
+  /** Whether windows lie between recorded cuts. */
+  default boolean isByArrival() {
+    return false;
+  }
+
   /** A time by which the input had been deleted and created again; negative if it never was. */
   default long inputReplacedMs() {
     return -1;

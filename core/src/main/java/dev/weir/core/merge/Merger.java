@@ -92,6 +92,7 @@ public final class Merger {
 
   private PublicationLedger ledger;
   private SumsSpool spool = SumsSpool.NONE;
+  private boolean isByArrival;
   private int partitions;
   private long replacedMs = -1;
   private LongPredicate lostWindows = windowMs -> false;
@@ -135,6 +136,11 @@ public final class Merger {
   /** Gives it room beyond its memory, which only a merger that waits for all uses. */
   public void spillsTo(SumsSpool sumsSpool) {
     spool = sumsSpool;
+  }
+
+  /** Tells it, before any partial, whether its windows lie between recorded cuts. */
+  public void windowsAreByArrival(boolean byArrival) {
+    isByArrival = byArrival;
   }
 
   /** Tells it how many partitions the input has now. */
@@ -630,6 +636,6 @@ public final class Merger {
   }
 
   private PendingWindow pending(long windowMs) {
-    return pending.computeIfAbsent(windowMs, w -> new PendingWindow());
+    return pending.computeIfAbsent(windowMs, w -> new PendingWindow(isByArrival));
   }
 }

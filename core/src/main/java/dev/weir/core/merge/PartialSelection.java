@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import java.util.function.Predicate;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
@@ -43,7 +44,7 @@ public final class PartialSelection {
 
   private final DisjointPartials chosen;
 
-  private PartialSelection(List<Partial> candidates) {
+  private PartialSelection(List<Partial> candidates, Predicate<Partial> isUsable) {
     this.candidates = candidates;
     for (int place = 0; place < candidates.size(); place++) {
       for (OffsetSpan span : candidates.get(place).spans()) {
@@ -62,12 +63,18 @@ public final class PartialSelection {
             IntStream.range(0, candidates.size())
                 .filter(place -> !isWithdrawn(place))
                 .mapToObj(candidates::get)
+                .filter(isUsable)
                 .toList());
   }
 
   /** Chooses among one window's partials, which are in the order in which they were saved. */
   public static PartialSelection of(List<Partial> candidates) {
-    return new PartialSelection(List.copyOf(candidates));
+    return of(candidates, any -> true);
+  }
+
+  /** The same among some of them. What the others say of losses still counts. */
+  static PartialSelection of(List<Partial> candidates, Predicate<Partial> isUsable) {
+    return new PartialSelection(List.copyOf(candidates), isUsable);
   }
 
   /** Whether a partial may have summed events that the log no longer holds. */

@@ -19,6 +19,9 @@ final class PendingWindow {
   /** A window needs this many covered offsets for each missing one, or no plan is made from it. */
   private static final int COVERED_PER_MISSING = 10;
 
+  /** Whether what leaders say are recorded cuts, which overrule readers as no search can. */
+  private final boolean edgesAreCuts;
+
   private final List<Partial> partials = new ArrayList<>();
   private final Map<Long, Long> offsetsById = new HashMap<>();
   private final Map<Integer, LeaderWindowOffsets> edges = new HashMap<>();
@@ -63,6 +66,10 @@ final class PendingWindow {
 
   /** The extents of the last window before it that is published, though that may be long before. */
   List<PartitionWindowOffsets> earlier = List.of();
+
+  PendingWindow(boolean edgesAreCuts) {
+    this.edgesAreCuts = edgesAreCuts;
+  }
 
   /**
    * Returns whether it keeps the partial. A finished window keeps only partials that report a loss.
@@ -127,7 +134,12 @@ final class PendingWindow {
   private void take(Map<Integer, LeaderWindowOffsets> found) {
     found.forEach(
         (partition, told) -> {
-          if (!told.equals(edges.put(partition, told)) && !cover().isWhole(partition)) {
+          if (told.equals(edges.put(partition, told))) {
+            return;
+          }
+          if (partials.stream().anyMatch(this::reachesPastCut)) {
+            partialsChanged();
+          } else if (!cover().isWhole(partition)) {
             draft = null;
           }
         });
@@ -154,9 +166,19 @@ final class PendingWindow {
 
   PartialSelection cover() {
     if (selection == null) {
-      selection = PartialSelection.of(partials);
+      selection = PartialSelection.of(partials, partial -> !reachesPastCut(partial));
     }
     return selection;
+  }
+
+  /** Its reader withdraws such a partial, but may be too late, or gone. */
+  private boolean reachesPastCut(Partial partial) {
+    return edgesAreCuts && partial.spans().stream().anyMatch(this::reachesPastCut);
+  }
+
+  private boolean reachesPastCut(OffsetSpan span) {
+    LeaderWindowOffsets told = edges.getOrDefault(span.partition(), LeaderWindowOffsets.WITHDRAWN);
+    return told.to() >= 0 && span.length() > 0 && span.to() > told.to();
   }
 
   boolean isFinished(int partitions) {

@@ -578,17 +578,29 @@ class MergerTest {
   }
 
   @Test
+  void aPartialThatReachesPastAKnownCutIsLeftOutThoughItsReaderHasNotWithdrawnIt() {
+    merger.windowsAreByArrival(true);
+    send(0, 0, 0, 10, true, true);
+    send(0, 1, 0, 15, true, false);
+    merger.draft(window(0));
+
+    merger.hear(window(0), Map.of(1, new LeaderWindowOffsets(0, 10, 0, true)));
+
+    assertThat(result(0).events()).isEqualTo(20);
+    assertThat(result(0).eventsMissing()).hasValue(10);
+  }
+
+  /** The cut is then made at 10. A merger that used no partial of an uncut partition would pass. */
+  @Test
   @ExpectedToFail(
       value = "Known issue: KNOWN-17, a result that raced with a cut counts events beyond it",
       withExceptions = AssertionError.class)
   void aResultThatRacedWithItsCutCountsNothingBeyondIt() {
+    merger.windowsAreByArrival(true);
     send(0, 0, 0, 10, true, true);
     send(0, 1, 0, 15, true, false);
-    long counted = result(0).events();
-    publish(window(0));
-    sendWhole(1);
 
-    assertThat(counted).isLessThanOrEqualTo(20);
+    assertThat(result(0).events()).isLessThanOrEqualTo(20);
   }
 
   @Test

@@ -87,6 +87,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   private long checksChangerAtMs;
 
+  /** The input that results are being drafted for. It may be replaced before one is written. */
+  private String countedTopicId;
+
   KafkaShardLog(
       NodeContext context,
       int shard,
@@ -144,9 +147,16 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public OptionalInt inputPartitions() {
-    return partitionCount.isCurrent(nowMs()) && losses.hasLooked()
+    boolean isKnown = partitionCount.isCurrent(nowMs()) && losses.hasLooked();
+    countedTopicId = partitionCount.topicId();
+    return isKnown
         ? OptionalInt.of(partitionCount.partitions())
         : OptionalInt.empty();
+  }
+
+  @Override
+  public boolean isByArrival() {
+    return context.manifest().byArrival();
   }
 
   @Override
@@ -358,7 +368,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             .orElse(List.of());
     MergeDecision recorded =
         decision
-            .withInputId(partitionCount.topicId())
+            .withInputId(countedTopicId)
             .withCutByTimestamps(rendered.cutByTimestamps());
     PrimitiveIterator.OfLong duesMs = duesMs(decision).iterator();
     TransactionalPublisher.Sender sender =
