@@ -18,7 +18,11 @@ request as one whose events expired last week. Retention's setting is no proof, 
 A span has room for one doubt, and a stamp from the future once hid this one. The reader now reports two spans
 (`aStampFromTheFutureDoesNotHideThatAWindowsStartWasDeleted`).
 
-**Cost.** None. The doubt is a new value in the place of a flag, which an older merger reads as a loss, as before.
+**A bill that began while no node ran** was refused too, as a tester of operations found: only the window just before could prove its start. It now also looks at the last decisions that were made
+(`BillTest.aRunThatBeginsInAStop…`). That tester also found that `weir verify` checked nothing on such a topic (INPUT-13). It now judges the windows after the first result that reached the partition's end
+(`InputCensusTest.anIdlePartitionSpoilsNoWindow…`), for which it reads shard 0's decisions once more.
+
+**Cost.** None for nodes. The doubt is a new value in the place of a flag, which an older merger reads as a loss, as before.
 
 **Tests.** `InputFeedTest.anIdlePartitionWhoseEventsHaveExpiredIsWholeIfAnEarlierResultReachedItsStart` and
 `deletedEventsThatNoResultReachedLeaveEveryWindowInDoubtButNotLost`.

@@ -57,6 +57,7 @@ public final class CompletenessCheckedRead {
   private final PartitionWindowOffsets knownLast;
 
   private long position = PartitionWindowOffsets.UNKNOWN_START;
+  private long olderEnd;
   private boolean startIsProven;
 
   /**
@@ -104,6 +105,11 @@ public final class CompletenessCheckedRead {
     return position;
   }
 
+  /** Tells it, before it is located, that every offset before this one is older than the range. */
+  public void beginsNoSoonerThan(long offset) {
+    olderEnd = offset;
+  }
+
   /**
    * Sets its position to one record before the range, so that it can check that record's stamp
    * itself.
@@ -117,6 +123,9 @@ public final class CompletenessCheckedRead {
       startIsProven = position == 0 && originalTopic;
     } else if (knownStart >= logStart) {
       position = logStart;
+    } else if (olderEnd >= logStart) {
+      position = logStart;
+      startIsProven = true;
     } else if (isKnownToBeEmpty()) {
       position = knownStart; // The window had no events, so retention cannot have deleted any.
       close();

@@ -36,6 +36,9 @@ public final class PublishedOffsetRanges {
   /** By partition, the first edge that a result after the run knew, or {@link #UNKNOWN}. */
   private final Map<Integer, Long> laterEdges = new HashMap<>();
 
+  /** By partition, the furthest end of a window from before the previous one. */
+  private final Map<Integer, Long> olderEnds = new HashMap<>();
+
   /** For the windows that start in [fromMs, toMs), each of which is {@code windowMs} long. */
   public PublishedOffsetRanges(long fromMs, long toMs, long windowMs, Input input) {
     this(fromMs - windowMs, fromMs, toMs, windowMs, input);
@@ -65,6 +68,20 @@ public final class PublishedOffsetRanges {
       window.isReplaced |= window.partitions() > input.partitions();
     }
     return true;
+  }
+
+  /** Takes a decision that may be about a window from before the previous one. */
+  public void addEarlier(MergeDecision decision) {
+    if (decision.windowMs() < previousMs && decision.inputId().equals(input.id())) {
+      decision.used().stream()
+          .filter(used -> used.extent().closed() && !used.lossy())
+          .forEach(used -> olderEnds.merge(used.partition(), used.extent().to(), Math::max));
+    }
+  }
+
+  /** An offset of a partition before which all is known to be older than the run. */
+  public long olderThanRun(int partition) {
+    return olderEnds.getOrDefault(partition, 0L);
   }
 
   /**

@@ -156,6 +156,28 @@ class BillTest {
   }
 
   @Test
+  void aRunThatBeginsInAStopIsWholeIfAnOlderResultReachedAllThatIsDeleted() {
+    known.addEarlier(decision(-5, TOPIC, false, closed(40, 50)));
+    known.addEarlier(decision(-4, TOPIC, true, closed(50, 60)));
+    known.addEarlier(decision(-3, "another", false, closed(50, 60)));
+    known.addEarlier(decision(2, TOPIC, false, closed(50, 60)));
+
+    assertThat(readOfIdleLogFrom(50).obstacle()).isEmpty();
+    assertThat(readOfIdleLogFrom(51).obstacle()).contains(UnrecountableReason.INPUT_DELETED);
+  }
+
+  private CompletenessCheckedRead readOfIdleLogFrom(long logStart) {
+    var range =
+        new CompletenessCheckedRead.Range(
+            0, window(1), window(4), Toy.WINDOW_MS, w -> known.of(w, 0));
+    CompletenessCheckedRead read = new CompletenessCheckedRead(range, totals::add);
+    read.beginsNoSoonerThan(known.olderThanRun(0));
+    read.located(logStart, logStart, true);
+    read.provenEnd();
+    return read;
+  }
+
+  @Test
   void aVersionsFirstWindowBeginsWhereALongerOneEnded() {
     known =
         new PublishedOffsetRanges(window(-2), window(1), window(4), Toy.WINDOW_MS, known.input());

@@ -155,6 +155,23 @@ final class JobTopicRangeReader implements AutoCloseable {
     return known;
   }
 
+  /** Hands over the last few decisions of shard 0, however long ago they were made. */
+  void lastDecisions(JobHistory history, Consumer<MergeDecision> receiver) {
+    Job job = history.job(history.latest());
+    var decisions = new TopicPartition(new TopicNames(job.namespace()).decisions(), 0);
+    var last = admin.listOffsets(Map.of(decisions, OffsetSpec.maxTimestamp()));
+    long lastMs = KafkaFutures.await(last.partitionResult(decisions)).timestamp();
+    readSince(
+        decisions,
+        lastMs - 2 * job.windowLengthMs(),
+        record -> {
+          if (Arrays.equals(record.key(), TopicNames.resultKey())) {
+            MergeDecision.parse(record.value()).ifPresent(receiver);
+          }
+          return true;
+        });
+  }
+
   /** The losses of input that nodes have recorded. */
   List<InputLoss> losses(TopicNames topics) {
     List<InputLoss> losses = new ArrayList<>();

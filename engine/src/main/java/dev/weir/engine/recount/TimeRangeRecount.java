@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -143,6 +144,7 @@ public final class TimeRangeRecount {
   public ExactTotals run() {
     try (Admin admin = kafka.admin();
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin)) {
+      requireCutsTopic(reader);
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, manifest.byArrival());
       WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
       try {
@@ -169,6 +171,20 @@ public final class TimeRangeRecount {
       }
     } catch (KafkaException e) {
       throw new SetupException("Cannot read the log: " + e.getMessage(), e);
+    }
+  }
+
+  private void requireCutsTopic(JobTopicRangeReader reader) {
+    String cuts = new TopicNames(job.namespace()).cuts();
+    try {
+      if (manifest.byArrival()) {
+        reader.describe(cuts);
+      }
+    } catch (UnknownTopicOrPartitionException e) {
+      throw new SetupException(
+          "Topic %s, which says where windows lie, has been deleted. Start a node, which restores it."
+              .formatted(cuts),
+          e);
     }
   }
 
@@ -210,6 +226,9 @@ public final class TimeRangeRecount {
       Run run, JobTopicRangeReader reader, InputSource source, LogClock clock) {
     nextPartition.set(0);
     PublishedOffsetRanges known = reader.extents(history, run.fromMs(), run.toMs());
+    if (!manifest.byArrival() && !known.has(history.windowBefore(run.fromMs()))) {
+      reader.lastDecisions(history, known::addEarlier); // The run begins while no node ran.
+    }
     InputLossWatcher.lookOnce(kafka, job, clock::nowMs).forEach(known::add);
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
     noteResultsWithoutDecisions(run, reader, known);
@@ -262,6 +281,7 @@ public final class TimeRangeRecount {
             new CompletenessCheckedRead.Range(
                 p, run.fromMs(), run.toMs(), job.windowLengthMs(), w -> known.of(w, partition));
         CompletenessCheckedRead read = new CompletenessCheckedRead(range, addingTo(totals));
+        read.beginsNoSoonerThan(known.olderThanRun(p));
         input.begin(read);
         while (!read.isDone()) {
           input.step();

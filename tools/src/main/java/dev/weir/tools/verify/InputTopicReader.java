@@ -1,5 +1,7 @@
 package dev.weir.tools.verify;
 
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.engine.merge.DecisionsTopicReader;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toMap;
@@ -77,6 +79,9 @@ final class InputTopicReader {
       long end,
       long logEnd,
       List<AckedRange> acked) {}
+
+  /** All of a partition's offsets are deleted, and were in windows that ended by a time. */
+  private record Expiry(long end, long byMs) {}
 
   private final KafkaSettings kafka;
   private final Job job;
@@ -157,7 +162,8 @@ final class InputTopicReader {
       Queue<Future<InputCensus>> pending = new ArrayDeque<>();
       double offsets = (double) tasks.stream().mapToLong(task -> task.end() - task.start()).sum();
       AtomicLong done = new AtomicLong();
-      tasks.forEach(task -> pending.add(pool.submit(() -> read(task, cuts, done))));
+      Map<Integer, Expiry> expired = expiries();
+      tasks.forEach(task -> pending.add(pool.submit(() -> read(task, cuts, expired, done))));
       var unused =
           ticker.scheduleAtFixedRate(
               () -> progress.accept(Math.min(1, done.get() / offsets)),
@@ -244,7 +250,41 @@ final class InputTopicReader {
     return offsets;
   }
 
-  private InputCensus read(Task task, Optional<RecordedCuts> cuts, AtomicLong done) {
+  /**
+   * The partitions that have no record left to date their deleted ones by. The first result that
+   * reached their end does that instead. This takes Weir's word only for which windows are judged.
+   */
+  private Map<Integer, Expiry> expiries() throws InterruptedException {
+    var ends = list(OffsetSpec.latest());
+    Map<Integer, Long> emptyAt = new HashMap<>();
+    list(OffsetSpec.earliest())
+        .forEach(
+            (p, start) -> {
+              if (start.offset() > 0 && start.offset() == ends.get(p).offset()) {
+                emptyAt.put(p.partition(), start.offset());
+              }
+            });
+    Map<Integer, Expiry> found = new HashMap<>();
+    if (emptyAt.isEmpty()) {
+      return found;
+    }
+    try (var decisions = DecisionsTopicReader.ofShard(kafka, new TopicNames(job.namespace()), 0)) {
+      decisions.forEachResult(
+          decision -> {
+            for (MergeDecision.Used used : decision.used()) {
+              long end = used.extent().to();
+              if (!used.lossy() && emptyAt.getOrDefault(used.partition(), -1L) == end) {
+                var expiry = new Expiry(end, job.windowOf(decision.windowMs()) + job.windowLengthMs());
+                found.merge(used.partition(), expiry, (a, b) -> a.byMs() < b.byMs() ? a : b);
+              }
+            }
+          });
+    }
+    return found;
+  }
+
+  private InputCensus read(
+      Task task, Optional<RecordedCuts> cuts, Map<Integer, Expiry> expired, AtomicLong done) {
     TopicPartition partition = task.partition();
     try (var consumer = kafka.consumer(BULK_READ)) {
       consumer.assign(List.of(partition));
@@ -253,6 +293,8 @@ final class InputTopicReader {
       long start = task.start() > logStart ? task.start() - 1 : task.start();
       PartitionCensusBuilder census =
           new PartitionCensusBuilder(job, partition.partition(), task.span(), start, task.acked());
+      Optional.ofNullable(expired.get(partition.partition()))
+          .ifPresent(expiry -> census.olderThan(expiry.end(), expiry.byMs()));
       if (start == task.start()) {
         seek(consumer, partition, start, census);
       } else {

@@ -32,6 +32,8 @@ public final class PartitionCensusBuilder {
   private long windowStartMs = Long.MIN_VALUE;
   private long intactFromMs;
   private boolean afterDeletion;
+  private long olderEnd;
+  private long olderThanMs;
 
   /** The records since the last broker's stamp, or null if there are none. */
   private WindowTruth unstamped;
@@ -88,13 +90,20 @@ public final class PartitionCensusBuilder {
   }
 
   /**
-   * Notes that retention has taken everything before an offset. When those events were stamped is
-   * unknown, so no window is intact until the one after that of the next record.
+   * Notes that retention has taken everything before an offset. Unless those events are known to be
+   * {@link #olderThan} a time, no window is intact until the one after that of the next record.
    */
   public void deletedBefore(long offset) {
     acks.deletedBefore(offset);
     nextOffset = offset;
-    afterDeletion = true;
+    afterDeletion = offset > olderEnd;
+    intactFromMs = afterDeletion ? intactFromMs : Math.max(intactFromMs, olderThanMs);
+  }
+
+  /** Notes that every offset before one is known to be in a window that ended by a time. */
+  public void olderThan(long offset, long timeMs) {
+    olderEnd = offset;
+    olderThanMs = timeMs;
   }
 
   /** Ends the census, given the offset that the caller has read up to. */
