@@ -13,3 +13,6 @@ steps. A cut inside the run is then off by about the run's length at most. If ev
 **Cost.** A few more reads at such a place, and none elsewhere.
 
 **Test.** `BoundaryOffsetSearchTest.aBatchFromTheFutureDoesNotDrawAnOutagesCutsToItself`.
+
+**Why a few stamps can still move a cut.** Three records from a fast clock before 900 honest ones make the same log as three honest records before a late batch of 900. Either cut is wrong in one of
+those histories, so a wider median only changes how many it takes, and it would misplace the cuts of sparse partitions. No event is lost or counted twice, and the windows say `cut_by`.

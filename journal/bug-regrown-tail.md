@@ -34,7 +34,8 @@ that it had. Its log had lost a tail and grew past the last cut before a node lo
 It costs one batch a second for each busy partition, in at most a tenth of one thread's time, and only where the input is not flushed and has one replica
 in sync. Older nodes pass over the new record in `input-ends`.
 
-**Still open.** A loss in one epoch of nothing but what came after the last checksum, if no batch lies across a cut.
+**Still open.** A loss in one epoch of nothing but what came after the last checksum, if no batch lies across a cut. No fix is possible: the log then has the same epoch, the same last checksum and a later end, just as if
+the new events had followed a quiet moment. Only a checksum that was saved before each acknowledgement would tell them apart, and Weir is not in that path.
 
 **Tests.** `TruncationCheckTest`, `AcceptedCutsTest.aLossIsRemembered…`, `CutInputLogTest.aBatchThatLiesAcross…`, and
 `ReplacedTailDetectorTest`, where one is expected to fail.

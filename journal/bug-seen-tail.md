@@ -27,3 +27,6 @@ for the ends and save them five times a second, as they did on others.
 **Tests.** `InputFeedTest.aTailThatWasHeardOfAndLostUnreadFlagsItsWindowsAndNoOthers`, and
 `aNewLeaderWhoseFollowersAreBehindHasLostNothing` against false alarms.
 `PowerCutIT.aFlushedInputThatLosesATailWhichANodeHadHeardOfIsNotBilled`.
+
+**Also weighed.** A reader could save each end before it acts on it. But the results are exact because nobody heard of the lost events, and not because a reader used them: one that dies between the
+fetch and the save leaves the same logs as one that died before the fetch. Saving more often shortens the fifth of a second, and cannot end it.

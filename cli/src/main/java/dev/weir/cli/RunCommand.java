@@ -43,7 +43,8 @@ final class RunCommand implements Callable<Integer> {
       names = "--data-dir",
       required = true,
       paramLabel = "DIR",
-      description = "The node's own folder. All state is in Kafka; a note here only shows a restore of Kafka.")
+      description =
+          "The node's own folder. All state is in Kafka; a note here only shows a restore of Kafka.")
   private Path dataDir;
 
   @Option(

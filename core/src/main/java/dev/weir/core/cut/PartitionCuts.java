@@ -141,8 +141,8 @@ public final class PartitionCuts {
 
   /**
    * Whether a boundary was cut by timestamps, with no loss and no change of leader since the log's
-   * end was last read at one. All that readers had seen was then still there when it was cut. If
-   * no end was ever read, these may be cuts that replace lost ones, which readers had gone by.
+   * end was last read at one. All that readers had seen was then still there when it was cut. If no
+   * end was ever read, these may be cuts that replace lost ones, which readers had gone by.
    */
   boolean wasMissedWithoutLoss(long boundaryMs) {
     if (offsetAt(boundaryMs).isEmpty() || wasReadAt(boundaryMs)) {

@@ -1,6 +1,5 @@
 package dev.weir.core.merge;
 
-import java.util.function.Predicate;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**

@@ -1,6 +1,5 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.merge.Stragglers;
 import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static dev.weir.core.compose.CountingJob.PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.recount.UnrecountableReason;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -45,6 +45,7 @@ class InputFeedTest {
   private InputFeed feed;
   private long ids;
   private long nowMs = window(4);
+  private long brokerBehindMs;
   private long logStart;
   private long logEnd;
   private long highWatermark = Long.MAX_VALUE;
@@ -166,6 +167,19 @@ class InputFeedTest {
     assertThat(used(1).extent()).isEqualTo(new PartitionWindowOffsets(20, 40, true));
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-16, a broker whose clock is behind closes no window in time",
+      withExceptions = AssertionError.class)
+  void aWindowIsWholeByItsDeadlineThoughItsBrokersClockIsBehind() {
+    brokerBehindMs = 3000;
+    append(2, 3);
+    startReaderAt(3);
+    run(19);
+
+    assertThat(missing(3)).hasValue(0);
+  }
+
   private void hearOfFiftyOffsets() {
     append(0, 0, 1, 1, 1);
     startReaderAt(0);
@@ -238,7 +252,8 @@ class InputFeedTest {
             new Class<?>[] {InputLog.class},
             (proxy, method, args) ->
                 switch (method.getName()) {
-                  case "nowMs", "passedMs" -> nowMs;
+                  case "nowMs" -> nowMs;
+                  case "passedMs" -> nowMs - brokerBehindMs;
                   case "mayTrustUnseen", "isOriginal" -> true;
                   case "isBeforeKnownCuts" -> false;
                   case "refresh", "doubt" -> null;

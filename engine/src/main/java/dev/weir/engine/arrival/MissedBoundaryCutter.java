@@ -1,11 +1,10 @@
 package dev.weir.engine.arrival;
 
-import dev.weir.core.cut.DeletedStretch;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.cut.CutSchedule;
-import dev.weir.core.cut.PartitionCuts;
+import dev.weir.core.cut.DeletedStretch;
 import dev.weir.core.cut.WindowBoundaryCut;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;
@@ -121,7 +120,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         if (isFirstCut && found != null && found.offset() == start && at.offset() > start) {
           List<Stamp> first = probe().read(partition, start, end.offset());
           deleted =
-              DeletedStretch.ofNewJob(start, first.isEmpty() ? end.offset() : first.get(0).offset());
+              DeletedStretch.ofNewJob(
+                  start, first.isEmpty() ? end.offset() : first.get(0).offset());
         }
       } catch (TimeoutException | OffsetOutOfRangeException e) {
         if (!answers(partition)) {

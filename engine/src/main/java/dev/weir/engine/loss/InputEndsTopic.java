@@ -1,7 +1,5 @@
 package dev.weir.engine.loss;
 
-import java.util.stream.LongStream;
-import java.util.OptionalLong;
 import static dev.weir.kafka.KafkaFutures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -16,7 +14,9 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -93,7 +93,8 @@ final class InputEndsTopic implements AutoCloseable {
 
   /**
    * Finds out whether Kafka has gone back to before an end that the topic once had, and if so gives
-   * the stamp of the last record that survived. A topic that was only created again has none so old.
+   * the stamp of the last record that survived. A topic that was only created again has none so
+   * old.
    */
   OptionalLong restoredToMs(ReachedEnd once) {
     long end = consumer.endOffsets(List.of(ofEnds), PATIENCE).get(ofEnds);
@@ -121,7 +122,8 @@ final class InputEndsTopic implements AutoCloseable {
   }
 
   private boolean hasStatusFromJustBefore(long timeMs) {
-    var first = consumer.offsetsForTimes(Map.of(ofStatus, timeMs - STATUS_GAP_MS), PATIENCE).get(ofStatus);
+    var first =
+        consumer.offsetsForTimes(Map.of(ofStatus, timeMs - STATUS_GAP_MS), PATIENCE).get(ofStatus);
     return first != null && first.timestamp() <= timeMs;
   }
 
@@ -204,8 +206,9 @@ final class InputEndsTopic implements AutoCloseable {
                   3000));
     }
     return await(
-        producer.send(
-            new ProducerRecord<>(to.topic(), to.partition(), key.getBytes(UTF_8), value))).offset();
+            producer.send(
+                new ProducerRecord<>(to.topic(), to.partition(), key.getBytes(UTF_8), value)))
+        .offset();
   }
 
   @Override

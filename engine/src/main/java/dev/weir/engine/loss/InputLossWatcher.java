@@ -1,6 +1,5 @@
 package dev.weir.engine.loss;
 
-import java.util.OptionalLong;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.InputLoss;
 import dev.weir.core.recount.TailChecksums;
@@ -13,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -136,7 +136,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
     OptionalLong restoredToMs = once.offset() > 0 ? topic.restoredToMs(once) : OptionalLong.empty();
     if (restoredToMs.isPresent()) {
       long fromMs = restoredToMs.getAsLong();
-      if (topic.losses().stream().noneMatch(l -> l.seenMs() <= fromMs && l.toMs() > once.timeMs())) {
+      if (topic.losses().stream()
+          .noneMatch(l -> l.seenMs() <= fromMs && l.toMs() > once.timeMs())) {
         InputLoss loss = new InputLoss(fromMs, fromMs, context.clock().nowMs());
         LOG.error(
             "Kafka has gone back in time, as after a restore from a backup. Windows from {} to {} cannot be exact",

@@ -149,9 +149,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   public OptionalInt inputPartitions() {
     boolean isKnown = partitionCount.isCurrent(nowMs()) && losses.hasLooked();
     countedTopicId = partitionCount.topicId();
-    return isKnown
-        ? OptionalInt.of(partitionCount.partitions())
-        : OptionalInt.empty();
+    return isKnown ? OptionalInt.of(partitionCount.partitions()) : OptionalInt.empty();
   }
 
   @Override
@@ -367,9 +365,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             .map(message -> message.settledBefore(ledger.settledBeforeMs()).toRecords())
             .orElse(List.of());
     MergeDecision recorded =
-        decision
-            .withInputId(countedTopicId)
-            .withCutByTimestamps(rendered.cutByTimestamps());
+        decision.withInputId(countedTopicId).withCutByTimestamps(rendered.cutByTimestamps());
     PrimitiveIterator.OfLong duesMs = duesMs(decision).iterator();
     TransactionalPublisher.Sender sender =
         (producer, record) ->

@@ -1,6 +1,5 @@
 package dev.weir.engine.recount;
 
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -41,6 +40,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /**
  * Does the work of {@code weir recount}: adds up one query over a run of whole windows, in this

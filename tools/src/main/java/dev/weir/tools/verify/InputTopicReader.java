@@ -1,13 +1,13 @@
 package dev.weir.tools.verify;
 
-import dev.weir.core.merge.MergeDecision;
-import dev.weir.engine.merge.DecisionsTopicReader;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.partitioningBy;
 import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.tools.common.WorkShare;
@@ -274,7 +274,8 @@ final class InputTopicReader {
             for (MergeDecision.Used used : decision.used()) {
               long end = used.extent().to();
               if (!used.lossy() && emptyAt.getOrDefault(used.partition(), -1L) == end) {
-                var expiry = new Expiry(end, job.windowOf(decision.windowMs()) + job.windowLengthMs());
+                var expiry =
+                    new Expiry(end, job.windowOf(decision.windowMs()) + job.windowLengthMs());
                 found.merge(used.partition(), expiry, (a, b) -> a.byMs() < b.byMs() ? a : b);
               }
             }

@@ -104,7 +104,17 @@ public final class StreamsMergerCommand implements Callable<Integer> {
     HeapBudget heap = HeapBudget.of(false, false, false, OptionalLong.empty());
     var options =
         new Node.Options(
-            kafka, jobText, false, name, dataDir, Set.of(), 1, false, heap, OptionalLong.empty(), seed);
+            kafka,
+            jobText,
+            false,
+            name,
+            dataDir,
+            Set.of(),
+            1,
+            false,
+            heap,
+            OptionalLong.empty(),
+            seed);
     try (Node node = Node.start(options, new SimpleMeterRegistry(), excuse -> {})) {
       return node.manifest();
     }
