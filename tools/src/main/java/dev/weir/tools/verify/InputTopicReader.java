@@ -6,8 +6,6 @@ import static java.util.stream.Collectors.toMap;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
-import dev.weir.core.merge.MergeDecision;
-import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.tools.common.WorkShare;
@@ -162,7 +160,7 @@ final class InputTopicReader {
       Queue<Future<InputCensus>> pending = new ArrayDeque<>();
       double offsets = (double) tasks.stream().mapToLong(task -> task.end() - task.start()).sum();
       AtomicLong done = new AtomicLong();
-      Map<Integer, Expiry> expired = expiries();
+      Map<Integer, Expiry> expired = expiries(cuts, acked);
       tasks.forEach(task -> pending.add(pool.submit(() -> read(task, cuts, expired, done))));
       var unused =
           ticker.scheduleAtFixedRate(
@@ -251,35 +249,29 @@ final class InputTopicReader {
   }
 
   /**
-   * The partitions that have no record left to date their deleted ones by. The first result that
-   * reached their end does that instead. This takes Weir's word only for which windows are judged.
+   * The partitions that have no record left to date their deleted ones by, if a cut or an
+   * acknowledgement does that instead.
    */
-  private Map<Integer, Expiry> expiries() throws InterruptedException {
+  private Map<Integer, Expiry> expiries(Optional<RecordedCuts> cuts, List<AckedRange> acked)
+      throws InterruptedException {
     var ends = list(OffsetSpec.latest());
-    Map<Integer, Long> emptyAt = new HashMap<>();
-    list(OffsetSpec.earliest())
-        .forEach(
-            (p, start) -> {
-              if (start.offset() > 0 && start.offset() == ends.get(p).offset()) {
-                emptyAt.put(p.partition(), start.offset());
-              }
-            });
     Map<Integer, Expiry> found = new HashMap<>();
-    if (emptyAt.isEmpty()) {
-      return found;
-    }
-    try (var decisions = DecisionsTopicReader.ofShard(kafka, new TopicNames(job.namespace()), 0)) {
-      decisions.forEachResult(
-          decision -> {
-            for (MergeDecision.Used used : decision.used()) {
-              long end = used.extent().to();
-              if (!used.lossy() && emptyAt.getOrDefault(used.partition(), -1L) == end) {
-                var expiry =
-                    new Expiry(end, job.windowOf(decision.windowMs()) + job.windowLengthMs());
-                found.merge(used.partition(), expiry, (a, b) -> a.byMs() < b.byMs() ? a : b);
-              }
-            }
-          });
+    for (var start : list(OffsetSpec.earliest()).entrySet()) {
+      int partition = start.getKey().partition();
+      long end = ends.get(start.getKey()).offset();
+      if (end > 0 && start.getValue().offset() == end) {
+        long lastMs =
+            cuts.isPresent()
+                ? cuts.get().windowOf(partition, end - 1)
+                : acked.stream()
+                    .filter(range -> range.partition() == partition && range.end() == end)
+                    .mapToLong(AckedRange::stampMs)
+                    .max()
+                    .orElse(AckedRange.NO_STAMP);
+        if (lastMs != AckedRange.NO_STAMP) {
+          found.put(partition, new Expiry(end, job.windowOf(lastMs) + job.windowLengthMs()));
+        }
+      }
     }
     return found;
   }

@@ -1,5 +1,6 @@
 package dev.weir.tools.verify.truth;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -70,6 +71,17 @@ class InputCensusTest {
     partition.deletedBefore(10);
 
     assertThat(partition.finish(10).intactFromMs()).isEqualTo(10_000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-13, one idle and expired partition leaves nothing to verify",
+      withExceptions = AssertionError.class)
+  void norAllWindowsIfNothingDatesThem() {
+    PartitionCensusBuilder partition = partition(0, List.of());
+    partition.deletedBefore(10);
+
+    assertThat(partition.finish(10).intactFromMs()).isLessThan(SPAN.toMs());
   }
 
   @Test
