@@ -12,7 +12,8 @@ A tester of this fix then got the same empty bill, and exact zeros as results, w
 Now the first missed boundary after a loss is moved back wherever it falls, and so is each that falls with it. 
 A second tester got round that with one late event whose stamp lay inside the stop, so every boundary within five records of the start is now moved back too.
 By reading, a longer run of such events got round that, so a run that would leave the next window empty is now not believed either, however long it is (`DeletedStretch`).
-Also by reading, a marker at the log's start hid a loss from a job that starts in the past. It no longer does if it was written after the job's first boundary.
+A tester of the older fixes got exact zeros from a job that starts in the past, on a log that began with a marker or one late event. The five records now hold for such a job too,
+and a marker that was written after its first boundary dates nothing.
 
 **Why no rule is sound (INPUT-14).** Take two histories. In one, events arrive until noon and are deleted, and then a producer sends what it had buffered since eleven. In the other, those
 events arrive on time, and all that was deleted is older. The logs are the same. The only rule that is right in the first refuses every window of the stop, and after a stop longer than
@@ -24,6 +25,6 @@ cut would also give up every earlier window that is still unpublished.
 That fix's test then failed now and then, which showed a third way round. While the next cut is near or overdue, a reader at the last cut did not fetch at all, and so
 never met the loss. After a cut by timestamps it now fetches once.
 
-**Cost.** If the loss is wholly inside the first window of a stop, the second is refused too. If the first events left are followed by empty windows, those and the next are refused. A job that starts in the past, on a partition whose events of that time have all expired, has those windows flagged and refused, as on a topic that brokers stamp.
+**Cost.** If the loss is wholly inside the first window of a stop, the second is refused too. If the first events left are followed by empty windows, those and the next are refused. A job that starts in the past, on a partition whose events of that time have all expired, or all but five older ones, has those windows flagged and refused, as on a topic that brokers stamp.
 
 **Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`, `CutInputLogTest.cutsBeforeTheLogsStart…`, and `DeletedStretchTest`, where one is expected to fail.

@@ -38,13 +38,16 @@ public final class DeletedStretch {
 
   /**
    * For a job's first boundary and those after it. Older records are the rule there, so they are
-   * believed.
-   *
-   * @param firstEvent the log's start, or the offset of its first event if it begins with a marker
-   *     that was written after the boundary
+   * believed, unless they are very few and the job starts in the past.
    */
-  public static DeletedStretch ofNewJob(long logStart, long firstEvent) {
-    return new DeletedStretch(logStart, OptionalLong.of(firstEvent));
+  public static DeletedStretch ofNewJob(long logStart, boolean startsInThePast) {
+    long few = startsInThePast ? BoundaryOffsetSearch.NEIGHBOURS : 0;
+    return new DeletedStretch(logStart, OptionalLong.of(logStart + few));
+  }
+
+  /** The same for a log that begins with markers which were written after the first boundary. */
+  public DeletedStretch withMarkersUntil(long offset) {
+    return new DeletedStretch(logStart, OptionalLong.of(Math.max(reach.orElse(0), offset)));
   }
 
   /**

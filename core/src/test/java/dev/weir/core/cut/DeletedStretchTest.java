@@ -46,8 +46,17 @@ class DeletedStretchTest {
 
   @Test
   void aMarkerAtTheLogsStartDoesNotHideALossFromANewJob() {
-    assertThat(cuts(DeletedStretch.ofNewJob(START, 101), 0, 101, 101, 200, 200))
+    assertThat(
+            cuts(
+                DeletedStretch.ofNewJob(START, false).withMarkersUntil(101), 0, 101, 101, 200, 200))
         .containsExactly(99L, 99L, 200L, 200L);
+  }
+
+  @Test
+  void aFewOldEventsHideNoLossFromAJobThatStartsInThePastAndCostNoOtherItsFirstWindow() {
+    assertThat(cuts(DeletedStretch.ofNewJob(START, true), 0, 105, 105, 200))
+        .containsExactly(99L, 99L, 200L);
+    assertThat(cuts(DeletedStretch.ofNewJob(START, false), 0, 105)).containsExactly(105L);
   }
 
   /** The deleted events arrived until the fourth boundary, and the next 200 were late. */

@@ -91,7 +91,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       placed = at.offset();
       deleted =
           isFirstCut
-              ? DeletedStretch.ofNewJob(start, start)
+              ? DeletedStretch.ofNewJob(start, schedule.boundaryAfter(nextMs) <= clock.nowMs())
               : DeletedStretch.after(accepted.of(end.partition()), start);
     }
 
@@ -120,8 +120,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         if (isFirstCut && found != null && found.offset() == start && at.offset() > start) {
           List<Stamp> first = probe().read(partition, start, end.offset());
           deleted =
-              DeletedStretch.ofNewJob(
-                  start, first.isEmpty() ? end.offset() : first.get(0).offset());
+              deleted.withMarkersUntil(first.isEmpty() ? end.offset() : first.get(0).offset());
         }
       } catch (TimeoutException | OffsetOutOfRangeException e) {
         if (!answers(partition)) {
