@@ -59,3 +59,19 @@ since [become the default](bug-pace-after-change.md).
 No bot overspent. Run 4 missed the floor of 97% for the reason that run 1 did, and five of its bots stopped with their upper bounds at
 99.9%. That is what the default is meant to do, but the trial fails, and that is a known issue. Giving its bots `--patience 120`, which they had
 when the floor was set, was tried and undone: an independent reading found that it no longer tested the bot as shipped.
+
+## Why the totals stay wide, and an attempt that failed (BOUNDS-13)
+
+In a later run no window was open. The totals are wide because of the windows that skipped ranges, and those are never recounted.
+
+- **The node cannot recount them.** The burst is 48 million events, or 32 CPU-seconds. The trial keeps its input for 420 s, and the node is down for 120 s of those, so it would need 0.11 of its
+  0.16 cores. Normal load takes as much, and what is not reading took 0.07 to 0.1 on a crowded machine. Giving recounts that CPU would only make as many new windows wide.
+- **One burst is half of a budget.** A campaign's total adds its eight regions' arms, since they share their draws. With a twenty-fifth read, the upper arm is then 5.8% of the
+  budget even in the simulator, where each region has a partition to itself. The floor allows 3%. A narrower total needs the covariance between groups, which results do not have.
+- **Going past the upper bound** meets the floor, as runs 2 and 3 did, but can overspend.
+
+**Sitting out was tried.** The bot held, for up to five minutes, while the last window had skipped ranges and over 1% of its budget was in doubt. The machine was crowded, so the node skipped
+five sixths of even the normal load, and the burst reached only a third of its rate. One window left 1.3 to 1.5% in doubt, and every bot then held for its five minutes. The three that had gone on
+had 12 to 14% in doubt after the burst, so the run was stopped there. On a quiet machine it might do better. But it makes a bot miss every burst, and stand idle on a node that always skips, so it was not kept.
+
+`PacedCampaignTotalTest` shows the width, and is expected to fail.
