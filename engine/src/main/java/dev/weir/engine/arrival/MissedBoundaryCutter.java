@@ -91,7 +91,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       placed = at.offset();
       deleted =
           isFirstCut
-              ? DeletedStretch.ofNewJob(start, schedule.boundaryAfter(nextMs) <= clock.nowMs())
+              ? DeletedStretch.ofNewJob(
+                  start, !fromLogStart && schedule.boundaryAfter(nextMs) <= clock.nowMs())
               : DeletedStretch.after(accepted.of(end.partition()), start);
     }
 
