@@ -4,6 +4,7 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.estimate.MinMaxBounds;
+import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.job.Measure;
 import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireReader;
@@ -69,6 +70,22 @@ final class GroupTotalOverPanes {
     GroupTotalOverPanes copy = new GroupTotalOverPanes(columns, shard);
     copy.add(this);
     return copy;
+  }
+
+  /**
+   * For a total that holds only allowances: one that is no less, and tells only their order of
+   * magnitude. What one whole may lack reaches the bounds of other wholes only in this form.
+   */
+  GroupTotalOverPanes roundedUp() {
+    GroupTotalOverPanes rounded = new GroupTotalOverPanes(columns, shard);
+    System.arraycopy(extremes, 0, rounded.extremes, 0, extremes.length);
+    System.arraycopy(moments, 0, rounded.moments, 0, moments.length);
+    for (int measure : columns.sums) {
+      double ceiling = BoundAccumulator.bound(sums, measure, EXACT_BELOW).high();
+      BoundAccumulator.addCeiling(rounded.sums, measure, PowerOfTen.aboveUnlessZero(ceiling));
+      rounded.allowances[measure] = PowerOfTen.aboveUnlessZero(allowances[measure]);
+    }
+    return rounded;
   }
 
   /** Adds one of an answer's rows. */

@@ -114,6 +114,15 @@ final class PaneColumns {
     return whole;
   }
 
+  /** Whether another version of the query has the same fields in its wholes. */
+  boolean hasTheWholesOf(PaneColumns other) {
+    return whichAreStrata().equals(other.whichAreStrata());
+  }
+
+  private List<Boolean> whichAreStrata() {
+    return composition.stated().groupBy().stream().map(job.strata()::contains).toList();
+  }
+
   boolean hasSeveralSlotsInAWindow() {
     return composition.eventTime().isPresent()
         && composition.windows().sliceMs() < composition.windows().sizeMs();

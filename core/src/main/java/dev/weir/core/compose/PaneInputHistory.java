@@ -1,10 +1,12 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -64,6 +66,16 @@ final class PaneInputHistory {
             runs.put(startMs, cuts);
           });
       runs.put(sinceMs, new PaneInputCounts(columns));
+    }
+  }
+
+  /**
+   * For a query that is no longer a breakdown. Every reader now sees what its windows leave
+   * unlisted, which so far is what some groups really had.
+   */
+  void roundUnlistedUp() {
+    for (PaneInputCounts run : runs.values()) {
+      Arrays.setAll(run.unlisted, measure -> PowerOfTen.aboveUnlessZero(run.unlisted[measure]));
     }
   }
 

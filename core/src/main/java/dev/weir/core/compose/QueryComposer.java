@@ -122,6 +122,9 @@ final class QueryComposer {
       read(new WireReader(state.toBytes()));
       double widening = columns.confidence.widthOver(before.columns.confidence);
       for (HeldSlice slice : slices.values()) {
+        if (!columns.hasTheWholesOf(before.columns)) {
+          slice.open().forgetWholes();
+        }
         slice.open().forgetShards();
         if (widening > 1) {
           slice.open().widen(widening);
@@ -130,6 +133,9 @@ final class QueryComposer {
           slice.shrinkToRoom();
         }
         slice.pack();
+      }
+      if (before.columns.breakdown && !columns.breakdown) {
+        history.roundUnlistedUp();
       }
       skipTo(firstPaneMs);
     } else {

@@ -43,7 +43,12 @@ final class ShardPaneAnswer {
             || (unlisted(0).together() > 0 && unlisted(0).likely() >= unlisted(0).together());
     ofAnyGroup =
         new AbsentGroupAllowance(
-            columns, m -> hasWorstCase ? unlisted(m).each() : unlisted(m).likely(), !hasWorstCase);
+            columns,
+            m ->
+                Math.min(
+                    unlisted(m).each(),
+                    hasWorstCase ? Double.POSITIVE_INFINITY : unlisted(m).likely()),
+            !hasWorstCase);
     answer.absentParts().forEach(this::allowForAbsentPart);
     if (hasWorstCase && columns.hasSlotInStratum() && !columns.breakdown) {
       allowForOtherSlots();

@@ -145,8 +145,9 @@ final class SliceTotals {
       if (makeRoom(whole)) {
         otherParts.put(whole, otherGroups[shard].copy());
       } else {
-        answer.allowForAbsent(whole, otherGroups[shard]);
-        answer.allowForAbsent(whole, otherGroups[anyShard]);
+        GroupTotalOverPanes parts = new GroupTotalOverPanes(columns, shard);
+        answer.allowForAbsent(whole, parts);
+        chargeToAllWholes(parts);
       }
     }
     Set<List<String>> present = Collections.newSetFromMap(new GroupMap<>());
@@ -159,7 +160,7 @@ final class SliceTotals {
         });
     otherParts.forEach(
         (whole, total) -> {
-          if (total.shard == shard) {
+          if (total.shard == shard || total.shard == anyShard) {
             answer.allowForAbsent(whole, total);
           }
         });
@@ -167,13 +168,25 @@ final class SliceTotals {
     answer.allowForAbsent(null, otherGroups[anyShard]);
   }
 
-  /**
-   * Forgets which shard and whole each group belongs to, since a new version of the job may divide
-   * them differently.
-   */
-  void forgetShards() {
-    otherParts.values().forEach(otherGroups[anyShard]::add);
+  /** Allows for a whole's unseen parts in every group that may be one, since it cannot be kept. */
+  private void chargeToAllWholes(GroupTotalOverPanes parts) {
+    GroupTotalOverPanes rounded = parts.roundedUp();
+    for (GroupTotalOverPanes total : otherGroups) {
+      if (total.shard == parts.shard || total.shard == anyShard || parts.shard == anyShard) {
+        total.add(rounded);
+      }
+    }
+  }
+
+  /** Forgets which whole each group belongs to, for a version of the job with other wholes. */
+  void forgetWholes() {
+    otherParts.values().forEach(this::chargeToAllWholes);
     otherParts.clear();
+  }
+
+  /** Forgets which shard each group is in, since a new version of the job may move it. */
+  void forgetShards() {
+    otherParts.values().forEach(total -> total.shard = anyShard);
     groups.values().forEach(total -> total.shard = anyShard);
     for (int shard = 0; shard < anyShard; shard++) {
       otherGroups[shard] = new GroupTotalOverPanes(columns, shard);
@@ -225,8 +238,7 @@ final class SliceTotals {
           if (otherParts.containsKey(whole) || makeRoom(whole)) {
             otherParts.computeIfAbsent(whole, w -> otherGroups[theirs.shard].copy());
           } else {
-            otherGroups[theirs.shard].add(theirs);
-            otherGroups[anyShard].add(theirs);
+            chargeToAllWholes(theirs);
           }
         });
     otherParts.forEach((whole, total) -> total.add(other.unmet(whole, total.shard)));

@@ -13,4 +13,9 @@ public final class PowerOfTen {
     }
     return power;
   }
+
+  /** The same, but nothing stays nothing. */
+  public static double aboveUnlessZero(double figure) {
+    return figure > 0 ? above(figure) : 0;
+  }
 }

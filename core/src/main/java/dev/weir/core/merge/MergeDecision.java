@@ -43,7 +43,8 @@ public record MergeDecision(
 
   /**
    * The oldest method that this build computes alike. It lacks only {@link
-   * GroupHistory#runsHideHashing}, and is still written for the windows that do without that.
+   * GroupHistory#runsHideHashing}, and composes otherwise where a pane {@link
+   * Result#mayLackComposedParts}. It is still written for the windows that need neither.
    */
   public static final int OLDEST_METHOD = 18;
 

@@ -472,13 +472,13 @@ public final class Merger {
     PriorWindowEvidence priorEvidence = planner.priorEvidence(sums, ledger.outliers());
     List<Long> ids = sums.partials().stream().map(partial -> partial.header().id()).toList();
     int shard = settings.shard();
+    Result result = ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence);
     return new Draft(
-        ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence)
-            .withStragglers(Stragglers.before(used)),
+        result.withStragglers(Stragglers.before(used)),
         new MergeDecision(
             windowMs,
             shard,
-            priorEvidence.method(),
+            result.mayLackComposedParts() ? MergeDecision.METHOD : priorEvidence.method(),
             "",
             used,
             ids,

@@ -1,6 +1,7 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Query;
 import java.util.List;
 import java.util.Map;
@@ -81,6 +82,11 @@ public record Result(
         found);
   }
 
+  /** Whether a composer must allow for parts without a row, whole by whole. */
+  public boolean mayLackComposedParts() {
+    return answers.stream().anyMatch(Answer::mayLackComposedParts);
+  }
+
   /** Why something is degraded. */
   public enum Reason {
     ACCURACY,
@@ -115,11 +121,18 @@ public record Result(
         Query query, List<Row> rows, Map<String, Unlisted> unlisted, Set<Reason> reasons) {
       this(query, rows, unlisted, reasons, List.of());
     }
+
+    private boolean mayLackComposedParts() {
+      boolean hasSlots = query.composition().flatMap(ComposedQuery::eventTime).isPresent();
+      return (hasSlots || !absentParts.isEmpty())
+          && unlisted.values().stream().anyMatch(most -> most.together() > 0);
+    }
   }
 
   /**
    * The most that the groups without a row can have: all together, and each alone.
    *
+   * @param each in a breakdown's pane, only for the parts of wholes that were not seen at all
    * @param likely what a total of any groups must allow for them, beyond its rows' bounds, to hold
    *     at the query's confidence. It is no more than {@code together}.
    */

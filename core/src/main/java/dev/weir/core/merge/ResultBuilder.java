@@ -214,13 +214,15 @@ public final class ResultBuilder {
       int source, RationalFactor scale, Optional<SkippedRangeBounds> skipped) {
     double together = unseen(source);
     double each = together;
+    // A breakdown's pane bounds the absent parts of its wholes apart, which leaves only the wholes.
+    // Their figures go into other groups' rows, and so must not tell what any one really had.
+    boolean isPane = query.composition().isPresent();
     if (output.breakdown()) {
       together += sums.breakdown(output).unassigned(source);
-      each += sums.breakdown(output).largestUnlisted(source);
+      each += isPane ? 0 : sums.breakdown(output).largestUnlisted(source);
     }
     double likely = together;
-    // A breakdown's pane bounds the absent parts of its wholes apart, which leaves only the wholes.
-    boolean isOfWholes = output.breakdown() ? query.composition().isPresent() : skipped.isPresent();
+    boolean isOfWholes = output.breakdown() ? isPane : skipped.isPresent();
     if (isOfWholes && !hasUnflaggedWorstCase(source)) {
       double skippedAltogether = skipped.map(s -> s.unlisted(source, alone)).orElse(0.0);
       likely = Math.min(together, skippedAltogether + worstCases[source]);

@@ -365,7 +365,7 @@ public final class WindowSums {
         missing().isPresent() ? coverage.gaps() * compiled.cap(channel) : Double.POSITIVE_INFINITY;
     double overflowed = overflow.estimator(channel).most() / unopened().leastKeep();
     // It is what other groups really had, and tokens that do not cover those will read it.
-    return missing + (overflowed > 0 ? PowerOfTen.above(overflowed) : 0);
+    return missing + PowerOfTen.aboveUnlessZero(overflowed);
   }
 
   /** The share of the decoded events that breakdowns have in their sums and samples. */

@@ -173,7 +173,10 @@ public final class Replay implements AutoCloseable {
           ResultBuilder.result(compiled, windowMs, decision.shard(), sums, decision.priorEvidence())
               .withCutByTimestamps(decision.cutByTimestamps())
               .withStragglers(Stragglers.before(decision.used()));
-      results.add(result);
+      // Without this shard's pane, the windows that draw on it are declined.
+      if (decision.method() == MergeDecision.METHOD || !result.mayLackComposedParts()) {
+        results.add(result);
+      }
       List<byte[]> records =
           ResultJson.records(compiled.job(), manifest.shards(), result, decision.late());
       if (composed.isAskedFor(windowMs)

@@ -59,6 +59,9 @@ final class OrderStream {
   final List<Order> orders = new ArrayList<>();
   final List<List<PaneResult>> panes = new ArrayList<>();
 
+  /** Of each shard's decision for each pane. */
+  final List<Integer> methods = new ArrayList<>();
+
   /** Changes the text of each order before it is read. */
   UnaryOperator<String> rewrite = UnaryOperator.identity();
 
@@ -141,7 +144,9 @@ final class OrderStream {
       if (reading == Reading.END_UNREAD) {
         merger.hear(paneMs, Map.of(0, new LeaderWindowOffsets(from, orders.size(), 0, true)));
       }
-      shards.add(merger.draft(paneMs).result());
+      Merger.Draft draft = merger.draft(paneMs);
+      shards.add(draft.result());
+      methods.add(draft.decision().method());
       merger.settle(merger.ledgerWith(paneMs), endMs);
     }
     return shards;
