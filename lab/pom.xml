@@ -56,6 +56,8 @@
             <id>default</id>
             <configuration>
               <excludedGroups>real-deadline</excludedGroups>
+              <!-- The longest, in sim and faults, start first, so that none runs on alone at the end. -->
+              <runOrder>reversealphabetical</runOrder>
             </configuration>
           </execution>
           <execution>
