@@ -34,9 +34,12 @@ public final class AcknowledgementClock implements LogClock {
   private final ClockOffsetEstimator offsetEstimator =
       new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
   private final ClockJumpFilter jumps = new ClockJumpFilter();
+  private final SuspensionDetector suspension =
+      new SuspensionDetector(System::currentTimeMillis, ClockOffsetEstimator::monotonicMs);
   private volatile int readingCount;
   private volatile long recoveredMs;
   private boolean failing;
+  private long dueAtMs = Long.MIN_VALUE;
 
   /** Brokers must stamp the topic, and its readers must pass over records without a value. */
   public AcknowledgementClock(KafkaSettings kafka, String topic) {
@@ -54,6 +57,7 @@ public final class AcknowledgementClock implements LogClock {
 
   @Override
   public long nowMs() {
+    suspension.await(() -> {});
     return offsetEstimator.nowMs();
   }
 
@@ -77,6 +81,11 @@ public final class AcknowledgementClock implements LogClock {
 
   @Override
   public void step() {
+    if (monotonicMs() < dueAtMs && !suspension.isInDoubt()) {
+      WorkerThread.rest(RETRY_MS);
+      return;
+    }
+    long suspectedAtMs = suspension.suspectedAtMs();
     long sentAtMs = monotonicMs();
     try {
       long stampMs =
@@ -87,15 +96,16 @@ public final class AcknowledgementClock implements LogClock {
         LOG.warn(
             "The clock of the broker that leads {} has jumped {} s ahead, and is ignored for now",
             topic,
-            (stampMs - nowMs()) / 1000);
+            (stampMs - offsetEstimator.nowMs()) / 1000);
       }
+      suspension.settle(suspectedAtMs);
       if (failing || monotonicMs() - sentAtMs > SILENCE_MS) {
-        recoveredMs = nowMs();
+        recoveredMs = offsetEstimator.nowMs();
       }
       failing = false;
       int count = Math.min(QUICK_READINGS, readingCount + 1);
       readingCount = count;
-      WorkerThread.rest(count < QUICK_READINGS ? 0 : EVERY_MS);
+      dueAtMs = monotonicMs() + (count < QUICK_READINGS ? 0 : EVERY_MS);
     } catch (InterruptException stopped) {
       throw stopped;
     } catch (KafkaException unanswered) {

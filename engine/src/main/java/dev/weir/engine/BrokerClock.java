@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
@@ -22,7 +23,8 @@ import org.apache.kafka.common.PartitionInfo;
  * never taken for another broker's.
  *
  * <p>Windows follow the log's clock, so this node's own is never consulted: the time is what most
- * brokers say, carried forward by the monotonic clock.
+ * brokers say, carried forward by the monotonic clock. That stands still while a machine is
+ * suspended, so whoever asks just afterwards waits for the brokers to be read again.
  */
 public final class BrokerClock implements LogClock {
 
@@ -41,12 +43,19 @@ public final class BrokerClock implements LogClock {
   private final Map<Integer, BrokerReading> byBroker = new ConcurrentHashMap<>();
   private final ClockOffsetEstimator offsetEstimator =
       new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
+  private final SuspensionDetector suspension;
   private volatile long recoveredMs;
   private volatile long windowMs;
   private long surveyAtMs = Long.MIN_VALUE / 2;
 
   public BrokerClock(
-      KafkaSettings kafka, Admin admin, TopicNames topics, String inputTopic, long windowMs) {
+      KafkaSettings kafka,
+      Admin admin,
+      TopicNames topics,
+      String inputTopic,
+      long windowMs,
+      LongSupplier wallMs) {
+    suspension = new SuspensionDetector(wallMs, ClockOffsetEstimator::monotonicMs);
     this.inputTopic = inputTopic;
     this.windowMs = windowMs;
     brokers = new BrokerClient(kafka, topics.clock());
@@ -61,6 +70,7 @@ public final class BrokerClock implements LogClock {
 
   @Override
   public long nowMs() {
+    suspension.await(this::wakeUp);
     return offsetEstimator.nowMs();
   }
 
@@ -95,7 +105,12 @@ public final class BrokerClock implements LogClock {
         brokers.refresh();
       }
     }
-    long nowMs = nowMs();
+    long suspectedAtMs = suspension.suspectedAtMs();
+    if (2 * byBroker.values().stream().filter(each -> each.askedAtMs >= suspectedAtMs).count()
+        > byBroker.size()) {
+      suspension.settle(suspectedAtMs);
+    }
+    long nowMs = offsetEstimator.nowMs();
     long lastEndMs = WindowArithmetic.floor(nowMs, windowMs);
     long roundMs = Math.max(lastEndMs, nowMs - nowMs % LONGEST_GAP_MS);
     boolean settled = !partitions.isEmpty();
@@ -103,7 +118,8 @@ public final class BrokerClock implements LogClock {
       Node leader = partition.leader();
       if (leader == null) {
         byBroker.computeIfAbsent(partition.replicas()[0].id(), BrokerReading::new).failing = true;
-      } else if (passedMs(leader.id()) < roundMs) {
+      } else if (passedMs(leader.id()) < roundMs
+          || byBroker.get(leader.id()).askedAtMs < suspectedAtMs) {
         settled = false;
         byBroker.computeIfAbsent(leader.id(), BrokerReading::new).readIfReady(partition);
       }
@@ -126,6 +142,10 @@ public final class BrokerClock implements LogClock {
   private final class BrokerReading {
     private final int broker;
     private volatile long passedMs;
+
+    /** When the last stamp that came was asked for. */
+    private long askedAtMs = Long.MIN_VALUE;
+
     private boolean reading;
     private long doneAtMs = Long.MIN_VALUE / 2;
     private boolean failing;
@@ -146,10 +166,11 @@ public final class BrokerClock implements LogClock {
       doneAtMs = monotonicMs();
       if (stamp.isPresent()) {
         if (failing || doneAtMs - sentAtMs > SILENCE_MS) {
-          recoveredMs = nowMs();
+          recoveredMs = offsetEstimator.nowMs();
         }
         offsetEstimator.heard(broker, stamp.getAsLong(), sentAtMs, doneAtMs);
         passedMs = stamp.getAsLong();
+        askedAtMs = sentAtMs;
       } else {
         offsetEstimator.failed(broker);
         surveyAtMs = Math.min(surveyAtMs, doneAtMs + QUICK_SURVEY_MS);

@@ -23,6 +23,9 @@ public final class ReplacedTailDetector {
   /** No broker restarts as quickly. */
   private static final long OUT_OF_SIGHT_MS = 1000;
 
+  /** Short enough for the next look to come while the leaders are still in sight. */
+  private static final long COMPARING_MS = 200;
+
   private static final long RENEW_MS = 500;
   private static final long RENEWING_MS = 100;
 
@@ -50,6 +53,12 @@ public final class ReplacedTailDetector {
 
   private long renewAtMs;
 
+  /**
+   * Whether comparing took so long that it put the leaders out of sight itself. The next round is
+   * then spread over several looks, or there would be no end to it.
+   */
+  private boolean isSpreading;
+
   public ReplacedTailDetector(Checksums log, LongSupplier clock) {
     this.log = log;
     this.clock = clock;
@@ -67,12 +76,17 @@ public final class ReplacedTailDetector {
             : new TailChecksums(ends.topicId(), Map.of());
     long lostFromMs = Long.MAX_VALUE;
     boolean isComplete = true;
-    for (var entry : ends.byPartition().entrySet()) {
+    long beganMs = clock.getAsLong();
+    for (var entry : longestOutOfSightFirst(ends)) {
       int partition = entry.getKey();
       List<Tail> had = tails.of(partition);
       int kept = had.size();
       if (needsComparing(tails, partition, entry.getValue())) {
-        kept = isComplete ? countKept(partition, had, entry.getValue()) : -1;
+        boolean isPutOff =
+            isSpreading
+                && lostFromMs == Long.MAX_VALUE
+                && clock.getAsLong() - beganMs > COMPARING_MS;
+        kept = isComplete && !isPutOff ? countKept(partition, had, entry.getValue()) : -1;
       }
       if (kept < 0) {
         isComplete = false;
@@ -83,11 +97,20 @@ public final class ReplacedTailDetector {
         inSightMs.put(partition, entry.getValue().seenMs());
       }
     }
+    if (isComplete) {
+      isSpreading = clock.getAsLong() - beganMs > COMPARING_MS;
+    }
     return new Finding(
         tails,
         Optional.of(new InputLoss(lostFromMs, lostFromMs, clock.getAsLong()))
             .filter(loss -> loss.fromMs() < Long.MAX_VALUE),
         isComplete);
+  }
+
+  private List<Map.Entry<Integer, End>> longestOutOfSightFirst(InputEnds ends) {
+    return ends.byPartition().entrySet().stream()
+        .sorted(Comparator.comparingLong(each -> inSightMs.getOrDefault(each.getKey(), 0L)))
+        .toList();
   }
 
   /** A later leader knows where the epoch ended, which dates a loss far better. */

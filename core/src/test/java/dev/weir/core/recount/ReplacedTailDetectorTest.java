@@ -3,10 +3,13 @@ package dev.weir.core.recount;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.recount.InputEnds.End;
+import dev.weir.core.recount.TailChecksums.Tail;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -83,6 +86,42 @@ class ReplacedTailDetectorTest {
     answers = true;
     assertThat(detector.renew(saved, ends())).isEqualTo(saved);
     assertThat(look().loss()).isPresent();
+  }
+
+  @Test
+  void comparingManyFarPartitionsComesToAnEndAndStillFindsALossInAny() {
+    Map<Integer, Long> checksums = new HashMap<>();
+    detector =
+        new ReplacedTailDetector(
+            (partition, offset) -> {
+              nowMs += 80;
+              return Optional.of(checksums.get(partition));
+            },
+            () -> nowMs);
+    for (int partition = 0; partition < 50; partition++) {
+      checksums.put(partition, 7L);
+      saved = saved.with(partition, List.of(new Tail(epoch, 10, 7, nowMs)));
+    }
+    assertThat(lookAt(checksums.keySet()).isComplete()).as("the first look").isTrue();
+
+    boolean isComplete = false;
+    for (int look = 0; look < 20; look++) {
+      long beganMs = nowMs;
+      isComplete = lookAt(checksums.keySet()).isComplete();
+      assertThat(nowMs - beganMs).as("the time for which no ends are saved").isLessThan(600);
+    }
+    assertThat(isComplete).isTrue();
+
+    nowMs += 20_000;
+    checksums.put(49, 8L);
+    assertThat(lookAt(checksums.keySet()).loss()).isPresent();
+  }
+
+  private ReplacedTailDetector.Finding lookAt(Set<Integer> partitions) {
+    nowMs += 280;
+    Map<Integer, End> ends = new HashMap<>();
+    partitions.forEach(partition -> ends.put(partition, new End(epoch, 10, nowMs)));
+    return detector.look(saved, new InputEnds("id", ends));
   }
 
   @Test

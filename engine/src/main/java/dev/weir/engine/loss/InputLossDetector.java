@@ -41,7 +41,11 @@ import org.apache.kafka.common.Node;
  */
 final class InputLossDetector implements AutoCloseable {
 
-  private static final long ANSWER_MS = 500;
+  static final long ANSWER_MS = 500;
+
+  /** For one who would rather wait for a large batch on a slow link than ask again. */
+  static final long PATIENT_MS = 30_000;
+
   private static final int LOOKS_BETWEEN_REFRESHES = 10;
 
   /**
@@ -57,6 +61,7 @@ final class InputLossDetector implements AutoCloseable {
   private final OffsetRequests offsets;
   private final Fetcher fetcher;
   private final LongSupplier clock;
+  private final long batchMs;
   private final ReplacedTailDetector replacements;
 
   /** The brokers that owe an answer. They are asked nothing more, since they may be frozen. */
@@ -66,7 +71,9 @@ final class InputLossDetector implements AutoCloseable {
   private Map<Integer, End> lastEnds = Map.of();
   private long looks;
 
-  InputLossDetector(KafkaSettings kafka, String topic, LongSupplier clock) {
+  /** An answer that holds a batch is waited for as long as {@code batchMs}. */
+  InputLossDetector(KafkaSettings kafka, String topic, LongSupplier clock, long batchMs) {
+    this.batchMs = batchMs;
     this.clock = clock;
     brokers = new BrokerClient(kafka, topic);
     offsets = OffsetRequests.ofUncommitted(brokers);
@@ -129,7 +136,10 @@ final class InputLossDetector implements AutoCloseable {
   private Optional<Fetched<FetchedBatch>> probe(int partition, long offset) {
     List<Want> want = List.of(new Want(partition, epochOf(partition), offset, Optional.empty()));
     Map<Integer, Fetched<FetchedBatch>> answers =
-        ask(List.of(partition), (only, handler) -> fetcher.probe(leaderOf(only), want, handler));
+        ask(
+            List.of(partition),
+            batchMs,
+            (only, handler) -> fetcher.probe(leaderOf(only), want, handler));
     return Optional.ofNullable(answers.get(partition));
   }
 
@@ -152,6 +162,7 @@ final class InputLossDetector implements AutoCloseable {
   private Map<Integer, Long> ends() {
     return ask(
         leaders.keySet(),
+        ANSWER_MS,
         (partitions, handler) ->
             offsets.ends(
                 leaderOf(partitions),
@@ -164,6 +175,7 @@ final class InputLossDetector implements AutoCloseable {
     Map<Integer, Fetched<FetchedBatch>> answers =
         ask(
             newlyLed,
+            batchMs,
             (partitions, handler) ->
                 fetcher.probe(
                     leaderOf(partitions),
@@ -226,6 +238,7 @@ final class InputLossDetector implements AutoCloseable {
   /** Sends each leader a request about its partitions, and gives the answers that come in time. */
   private <T> Map<Integer, T> ask(
       Collection<Integer> partitions,
+      long waitMs,
       BiConsumer<List<Integer>, Consumer<Map<Integer, T>>> request) {
     Map<Integer, T> answers = new HashMap<>();
     Set<Node> asked = new HashSet<>();
@@ -246,7 +259,7 @@ final class InputLossDetector implements AutoCloseable {
                 brokers.doubt(broker);
               }
             });
-    long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(ANSWER_MS);
+    long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
     while (!asked.isEmpty() && System.nanoTime() - endNs < 0) {
       brokers.poll(20);
     }

@@ -67,7 +67,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
     jobId = context.history().get().first().id();
     noted = ReachedEnd.readFrom(context.folder(), jobId);
     String input = context.compiled().job().topic();
-    detector = new InputLossDetector(context.kafka(), input, context.clock()::nowMs);
+    detector =
+        new InputLossDetector(
+            context.kafka(), input, context.clock()::nowMs, InputLossDetector.ANSWER_MS);
   }
 
   /**
@@ -75,7 +77,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
    */
   public static Set<InputLoss> lookOnce(KafkaSettings kafka, Job job, LongSupplier clock) {
     try (var topic = new InputEndsTopic(kafka, new TopicNames(job.namespace()));
-        var detector = new InputLossDetector(kafka, job.topic(), clock)) {
+        var detector =
+            new InputLossDetector(kafka, job.topic(), clock, InputLossDetector.PATIENT_MS)) {
       topic.catchUp();
       long giveUpNs = System.nanoTime() + BILL_PATIENCE.toNanos();
       Set<InputLoss> losses = new HashSet<>(topic.losses());

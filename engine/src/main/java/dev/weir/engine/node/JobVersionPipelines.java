@@ -172,7 +172,8 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
     running.stream()
         .filter(each -> !wanted.contains(each.context().manifest()))
         .forEach(this::retire);
-    if (history.job(history.latest()).recounts() != Job.Recounts.OFF) {
+    if (history.versions().stream()
+        .anyMatch(each -> history.outline(each).recounts() != Job.Recounts.OFF)) {
       recounts.start();
     } else if (!history.latest().byArrival()) {
       recounts.startCoordinator();

@@ -21,7 +21,8 @@ public final class InputSourceFactory {
     TopicNames topics = new TopicNames(job.namespace());
     return byArrival
         ? new AcknowledgementClock(kafka, topics.status())
-        : new BrokerClock(kafka, admin, topics, job.topic(), job.windowLengthMs());
+        : new BrokerClock(
+            kafka, admin, topics, job.topic(), job.windowLengthMs(), System::currentTimeMillis);
   }
 
   public static InputSource open(InputSourceContext setup) {

@@ -296,6 +296,7 @@ public final class BrokerClient implements AutoCloseable {
           response -> {
             askedInDoubt.remove(other);
             response
+                .filter(news -> !news.brokers().isEmpty()) // There would be nobody left to ask.
                 .filter(this::namesANewerLeader)
                 .ifPresent(
                     news ->

@@ -102,13 +102,16 @@ final class RecordIterator implements EventBatch.Events {
     position = limit = nextRecord = 0;
     try {
       source = sourceOf(batch, records);
-    } catch (RuntimeException malformed) {
+    } catch (IOException | RuntimeException malformed) {
       allowance = 0;
     }
     return this;
   }
 
-  private Source sourceOf(DefaultRecordBatch batch, ByteBuffer records) {
+  private Source sourceOf(DefaultRecordBatch batch, ByteBuffer records) throws IOException {
+    if (batch.compressionType() == CompressionType.GZIP) {
+      return new GzipDecompressor(records);
+    }
     if (batch.compressionType() == CompressionType.LZ4 && Lz4Decompressor.canRead(records)) {
       return new Lz4Decompressor(records);
     }

@@ -13,10 +13,15 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.message.ApiMessageType.ListenerType;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
+import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.ApiVersionsResponse;
@@ -40,17 +45,64 @@ class BrokerClientTest {
     assertThat(isAnswered(60_000)).isFalse();
   }
 
+  @Test
+  void anAnswerThatNamesNoBrokerIsIgnoredWhateverItSaysOfLeaders() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      Node broker = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
+      var metadata = new AtomicReference<>(ledBy(broker, 1));
+      accept(server, 0, metadata::get);
+      var kafka = new KafkaSettings(KafkaInternalRules.address(broker), Map.of());
+      try (BrokerClient client = new BrokerClient(kafka, "events")) {
+        while (client.leaderOf(0).isEmpty()) {
+          client.poll(50);
+        }
+        metadata.set(ledBy(Node.noNode(), 2));
+
+        for (long endNs = System.nanoTime() + 1_000_000_000; System.nanoTime() < endNs; ) {
+          client.doubt(new Node(2, "elsewhere", 1));
+          client.poll(20);
+        }
+        assertThat(client.leaderOf(0)).isPresent();
+      }
+    }
+  }
+
+  private static MetadataResponseData ledBy(Node leader, int epoch) {
+    var data = new MetadataResponseData().setClusterId("c");
+    if (!leader.isEmpty()) {
+      data.brokers()
+          .add(
+              new MetadataResponseBroker()
+                  .setNodeId(leader.id())
+                  .setHost(leader.host())
+                  .setPort(leader.port()));
+    }
+    var partition =
+        new MetadataResponsePartition()
+            .setLeaderId(leader.id())
+            .setLeaderEpoch(epoch)
+            .setIsrNodes(List.of(1));
+    data.topics()
+        .add(new MetadataResponseTopic().setName("events").setPartitions(List.of(partition)));
+    return data;
+  }
+
+  private static void accept(
+      ServerSocket server, long msForEachByte, Supplier<ApiMessage> metadata) {
+    inBackground(
+        () -> {
+          while (true) {
+            Socket socket = server.accept();
+            inBackground(() -> serve(socket, msForEachByte, metadata));
+          }
+        });
+  }
+
   /** The answer has some 70 bytes, which come one at a time. */
   private static boolean isAnswered(long msForEachByte) throws IOException {
     try (ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       Node broker = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
-      inBackground(
-          () -> {
-            while (true) {
-              Socket socket = server.accept();
-              inBackground(() -> serve(socket, msForEachByte));
-            }
-          });
+      accept(server, msForEachByte, () -> new MetadataResponseData().setClusterId("c".repeat(50)));
       var kafka = new KafkaSettings(KafkaInternalRules.address(broker), Map.of());
       try (BrokerClient client = new BrokerClient(kafka, "events")) {
         List<Boolean> answers = new ArrayList<>();
@@ -63,7 +115,7 @@ class BrokerClientTest {
     }
   }
 
-  private static void serve(Socket socket, long msForEachByte)
+  private static void serve(Socket socket, long msForEachByte, Supplier<ApiMessage> metadata)
       throws IOException, InterruptedException {
     try (socket) {
       var in = new DataInputStream(socket.getInputStream());
@@ -71,7 +123,7 @@ class BrokerClientTest {
       while (true) {
         RequestHeader asked = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
         boolean isHandshake = asked.apiKey() == ApiKeys.API_VERSIONS;
-        byte[] answer = answer(asked, isHandshake);
+        byte[] answer = answer(asked, isHandshake, metadata);
         out.writeInt(answer.length);
         for (byte next : answer) {
           Thread.sleep(isHandshake ? 0 : msForEachByte);
@@ -81,12 +133,13 @@ class BrokerClientTest {
     }
   }
 
-  private static byte[] answer(RequestHeader asked, boolean isHandshake) {
+  private static byte[] answer(
+      RequestHeader asked, boolean isHandshake, Supplier<ApiMessage> metadata) {
     ApiMessage body =
         isHandshake
             ? new ApiVersionsResponseData()
                 .setApiKeys(ApiVersionsResponse.filterApis(ListenerType.BROKER, false, false))
-            : new MetadataResponseData().setClusterId("c".repeat(50));
+            : metadata.get();
     var header = asked.toResponseHeader();
     return Utils.toArray(
         RequestUtils.serialize(header.data(), header.headerVersion(), body, asked.apiVersion()));

@@ -176,6 +176,22 @@ class FetcherTest {
   }
 
   @Test
+  void aGzipBatchMayHaveAnyNumberOfMembers() {
+    ByteBuffer empty = packed(CompressionType.GZIP, ByteBuffer.allocate(0));
+    ByteBuffer members = ByteBuffer.allocate(3 << 20);
+    for (int record = 0; record < 2; record++) {
+      for (int i = 0; i < 50_000; i++) {
+        members.put(empty.duplicate());
+      }
+      ByteBuffer body = ByteBuffer.allocate(100).put(record(record, RECORD_BYTES));
+      members.put(packed(CompressionType.GZIP, body.flip()));
+    }
+
+    assertThat(walk(batchOf(2, CompressionType.GZIP, members.flip())))
+        .containsExactly(new Seen(0, KEY, KEY), new Seen(1, KEY, KEY));
+  }
+
+  @Test
   void aRecordIsAtItsPlaceInTheBatchWhateverOffsetItClaims() {
     ByteBuffer body = ByteBuffer.allocate(100);
     body.put(record(50, RECORD_BYTES)).put(record(-7, RECORD_BYTES));

@@ -14,6 +14,8 @@ final class DelayingRelay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 100, LOOPBACK);
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
+  private volatile long answerDelayMs;
+
   DelayingRelay(int toPort, long delayMs) throws IOException {
     threads.execute(
         () -> {
@@ -25,6 +27,11 @@ final class DelayingRelay implements AutoCloseable {
 
   int port() {
     return listener.getLocalPort();
+  }
+
+  /** New connections hold back each 64 KiB of an answer for this long. */
+  void slowAnswers(long delayMs) {
+    answerDelayMs = delayMs;
   }
 
   private void relayNext(int toPort, long delayMs) {
@@ -39,7 +46,7 @@ final class DelayingRelay implements AutoCloseable {
   private void relay(Socket client, int toPort, long delayMs) {
     try (client;
         Socket server = new Socket(LOOPBACK, toPort)) {
-      threads.execute(() -> copy(server, client, 0));
+      threads.execute(() -> copy(server, client, answerDelayMs));
       copy(client, server, delayMs);
     } catch (IOException refused) {
       // The client sees its connection close, and tries again.

@@ -1,12 +1,17 @@
 package dev.weir.lab.e2e;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.weir.cli.local.FreePorts;
+import dev.weir.engine.loss.InputLossWatcher;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +43,27 @@ class FarBrokerIT {
           windows -> windows.stream().anyMatch(w -> w.events() > 0 && w.reasons().isEmpty()));
     } finally {
       load.shutdownNow();
+    }
+  }
+
+  @Test
+  void aBillWaitsForALargeLastBatchOnASlowLink() throws Exception {
+    int farPort = FreePorts.free();
+    try (DelayingRelay relay = new DelayingRelay(farPort, 0);
+        Kafka3Broker broker = new Kafka3Broker(folder, farPort, relay.port());
+        Site site = new Site(folder, "30s", JobFile.defaultText(), broker.asAdministrator());
+        var producer = site.kafka().producer(Map.of("compression.type", "none"))) {
+      site.createInput(1, "LogAppendTime");
+      producer.send(new ProducerRecord<>(site.input(), new byte[950_000])).get();
+      site.startNode("--roles", "reader,merger", "--cpus", 1);
+      site.awaitWindows(windows -> windows.size() > 1); // By then it has noted the batch.
+      relay.slowAnswers(50);
+
+      var far = new KafkaSettings("127.0.0.1:" + relay.port(), Map.of());
+      assertThat(
+              InputLossWatcher.lookOnce(
+                  far, JobFile.parse(site.jobText()), System::currentTimeMillis))
+          .isEmpty();
     }
   }
 }

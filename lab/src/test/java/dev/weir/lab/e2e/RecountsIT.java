@@ -157,6 +157,29 @@ class RecountsIT {
     }
   }
 
+  @Test
+  void recountsThatAreOwedAreMadeThoughALaterVersionHasNone() throws Exception {
+    try (Site site = new Site(folder, "2s", JobFile.defaultText());
+        var producer =
+            Impressions.producer(
+                Map.of("transactional.id", site.input(), "transaction.timeout.ms", 600_000))) {
+      site.createInput(2, "LogAppendTime");
+      ChildProcess node = site.startNode();
+      site.awaitWindows(windows -> !windows.isEmpty());
+      Impressions events = new Impressions(site.input());
+      producer.initTransactions();
+      producer.beginTransaction();
+      events.send(producer, 500, 2);
+      awaitOpenWindow(site);
+      site.run("apply", "--job", site.write("off.yaml", site.jobText() + "\nrecounts: off\n"));
+      node.kill();
+      producer.commitTransaction();
+
+      site.startNode();
+      await().atMost(Site.PATIENCE).until(() -> recountedSpend(site) == events.spend());
+    }
+  }
+
   private static void awaitOpenWindow(Site site) {
     long sentMs = System.currentTimeMillis();
     assertThat(site.awaitWindowsPast(sentMs))
