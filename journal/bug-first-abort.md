@@ -9,7 +9,8 @@ were too high: 67% of rows held in the test. [An earlier fix](bug-rare-events.md
 
 **Fix.** As each window ends, a node with mergers asks the input's leaders for their producers (`DescribeProducers`, in `InputTransactionWatcher`). Every transaction with events in that
 window has begun by then. A producer with an open one, or with a marker since the job's version began, counts as a marker that was read, and the asking stops. It reaches a result
-only through the memory of empty offsets that a decision already records, so replay is unchanged.
+only through the memory of empty offsets that a decision already records, so replay is unchanged. In two real bursts, the decision of the window in which a first transaction began already allowed for it,
+though no empty offset had been read.
 
 **Cost.** One more thread and admin client on such a node, and two small requests to each broker in each window, on a topic that never has a transaction. It needs only `Read` on the input.
 Bounds on such a topic are unchanged.

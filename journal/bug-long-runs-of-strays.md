@@ -1,7 +1,7 @@
 # Runs of strays that outnumber their group were missed (BOUNDS-11)
 
 **How it showed.** Keys are hashed, and a second producer sends runs of 100 or 400 events of small campaigns to a hot partition, which is then skipped. In the simulator
-87 to 94% of rows held, and 66 to 91% of unflagged ones or fewer, though every calm window had such runs. No real run has shown it.
+as few as 87% of rows held, and fewer of the unflagged ones, though every calm window had such runs. No real run has shown it.
 
 **Who found it.** A tester of [the fix for shorter runs](bug-runs-of-strays.md).
 
@@ -17,9 +17,11 @@ one that is salted for a whole burst, and added partitions teach nothing. Once l
 | Learning from earlier homes alone | 91% |
 | Also allowing for strays when keys only seem spread | 100% |
 
+On a real node, with runs of 100 and of 400, all 1,000 rows of the windows that skipped held. Both runs replayed. The last build replayed the windows of method 18, and declined the 11 of method 19.
+
 **Cost.**
 
-- Where runs are this long, every group's `high` has room for a few, which is 5 to 80 times a small group's whole sum. Those rows are flagged. Shorter runs' bounds are up to 70% wider than they were.
+- Where runs are this long, every group's `high` has room for a few, which is up to 80 times a small group's whole sum. Those rows are flagged. Shorter runs' bounds are up to three quarters wider than they were.
   The simulator's cells with no runs are the same to the digit.
 - A single long run is now learned more surely, so [BOUNDS-12](bug-runs-of-strays.md) shows more often.
 - About 30 bytes of a merger's heap for each stratum. Homes are not saved, so a new merger needs three windows to learn a run. What was learned is in the ledger, as before.
