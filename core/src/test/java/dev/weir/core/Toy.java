@@ -71,6 +71,11 @@ public final class Toy {
     return new Offsets(from, to, timestampMs, (int) (to - from), EventBatch.UNKNOWN_EPOCH);
   }
 
+  /** A block of which a walk with a time limit gets through only so many events. */
+  public static EventBatch slowBlock(long from, long to, long timestampMs, int eventsInTime) {
+    return new SlowOffsets(from, to, timestampMs, eventsInTime);
+  }
+
   /** Events that a given leader took, and that no broker stamped. */
   public static EventBatch blockOfEpoch(long from, long to, int leaderEpoch) {
     return new Offsets(from, to, 0, (int) (to - from), leaderEpoch);
@@ -100,19 +105,53 @@ public final class Toy {
       implements EventBatch {
     @Override
     public Events open() {
-      return new Walk(baseOffset, nextOffset);
+      return new Walk(baseOffset, nextOffset, Integer.MAX_VALUE);
+    }
+  }
+
+  private record SlowOffsets(long baseOffset, long nextOffset, long timestampMs, int eventsInTime)
+      implements EventBatch {
+    @Override
+    public int events() {
+      return (int) (nextOffset - baseOffset);
+    }
+
+    @Override
+    public Events open() {
+      return new Walk(baseOffset, nextOffset, eventsInTime);
     }
   }
 
   /** Passes each offset off as the place of a value, so that no bytes are needed. */
   private static final class Walk implements EventBatch.Events {
     private final byte[] padding = new byte[Decoder.PADDING];
-    private final long end;
+    private final int eventsInTime;
+    private long end;
+    private long stoppedAt = Long.MAX_VALUE;
     private long offset;
 
-    Walk(long start, long end) {
+    Walk(long start, long end, int eventsInTime) {
       this.end = end;
+      this.eventsInTime = eventsInTime;
       offset = start - 1;
+    }
+
+    @Override
+    public EventBatch.Events until(long newEnd) {
+      end = newEnd;
+      return this;
+    }
+
+    @Override
+    public void limitTimeTo(long millis) {
+      if (offset + 1 + eventsInTime < end) {
+        end = stoppedAt = offset + 1 + eventsInTime;
+      }
+    }
+
+    @Override
+    public long stoppedAt() {
+      return stoppedAt;
     }
 
     @Override

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class StuckThreadDetector implements WorkerThread.Task {
 
-  /** A step should take a second at most, and the largest batch takes a few. */
+  /** A step should take a second at most, and a long batch notes its progress. */
   public static final Duration USUAL_LIMIT = Duration.ofMinutes(1);
 
   /** A thread may wait this many times the limit, which outlasts every client's timeout. */

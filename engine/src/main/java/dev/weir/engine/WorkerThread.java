@@ -1,11 +1,11 @@
 package dev.weir.engine;
 
+import dev.weir.kafka.ThreadProgress;
 import java.util.Collections;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -35,7 +35,7 @@ public final class WorkerThread implements AutoCloseable {
 
   /** Only its own thread writes to it. */
   private static final class Activity {
-    final AtomicLong progress = new AtomicLong();
+    final ThreadProgress progress = new ThreadProgress();
     volatile boolean rests;
   }
 
@@ -66,7 +66,7 @@ public final class WorkerThread implements AutoCloseable {
 
   /** For a step that may rightly take minutes, so that its thread is not taken for stuck. */
   public static void noteProgress() {
-    ACTIVITY.get().progress.incrementAndGet();
+    ThreadProgress.note();
   }
 
   /** All those of this process that have not ended. */
@@ -80,7 +80,7 @@ public final class WorkerThread implements AutoCloseable {
 
   /** Grows with each step, rest and note of progress. */
   long progress() {
-    return activity.progress.get();
+    return activity.progress.count();
   }
 
   boolean holdsUpOthers() {
@@ -100,11 +100,12 @@ public final class WorkerThread implements AutoCloseable {
 
   private void run() {
     ACTIVITY.set(activity);
+    activity.progress.adopt();
     ALIVE.add(this);
     try {
       while (running) {
         task.step();
-        activity.progress.incrementAndGet();
+        noteProgress();
       }
     } finally {
       ALIVE.remove(this);

@@ -114,22 +114,26 @@ final class OpenPartials {
     }
   }
 
-  void read(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {
+  /** Returns the offset that it read to, which is inside the batch if that took too long. */
+  long read(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {
     BatchScanner scanner = scanner(cursor.windowMs());
     long decodedBefore = scanner.eventsDecoded();
-    scanner.read(cursor.partition(), batch, decodesAll);
-    count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
+    EventBatch part = scanner.readPromptly(cursor.partition(), batch, decodesAll, false);
+    count(cursor, part, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
     if (decodesAll) {
       // A reader that samples has no time to warm that code up, and is running it anyway.
-      scanners.warmUp.offer(batch);
+      scanners.warmUp.offer(part);
     }
+    return part.nextOffset();
   }
 
-  void readInRange(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {
+  /** The same for a batch of a sampled range. */
+  long readInRange(PartitionCursor cursor, EventBatch batch, boolean decodesAll) {
     BatchScanner scanner = scanner(cursor.windowMs());
     long decodedBefore = scanner.eventsDecoded();
-    scanner.readInRange(cursor.partition(), batch, decodesAll);
-    count(cursor, batch, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
+    EventBatch part = scanner.readPromptly(cursor.partition(), batch, decodesAll, true);
+    count(cursor, part, decodesAll, scanner.eventsDecoded() - decodedBefore, scanner.level());
+    return part.nextOffset();
   }
 
   private void count(

@@ -223,7 +223,7 @@ public final class PartitionCursor {
   /**
    * Reads the batch at its position.
    *
-   * @return false if the batch was not taken, in which case no later one will be either
+   * @return false if the batch was not taken to its end, in which case no later one will be either
    */
   boolean take(EventBatch batch, boolean decodesAll, long nowMs) {
     isConfirmed = true;
@@ -249,10 +249,10 @@ public final class PartitionCursor {
     } else if (batch.isSound()) {
       readToMs = batch.timestampMs();
       if (!unread) {
-        partials.read(this, batch, decodesAll);
+        position = partials.read(this, batch, decodesAll);
       }
     }
-    return true;
+    return position == batch.nextOffset();
   }
 
   /** Moves on and leaves a gap between spans, which mergers count as missing. */
@@ -397,7 +397,7 @@ public final class PartitionCursor {
   /**
    * Reads the part of a batch that lies in the circular sample's current piece.
    *
-   * @return whether that piece goes on after the batch
+   * @return whether it read all of that, and the piece goes on after the batch
    */
   boolean takeSampled(EventBatch batch, boolean decodesAll, long nowMs) {
     long pieceEnd = circularSample.pieceEnd();
@@ -405,21 +405,22 @@ public final class PartitionCursor {
       suspectLoss(nowMs);
     }
     EventBatch part = BatchSlice.of(batch, circularSample.next(), pieceEnd);
+    long readTo = part.nextOffset();
     if (batch.isSound() && !partials.mayRead(this, part)) {
       abandonCircularSample();
       return false;
     } else if (batch.isSound()) {
       readToMs = Math.max(readToMs, batch.timestampMs());
-      partials.readInRange(this, part, decodesAll);
+      readTo = partials.readInRange(this, part, decodesAll);
     }
     if (batch.leaderEpoch() == leaderEpoch) {
       lastEpoch = leaderEpoch; // Every later record in the range has that epoch too.
     }
-    circularSample.readTo(Math.min(pieceEnd, part.nextOffset()));
+    circularSample.readTo(Math.min(pieceEnd, readTo));
     if (circularSample.isComplete()) {
       endCircularSample();
     }
-    return batch.nextOffset() < pieceEnd;
+    return readTo == part.nextOffset() && batch.nextOffset() < pieceEnd;
   }
 
   /**

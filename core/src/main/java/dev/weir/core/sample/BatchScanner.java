@@ -33,6 +33,9 @@ public final class BatchScanner {
   /** A partial for each shard, and how to make them again. */
   public record Output(SamplingRecord samplingRecord, List<Partial> partials) {}
 
+  /** How long one batch may keep a live reader from its other work. */
+  private static final long LONGEST_READ_MS = 1000;
+
   private final int terms;
   private final Decoder decoder;
   private final StratumTable strata;
@@ -136,12 +139,27 @@ public final class BatchScanner {
 
   /** Reads a batch that was certain to be read. */
   public void read(int partition, EventBatch part, boolean decodesAll) {
-    scan(partition, part, decodesAll, null);
+    scan(partition, part, decodesAll, null, false);
   }
 
   /** Reads a batch of a sampled range, which stays open until {@link #endRange}. */
   public void readInRange(int partition, EventBatch part, boolean decodesAll) {
-    scan(partition, part, decodesAll, openRanges.computeIfAbsent(partition, p -> spareRange()));
+    scan(partition, part, decodesAll, openRange(partition), false);
+  }
+
+  /**
+   * Like {@link #read} or {@link #readInRange}, but it leaves the end of a batch that takes long.
+   * It records what it did read, so replay needs no clock.
+   *
+   * @return the part that it read
+   */
+  public EventBatch readPromptly(
+      int partition, EventBatch part, boolean decodesAll, boolean isInRange) {
+    return scan(partition, part, decodesAll, isInRange ? openRange(partition) : null, true);
+  }
+
+  private EventsAwaitingWeights openRange(int partition) {
+    return openRanges.computeIfAbsent(partition, p -> spareRange());
   }
 
   private EventsAwaitingWeights spareRange() {
@@ -150,11 +168,23 @@ public final class BatchScanner {
         : spareRanges.remove(spareRanges.size() - 1);
   }
 
-  private void scan(
-      int partition, EventBatch part, boolean decodesAll, EventsAwaitingWeights range) {
-    if (part.events() == 0) {
-      return;
+  private EventBatch scan(
+      int partition,
+      EventBatch batch,
+      boolean decodesAll,
+      EventsAwaitingWeights range,
+      boolean mayStop) {
+    if (batch.events() == 0) {
+      return batch;
     }
+    EventBatch.Events events = batch.open();
+    if (mayStop) {
+      events.limitTimeTo(LONGEST_READ_MS);
+    }
+    decoder.holdUnknownSchemasIn(unknownSchemas);
+    decoder.beginBatch(windowMs, events);
+    sampler.scan(partition, events, decodesAll, range);
+    EventBatch part = BatchSlice.of(batch, batch.baseOffset(), events.stoppedAt());
     long from = part.baseOffset();
     if (!steps.isEmpty()
         && steps.get(steps.size() - 1) instanceof SamplingRecord.Read last
@@ -166,10 +196,7 @@ public final class BatchScanner {
         new SamplingRecord.Read(partition, from, part.nextOffset(), decodesAll, range != null));
     eventsRead += part.events();
     sampledAny |= !decodesAll;
-    EventBatch.Events events = part.open();
-    decoder.holdUnknownSchemasIn(unknownSchemas);
-    decoder.beginBatch(windowMs, events);
-    sampler.scan(partition, events, decodesAll, range);
+    return part;
   }
 
   /**

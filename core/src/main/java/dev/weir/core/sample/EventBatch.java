@@ -72,6 +72,17 @@ public interface EventBatch {
     }
 
     /**
+     * Lets it end early, after one event at least, once its walk has taken about this long. A small
+     * batch can unpack to minutes of work.
+     */
+    default void limitTimeTo(long millis) {}
+
+    /** The offset before which it ended for lack of time, or {@link Long#MAX_VALUE}. */
+    default long stoppedAt() {
+      return Long.MAX_VALUE;
+    }
+
+    /**
      * Without moving, finds the keys of the next few events, as far as they are in the buffer.
      *
      * @return how many it found

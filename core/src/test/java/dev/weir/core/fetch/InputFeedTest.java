@@ -5,6 +5,7 @@ import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Place;
@@ -79,6 +80,22 @@ class InputFeedTest {
     run(50);
 
     assertThat(used(1).isLost()).isTrue();
+  }
+
+  @Test
+  void aBatchThatTakesLongIsReadOverManyRoundsAndEachEventOnce() {
+    batches.add(Toy.slowBlock(0, 100, window(0), 3));
+    logEnd = 100;
+    append(0, 1);
+    startReaderAt(0);
+
+    run(20);
+    assertThat(missing(0)).as("the reader has come up for air, and is not done").isEmpty();
+
+    run(40);
+    assertThat(missing(0)).hasValue(0);
+    assertThat(merger.draft(window(0)).result().answers().get(0).rows().get(0).measures())
+        .containsExactly(Bound.exact(Toy.sum(0, 110)));
   }
 
   @Test

@@ -56,6 +56,9 @@ class SheddingTest {
 
   private Predicate<EventBatch> decodable = batch -> true;
 
+  /** How many of a batch's events the reader gets through before it must leave it. */
+  private int eventsInTime = Integer.MAX_VALUE;
+
   /** All the tries of a property share one instance. */
   @BeforeTry
   void startAfresh() {
@@ -189,6 +192,12 @@ class SheddingTest {
     }
   }
 
+  @Property(tries = 15)
+  void soItDoesIfBatchesAreLeftPartWay(@ForAll long seed) {
+    eventsInTime = 30;
+    replayMakesTheSamePartials(seed);
+  }
+
   @Property(tries = 30)
   void batchesThatCannotBeDecodedYetAreCountedAsMissingAndHoldNothingUp(@ForAll long seed) {
     Random random = new Random(seed);
@@ -292,12 +301,15 @@ class SheddingTest {
     return reader;
   }
 
-  private static List<EventBatch> log(Random random, double markerShare) {
+  private List<EventBatch> log(Random random, double markerShare) {
     List<EventBatch> log = new ArrayList<>();
     long offset = 0;
     for (long ms = window(0); ms < window(WINDOWS) + 2000; ms += random.nextInt(5)) {
       boolean isMarker = random.nextDouble() < markerShare;
-      log.add(isMarker ? marker(offset, ms) : block(offset, offset + 1 + random.nextInt(39), ms));
+      log.add(
+          isMarker
+              ? marker(offset, ms)
+              : Toy.slowBlock(offset, offset + 1 + random.nextInt(39), ms, eventsInTime));
       offset = log.get(log.size() - 1).nextOffset();
     }
     return log;

@@ -2,10 +2,12 @@ package dev.weir.kafka.log;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.kafka.ThreadProgress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.CompressionType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
@@ -38,7 +40,7 @@ final class RecordIterator implements EventBatch.Events {
   /** A longer record is not held in memory. It keeps its key, and its value counts as invalid. */
   static final int LONGEST_RECORD = 16 << 20;
 
-  /** What a batch may unpack to. It bounds the time for which one batch can hold a thread. */
+  /** What a batch may unpack to. It bounds the work that one batch can make. */
   static final int MOST_UNPACKED_BYTES = 128 << 20;
 
   /** A topic may allow very large batches. Those may unpack to this many times their length. */
@@ -50,6 +52,7 @@ final class RecordIterator implements EventBatch.Events {
   static final int PIECE_BYTES = 64 << 10;
 
   private static final int USUAL_BUFFER_BYTES = 4 * PIECE_BYTES;
+  private static final int BYTES_BETWEEN_LOOKS = 64 << 10;
   private static final int LONGEST_VARINT = 5;
   private static final int LONGEST_VARLONG = 10;
 
@@ -75,6 +78,14 @@ final class RecordIterator implements EventBatch.Events {
   /** How many more bytes may be unpacked. It is not positive once the rest is given up. */
   private int allowance;
 
+  /** When the allowance falls below this, it notes its progress and looks at the clock. */
+  private int lookAt;
+
+  private long limitNs;
+  private boolean isTimed;
+  private long timedFromNs;
+  private long stoppedAt;
+
   private int position;
   private int limit;
   private int nextRecord;
@@ -99,6 +110,8 @@ final class RecordIterator implements EventBatch.Events {
     isThinned = recordsLeft != batch.nextOffset() - baseOffset;
     long allowed = Math.max(MOST_UNPACKED_BYTES, MOST_EXPANSION * batch.sizeInBytes());
     allowance = (int) Math.min(allowed, MOST_UNPACKED_BYTES_OF_ANY);
+    lookAt = allowance - BYTES_BETWEEN_LOOKS;
+    limitNs = stoppedAt = Long.MAX_VALUE;
     position = limit = nextRecord = 0;
     try {
       source = sourceOf(batch, records);
@@ -150,8 +163,34 @@ final class RecordIterator implements EventBatch.Events {
     if (allowance <= 0 || !readRecord()) {
       allowance = keyStart = keyLength = valueStart = valueLength = 0;
       timestampStart = -1;
+    } else if (allowance < lookAt) {
+      look();
     }
     return offset < endOffset;
+  }
+
+  /** Time counts from the first look, so a small batch never reads the clock. */
+  private void look() {
+    lookAt = allowance - BYTES_BETWEEN_LOOKS;
+    ThreadProgress.note();
+    long nowNs = System.nanoTime();
+    if (!isTimed) {
+      isTimed = true;
+      timedFromNs = nowNs;
+    } else if (nowNs - timedFromNs >= limitNs && offset < endOffset) {
+      endOffset = stoppedAt = offset;
+    }
+  }
+
+  @Override
+  public void limitTimeTo(long millis) {
+    limitNs = TimeUnit.MILLISECONDS.toNanos(millis);
+    isTimed = false;
+  }
+
+  @Override
+  public long stoppedAt() {
+    return stoppedAt;
   }
 
   /** False if the record is malformed. */

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.job.Decoder;
+import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.kafka.ThreadProgress;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,6 +80,45 @@ class FetcherTest {
     }
 
     assertThat(walk(fetch(log))).isEqualTo(kafkasReading(log));
+  }
+
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void aWalkThatRunsOutOfTimeSaysWhereToGoOn(CompressionType codec) {
+    FetchedBatch batch = ofLargeEvents(codec);
+    List<Long> offsets = new ArrayList<>();
+    int walks = 0;
+
+    for (long from = 0; from < batch.nextOffset(); walks++) {
+      EventBatch.Events at = BatchSlice.of(batch, from, batch.nextOffset()).open();
+      at.limitTimeTo(0);
+      while (at.next()) {
+        offsets.add(at.offset());
+      }
+      assertThat(at.stoppedAt()).isGreaterThan(from);
+      from = at.stoppedAt();
+    }
+
+    assertThat(walks).isGreaterThan(3);
+    assertThat(offsets).isEqualTo(LongStream.range(0, 30).boxed().toList());
+    assertThat(count(batch)).as("the next walk has no limit").isEqualTo(30);
+  }
+
+  @Test
+  void aLongWalkShowsThatItsThreadIsNotStuck() {
+    ThreadProgress progress = new ThreadProgress();
+    progress.adopt();
+
+    count(ofLargeEvents(CompressionType.ZSTD));
+
+    assertThat(progress.count()).isGreaterThan(10);
+  }
+
+  private FetchedBatch ofLargeEvents(CompressionType codec) {
+    SimpleRecord[] events = new SimpleRecord[30];
+    Arrays.fill(events, new SimpleRecord(new byte[40_000]));
+    var records = MemoryRecords.withRecords(Compression.of(codec).build(), events);
+    return fetch(List.of(records)).batches().get(0);
   }
 
   @ParameterizedTest
