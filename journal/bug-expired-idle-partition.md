@@ -20,7 +20,7 @@ A span has room for one doubt, and a stamp from the future once hid this one. Th
 
 **A bill that began while no node ran** was refused too, as a tester of operations found: only the window just before could prove its start. It now also looks at the last decisions that were made
 (`BillTest.aRunThatBeginsInAStop…`). That tester also found that `weir verify` checked nothing on such a topic (INPUT-13). It now dates the last deleted event by the cuts, or by its acknowledgement
-(`InputCensusTest.anIdlePartitionSpoilsNoWindow…`). With neither it still checks nothing. The decisions could date it, but the verifier takes no offsets from what it judges.
+(`InputTopicReaderTest`, `InputCensusTest.anIdlePartitionSpoilsNoWindow…`). With neither it still checks nothing. The decisions could date it, but the verifier takes no offsets from what it judges.
 
 **Cost.** None for nodes. The doubt is a new value in the place of a flag, which an older merger reads as a loss, as before.
 

@@ -14,6 +14,8 @@ Results, recounts and bills treat that as any other loss.
 **Why a node that runs on leaves a gap in the results.** It has published those windows, and consumers may have read them. A second, empty result would break the promise that a result is final, and
 would replace the good one in a table. Totals count such windows as missing. A node that is started again does not know what was published, and so gives them flagged results.
 
-**Cost.** One small request and one small write to the data folder each second. Windows between the restore and the node's start are refused too, though their input may be whole.
+A tester of this fix measured that the question waited behind a pending fetch, which held up the saving of ends for 0.6 s in every 1.4 s. It now has its own connection.
+
+**Cost.** One more connection, and one small request and one small write to the data folder each second. Windows between the restore and the node's start are refused too, though their input may be whole.
 
 **Tests.** `RestoreIT`, where one is expected to fail.

@@ -47,6 +47,9 @@ final class InputEndsTopic implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
   private Producer<byte[], byte[]> producer;
 
+  /** It only asks for offsets. The other's questions would wait behind its pending fetch. */
+  private Consumer<byte[], byte[]> asker;
+
   private final Set<InputLoss> losses = new HashSet<>();
   private InputEnds ends = InputEnds.NONE;
   private TailChecksums tails = TailChecksums.NONE;
@@ -97,7 +100,8 @@ final class InputEndsTopic implements AutoCloseable {
    * old.
    */
   OptionalLong restoredToMs(ReachedEnd once) {
-    long end = consumer.endOffsets(List.of(ofEnds), PATIENCE).get(ofEnds);
+    asker = asker == null ? kafka.consumer(Map.of("isolation.level", "read_uncommitted")) : asker;
+    long end = asker.endOffsets(List.of(ofEnds), PATIENCE).get(ofEnds);
     if (end >= once.offset()) {
       return OptionalLong.empty();
     } else if (send(ofEnds, "probe", PROBE) >= once.offset()) {
@@ -123,7 +127,7 @@ final class InputEndsTopic implements AutoCloseable {
 
   private boolean hasStatusFromJustBefore(long timeMs) {
     var first =
-        consumer.offsetsForTimes(Map.of(ofStatus, timeMs - STATUS_GAP_MS), PATIENCE).get(ofStatus);
+        asker.offsetsForTimes(Map.of(ofStatus, timeMs - STATUS_GAP_MS), PATIENCE).get(ofStatus);
     return first != null && first.timestamp() <= timeMs;
   }
 
@@ -214,6 +218,9 @@ final class InputEndsTopic implements AutoCloseable {
   @Override
   public void close() {
     KafkaSettings.closeNow(consumer);
+    if (asker != null) {
+      KafkaSettings.closeNow(asker);
+    }
     if (producer != null) {
       producer.close(Duration.ZERO);
     }

@@ -260,20 +260,25 @@ final class InputTopicReader {
       int partition = start.getKey().partition();
       long end = ends.get(start.getKey()).offset();
       if (end > 0 && start.getValue().offset() == end) {
-        long lastMs =
-            cuts.isPresent()
-                ? cuts.get().windowOf(partition, end - 1)
-                : acked.stream()
-                    .filter(range -> range.partition() == partition && range.end() == end)
-                    .mapToLong(AckedRange::stampMs)
-                    .max()
-                    .orElse(AckedRange.NO_STAMP);
+        long lastMs = lastArrivalMs(partition, end, cuts, acked);
         if (lastMs != AckedRange.NO_STAMP) {
           found.put(partition, new Expiry(end, job.windowOf(lastMs) + job.windowLengthMs()));
         }
       }
     }
     return found;
+  }
+
+  /** A time in the window of the offset before an end, or {@link AckedRange#NO_STAMP}. */
+  static long lastArrivalMs(
+      int partition, long end, Optional<RecordedCuts> cuts, List<AckedRange> acked) {
+    return cuts.isPresent()
+        ? cuts.get().windowOf(partition, end - 1)
+        : acked.stream()
+            .filter(range -> range.partition() == partition && range.end() == end)
+            .mapToLong(AckedRange::stampMs)
+            .max()
+            .orElse(AckedRange.NO_STAMP);
   }
 
   private InputCensus read(
