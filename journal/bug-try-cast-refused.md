@@ -8,6 +8,6 @@ Found by a tester of the fix for integer arithmetic.
 
 **Fix.** The operand of a `TRY_CAST` to `INT` keeps its type.
 
-**Cost.** An operand that overflows 32 bits there makes its event invalid, and does not give null.
+**Cost.** An operand that overflows 32 bits there made its event invalid, until [a later fix](bug-round-wraps.md) gave null.
 
 **Test.** `ExpressionFailureTest.aTryCastOfAnIntegerToAnIntegerCompiles`.

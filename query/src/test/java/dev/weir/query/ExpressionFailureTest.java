@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.FieldFormula;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import java.util.Arrays;
@@ -38,6 +39,9 @@ class ExpressionFailureTest {
           COUNT(ABS(-big - 1))                              | out of range
           COUNT(big * 1.5)                                  | Overflow
           COUNT(CAST(big AS INT))                           | out of range
+          COUNT(CAST(CHAR_LENGTH(word) * 2000000000 AS INT)) | out of range
+          COUNT(ROUND(big, -6))                             | Overflow
+          COUNT(ROUND(-big, -19))                           | Overflow
           COUNT(CAST(word AS BIGINT))                       | x1
           COUNT(CAST(word AS TIMESTAMP))                    | x1
           COUNT(CAST(huge AS DECIMAL(9, 2)))                | CAST(huge AS
@@ -85,6 +89,11 @@ class ExpressionFailureTest {
         "CASE WHEN zero = 0 THEN 1000000 ELSE 0 END * 10000 = 10000000000",
         "CHAR_LENGTH(word) * 2000000000 * 200 * 1.5 = 1200000000000",
         "ROUND(CHAR_LENGTH(word) * 2000000001, -1) = 4000000000",
+        "ROUND(big - 500000, -6) = 9223372036854000000",
+        "ROUND(zero - 15, -1) = -20 AND ROUND(big, 2) = big AND ROUND(big, -400) = 0",
+        "CAST(CHAR_LENGTH(word) + 0 AS INT) * 2000000000 = 4000000000",
+        "TRY_CAST(CHAR_LENGTH(word) * 2000000000 AS INT) IS NULL",
+        "TRY_CAST(CHAR_LENGTH(word) * 2 AS INT) = 4",
         "zero + 30 * 86400 * 1000 = 2592000000",
         "TIMESTAMPDIFF(MILLISECOND, TO_TIMESTAMP_LTZ(zero, 0), TO_TIMESTAMP_LTZ(2592000, 0)) = 2592000000",
         "TIMESTAMPDIFF(SECOND, TO_TIMESTAMP_LTZ(zero, 0), TO_TIMESTAMP_LTZ(4000000000, 0)) = 4000000000",
@@ -202,6 +211,30 @@ class ExpressionFailureTest {
             .replace("min: 0}", "min: 0, max: 1000, optional: true}");
 
     assertThat(decode(JobFile.parse(file, JobFileRules.ofFormat(3)))).isNull();
+  }
+
+  /** A CASE by itself is compiled in halves, and one inside another expression in 32 bits. */
+  @ParameterizedTest
+  @ValueSource(strings = {"", " + 0"})
+  void aStoredExpressionThatIsTooLargeIn64BitsStillRuns(String after) {
+    StringBuilder fee = new StringBuilder("SUM(CASE");
+    for (int i = 0; i < 23; i++) {
+      fee.append(" WHEN zero <= %d THEN CASE".formatted(i));
+      for (int j = 0; j < 20; j++) {
+        fee.append(" WHEN word = 'x%d' THEN CHAR_LENGTH(word) * %d + 1".formatted(j, 20 * i + j));
+      }
+      fee.append(" ELSE 0 END");
+    }
+    String file =
+        file(fee + " ELSE -1 END" + after + ")", "TRUE", "")
+            .replace("text}", "text, optional: true}");
+    Job job = JobFile.parse(file, JobFileRules.ofFormat(3));
+    FieldFormula formula = job.fields().get(4).computation().orElseThrow().formula();
+
+    for (long zero = 0; zero <= 23; zero++) {
+      assertThat(formula.evaluate(new Object[] {0L, zero, "x3", ""}))
+          .isEqualTo(zero < 23 ? 40 * zero + 7 : -1);
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import java.time.LocalDate;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.calcite.linq4j.function.SemiStrict;
 import org.apache.calcite.linq4j.function.Strict;
 
 /**
@@ -43,6 +44,12 @@ public final class CastFunctions {
     }
     Matcher number = WITH_FRACTION.matcher(text.strip());
     return number.matches() ? number.group(1) + "0" + number.group(2) : text;
+  }
+
+  /** Null if it does not fit. */
+  @SemiStrict
+  public static Integer intOrNull(long number) {
+    return number == (int) number ? (int) number : null;
   }
 
   /** Takes Flink's other words for true and false. */

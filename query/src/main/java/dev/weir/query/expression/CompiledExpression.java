@@ -9,6 +9,7 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -24,12 +25,34 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgramBuilder;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.util.Util;
 import org.codehaus.commons.compiler.CompileException;
 import org.codehaus.commons.compiler.InternalCompilerException;
 import org.codehaus.janino.ClassBodyEvaluator;
 
 /** An expression as Java code, which Calcite writes and Janino compiles. Any thread may run it. */
 final class CompiledExpression implements FieldFormula {
+
+  /** What a shorter form lacks can make an event invalid, but changes no value. */
+  private enum Form {
+    FULL(true, true),
+    UNGUARDED(false, true),
+    NARROW(true, false),
+    NARROW_UNGUARDED(false, false);
+
+    /** Whether an operand of AND or OR that decides it keeps later ones from failing. */
+    final boolean hasGuards;
+
+    /** Whether what Calcite types as 32 bits is computed in 64. */
+    final boolean isWide;
+
+    Form(boolean hasGuards, boolean isWide) {
+      this.hasGuards = hasGuards;
+      this.isWide = isWide;
+    }
+  }
+
+  private static final int FOUR_BRANCHES = 8;
 
   /** The same for all spellings of an expression over the same fields. */
   private final String digest;
@@ -47,18 +70,46 @@ final class CompiledExpression implements FieldFormula {
     code = compile(translator, node, fields);
   }
 
-  /** A stored version must still run if it fits Java's limit on a method only without guards. */
+  /**
+   * A stored version must still run if it fits Java's limit on a method only in parts, or in a
+   * shorter form.
+   */
   private static Function1<Object, Object> compile(
       CalciteExpressionParser translator, RexNode node, List<Field> fields)
       throws CompileException, ReflectiveOperationException {
-    try {
-      return load(source(translator, List.of(node), fields, /* guards= */ true));
-    } catch (InternalCompilerException tooLarge) {
-      if (translator.rules == JobFileRules.CURRENT) {
-        throw tooLarge;
+    for (var forms = List.of(Form.values()).iterator(); ; ) {
+      try {
+        return load(source(translator, List.of(node), fields, forms.next()));
+      } catch (InternalCompilerException tooLarge) {
+        if (translator.rules == JobFileRules.CURRENT || !forms.hasNext()) {
+          throw tooLarge;
+        }
+        if (node.isA(SqlKind.CASE) && ((RexCall) node).getOperands().size() > FOUR_BRANCHES) {
+          return inHalves(translator, (RexCall) node, fields);
+        }
       }
-      return load(source(translator, List.of(node), fields, /* guards= */ false));
     }
+  }
+
+  /** A CASE's operands are pairs of a condition and a value, and then the value of ELSE. */
+  private static Function1<Object, Object> inHalves(
+      CalciteExpressionParser translator, RexCall whole, List<Field> fields)
+      throws CompileException, ReflectiveOperationException {
+    List<RexNode> operands = whole.getOperands();
+    int half = operands.size() / 4 * 2;
+    List<RexNode> tests = new ArrayList<>();
+    for (int i = 0; i < half; i += 2) {
+      tests.addAll(List.of(operands.get(i), translator.builder.makeLiteral(true)));
+    }
+    tests.add(translator.builder.makeLiteral(false));
+    List<RexNode> early = new ArrayList<>(operands.subList(0, half));
+    early.add(Util.last(operands));
+    List<RexNode> late = operands.subList(half, operands.size());
+
+    var isEarly = compile(translator, whole.clone(Util.last(tests).getType(), tests), fields);
+    var ifEarly = compile(translator, whole.clone(whole.getType(), early), fields);
+    var ifLate = compile(translator, whole.clone(whole.getType(), late), fields);
+    return row -> ((Boolean) isEarly.apply(row) ? ifEarly : ifLate).apply(row);
   }
 
   /** Throws if a part that reads no field fails, since that would make every event invalid. */
@@ -66,7 +117,7 @@ final class CompiledExpression implements FieldFormula {
       throws CompileException, ReflectiveOperationException {
     checkEach(translator, constantCalls(node).distinct().toList());
     for (RexNode divisor : constantDivisors(node).distinct().toList()) {
-      var code = load(source(translator, List.of(divisor), List.of(), /* guards= */ true));
+      var code = load(source(translator, List.of(divisor), List.of(), Form.FULL));
       if (code.apply(new Object[0]) instanceof Number value && value.doubleValue() == 0) {
         throw new ExpressionException(
             "a constant in it is a divisor of 0. Integers divide without a remainder.");
@@ -91,8 +142,7 @@ final class CompiledExpression implements FieldFormula {
     if (constants.isEmpty()) {
       return;
     }
-    Function1<Object, Object> all =
-        load(source(translator, constants, List.of(), /* guards= */ true));
+    Function1<Object, Object> all = load(source(translator, constants, List.of(), Form.FULL));
     try {
       all.apply(new Object[0]);
     } catch (RuntimeException e) {
@@ -114,11 +164,14 @@ final class CompiledExpression implements FieldFormula {
 
   /** The code gives the value of a single node, and otherwise an array of them. */
   private static String source(
-      CalciteExpressionParser translator, List<RexNode> nodes, List<Field> fields, boolean guards) {
+      CalciteExpressionParser translator, List<RexNode> nodes, List<Field> fields, Form form) {
     RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
-    var rewriter = new FlinkCallRewriter(translator.builder, translator.rules, guards);
-    var widener = new IntegerWidener(translator.builder);
-    nodes.forEach(node -> program.addProject(widener.widen(node).accept(rewriter), null));
+    var rewriter = new FlinkCallRewriter(translator.builder, translator.rules, form.hasGuards);
+    var widener = new IntegerWidener(translator);
+    for (RexNode node : nodes) {
+      RexNode checked = form.isWide ? widener.widen(node) : widener.check(node);
+      program.addProject(checked.accept(rewriter), null);
+    }
     ParameterExpression row = Expressions.parameter(Object.class, "row");
     BlockBuilder body = new BlockBuilder();
     List<Expression> values =

@@ -8,6 +8,7 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -38,10 +39,30 @@ final class IntegerWidener {
           SqlKind.DIVIDE, SqlStdOperatorTable.CHECKED_DIVIDE,
           SqlKind.MINUS_PREFIX, SqlStdOperatorTable.CHECKED_UNARY_MINUS);
 
+  private static final SqlOperator ROUND =
+      AllowedFunctions.own("ROUND", ScalarFunctionImplementations.class, "roundInteger", null);
+  private static final SqlOperator INT_OR_NULL =
+      AllowedFunctions.own("TRY_CAST", CastFunctions.class, "intOrNull", null);
+
+  private final CalciteExpressionParser translator;
   private final RexBuilder builder;
 
-  IntegerWidener(RexBuilder builder) {
-    this.builder = builder;
+  IntegerWidener(CalciteExpressionParser translator) {
+    this.translator = translator;
+    builder = translator.builder;
+  }
+
+  /** The same value in the same types, in less code than {@link #widen} takes. Overflow fails. */
+  RexNode check(RexNode node) {
+    return node.accept(
+        new RexShuttle() {
+          @Override
+          public RexNode visitCall(RexCall call) {
+            return isNarrow(call) && call.getOperator().getName().equals("ROUND")
+                ? keepType(call)
+                : checked((RexCall) super.visitCall(call));
+          }
+        });
   }
 
   /** The same value, in a wider type if it comes from an INTEGER that may overflow. */
@@ -53,6 +74,12 @@ final class IntegerWidener {
     RelDataType type = call.getType();
     String name = call.getOperator().getName();
     // Janino often cannot compile a TRY_CAST that narrows, so none is made to.
+    if (call.isA(SqlKind.SAFE_CAST) && isNarrow(call) && isNarrow(call.getOperands().get(0))) {
+      RexNode wide = widen(call.getOperands().get(0));
+      return isNarrow(wide)
+          ? call.clone(type, List.of(wide))
+          : builder.makeCall(type, INT_OR_NULL, List.of(wide));
+    }
     boolean isCast = call.isA(SqlKind.CAST) || (call.isA(SqlKind.SAFE_CAST) && !isNarrow(call));
     boolean isArithmetic =
         SqlTypeUtil.isNumeric(type) && (ARITHMETIC.contains(name) || isCastOfCalcites(call));
@@ -66,11 +93,12 @@ final class IntegerWidener {
         call.getOperands().stream().map(each -> takesAny ? widen(each) : keepType(each)).toList();
     if (isArithmetic && isNarrow(call)) {
       boolean hasDigits = name.equals("ROUND") || name.equals("TRUNCATE");
-      return call.clone(
-          wideType(call),
-          IntStream.range(0, operands.size())
-              .mapToObj(i -> hasDigits && i > 0 ? operands.get(i) : asWide(operands.get(i)))
-              .toList());
+      return checked(
+          call.clone(
+              wideType(call),
+              IntStream.range(0, operands.size())
+                  .mapToObj(i -> hasDigits && i > 0 ? operands.get(i) : asWide(operands.get(i)))
+                  .toList()));
     }
     if (operands.equals(call.getOperands())) {
       return call;
@@ -79,8 +107,14 @@ final class IntegerWidener {
         isArithmetic && SqlTypeUtil.isDecimal(type) ? wideType(call) : type, operands);
   }
 
-  /** Calcite's own conversion misses what lies inside arithmetic on decimals, which would wrap. */
+  /** Calcite's own conversion misses ROUND, and what lies inside arithmetic on decimals. */
   private RexCall checked(RexCall call) {
+    if (call.getOperator().getName().equals("ROUND")
+        && call.getType().getSqlTypeName() == SqlTypeName.BIGINT
+        && call.getOperands().size() == 2
+        && isNarrow(call.getOperands().get(1))) {
+      return (RexCall) builder.makeCall(call.getType(), ROUND, call.getOperands());
+    }
     SqlOperator checked = CHECKED.get(call.getKind());
     return checked != null
             && SqlTypeUtil.isIntType(call.getType())
@@ -91,7 +125,7 @@ final class IntegerWidener {
 
   /** The cast that ends a TIMESTAMPDIFF, or one to the type that its operand has already. */
   private boolean isCastOfCalcites(RexCall call) {
-    if (!call.isA(SqlKind.CAST)) {
+    if (!call.isA(SqlKind.CAST) || (isNarrow(call) && translator.isWritten(call))) {
       return false;
     }
     RexNode operand = call.getOperands().get(0);

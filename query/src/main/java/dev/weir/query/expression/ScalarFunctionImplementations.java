@@ -27,6 +27,8 @@ import org.apache.calcite.linq4j.function.Strict;
  */
 public final class ScalarFunctionImplementations {
 
+  private static final int DIGITS_BEYOND_A_LONG = 20;
+
   private static final Field TIMES = Field.timestamp("any time");
   private static final DateTimeFormatter SQL_TIME =
       new DateTimeFormatterBuilder()
@@ -83,6 +85,13 @@ public final class ScalarFunctionImplementations {
   @Strict
   public static double log10(double number) {
     return StrictMath.log10(number);
+  }
+
+  /** Calcite's wraps round if the result outgrows 64 bits. */
+  @Strict
+  public static long roundInteger(long number, int digits) {
+    int scale = Math.max(-DIGITS_BEYOND_A_LONG, Math.min(0, digits));
+    return BigDecimal.valueOf(number).setScale(scale, RoundingMode.HALF_UP).longValueExact();
   }
 
   /** A time in UTC, in one of the JDK's formats. */
