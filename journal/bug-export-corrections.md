@@ -9,7 +9,6 @@ database kept the short figure as exact.
 catches up reads the two topics in any order.
 
 **Cost.** A new value of `source`, and 16 more bytes a shard in each row's header. Views must be created again. An export that began before any node
-had made the topic must be restarted. Under `HAVING` or a top-N, a row that a second correction of one window drops stays in the table (EXPORT-1).
-Deleting it needs tombstones, and telling it apart needs a new column. Either would stop sinks that are set up as documented, so neither was tried.
+had made the topic must be restarted. A row that a second correction drops was [mended later](bug-export-dropped-row.md).
 
 **Test.** The end of `ExportIT`.

@@ -7,6 +7,6 @@ a sink had that batch's rows twice.
 
 **Fix.** If anything after the last readable row is damaged, it goes on from that row or from the group's offsets, whichever is later.
 
-**Cost.** If a power cut has also parted the group's offsets from the rows, the offsets are believed, so rows can be repeated or left out.
+**Cost.** If a power cut has also parted the group's offsets from the rows, the offsets are believed, so rows could be repeated or left out. That was [mended later](bug-export-damage-and-power-cut.md).
 
 **Test.** `ExportProgressTest`.

@@ -73,7 +73,8 @@ final class ExportCommand implements Runnable {
     JobManifest manifest = history.latest();
     Job job = history.job(manifest);
     List<Job> versions = history.versions().stream().map(history::outline).toList();
-    String query = ExportedQuery.choose(versions, queryName, name -> isBegun(kafka, name));
+    var turn = new ExportTurn(topics, queryName != null);
+    String query = ExportedQuery.choose(versions, queryName, name -> isBegun(kafka, name, turn));
     into = outputOf(query);
     if (topics.isOwn(into) || into.equals(job.topic())) {
       throw new SetupException(into + " is one of the job's own topics. Give --into a new one.");
@@ -81,10 +82,9 @@ final class ExportCommand implements Runnable {
     var rows =
         new FlattenersByJobVersion(
             new JobHistoryFollower(kafka, topics, history), query, withSchema);
-    var turn = new ExportTurn(topics);
     while (true) {
       try (FlatRowExporter exporter = open(kafka, rows, manifest, query, turn)) {
-        exporter.run(manifest.shards());
+        exporter.run(manifest.shards(), turn);
       } catch (KafkaException e) {
         requirePassing(e);
         LOG.warn("Starting again from the last commit, after {}", e.toString());
@@ -101,12 +101,13 @@ final class ExportCommand implements Runnable {
     return "%s.export-%s-%s".formatted(jobOptions.topics().namespace(), query, outputId);
   }
 
-  /** Whether a query has been exported to the topic that this command would write it to. */
-  private boolean isBegun(KafkaSettings kafka, String query) {
+  /** Whether this command has exported a query. With {@code --into}, any export there counts. */
+  private boolean isBegun(KafkaSettings kafka, String query, ExportTurn turn) {
     try (Admin admin = kafka.admin()) {
       String group = groupOf(query, describe(admin, outputOf(query)).topicId());
-      var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata();
-      return into == null || !KafkaFutures.await(offsets).isEmpty();
+      var offsets =
+          KafkaFutures.await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+      return into == null ? !turn.wasAlwaysNamed(offsets) : !offsets.isEmpty();
     } catch (UnknownTopicOrPartitionException | AuthorizationException notItsOwn) {
       return false;
     }

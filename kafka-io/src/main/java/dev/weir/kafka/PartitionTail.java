@@ -1,9 +1,11 @@
 package dev.weir.kafka;
 
+import dev.weir.kafka.log.SoundCopies;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.errors.TimeoutException;
 public final class PartitionTail {
 
   private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration POLL = Duration.ofMillis(10);
   private static final int FIRST_STRETCH = 8;
   private static final int LONGEST_STRETCH = 1 << 17;
 
@@ -32,7 +35,9 @@ public final class PartitionTail {
   private final TopicPartition partition;
   private final long sinceMs;
   private long end = -1;
+  private long start;
   private long lastDamaged = -1;
+  private Optional<SoundCopies> soundCopies = Optional.empty();
   private OptionalLong trimmedAtMs = OptionalLong.empty();
 
   /** It need not read what was written before {@code sinceMs}. */
@@ -59,6 +64,17 @@ public final class PartitionTail {
     return this;
   }
 
+  /** Makes a read of committed records take a damaged batch from another replica. */
+  public PartitionTail withSoundCopies(KafkaSettings kafka) {
+    soundCopies = Optional.of(new SoundCopies(kafka, this::noteDamage));
+    return this;
+  }
+
+  /** The partition's first offset, as the last read found it. */
+  public long start() {
+    return start;
+  }
+
   /** The offset from which it reads back, once it has begun. */
   public long end() {
     return end;
@@ -69,7 +85,7 @@ public final class PartitionTail {
     Consumer<byte[], byte[]> consumer = consumers.apply(level);
     try {
       if (!consumer.partitionsFor(partition.topic(), PATIENCE).isEmpty()) {
-        readBack(consumer, isEnough);
+        readBack(new Stretches(consumer, level, isEnough));
       }
     } finally {
       KafkaSettings.closeNow(consumer);
@@ -90,14 +106,13 @@ public final class PartitionTail {
     lastDamaged = Math.max(lastDamaged, offset);
   }
 
-  private void readBack(
-      Consumer<byte[], byte[]> consumer, Predicate<ConsumerRecord<byte[], byte[]>> isEnough) {
+  private void readBack(Stretches read) {
+    Consumer<byte[], byte[]> consumer = read.consumer;
     List<TopicPartition> only = List.of(partition);
     consumer.assign(only);
     end = end < 0 ? consumer.endOffsets(only, PATIENCE).get(partition) : end;
-    long start = consumer.beginningOffsets(only, PATIENCE).get(partition);
+    start = consumer.beginningOffsets(only, PATIENCE).get(partition);
     trimmedAtMs = OptionalLong.empty();
-    Stretches read = new Stretches(consumer, isEnough);
     long to = end;
     for (int length = FIRST_STRETCH; to > start; length = Math.min(LONGEST_STRETCH, 4 * length)) {
       long from = Math.max(start, to - length);
@@ -115,22 +130,33 @@ public final class PartitionTail {
   private final class Stretches {
     private final Consumer<byte[], byte[]> consumer;
     private final Predicate<ConsumerRecord<byte[], byte[]>> isEnough;
+    private final IsolationLevel level;
     private boolean hasEnough;
     private long oldestMs = Long.MAX_VALUE;
 
     Stretches(
-        Consumer<byte[], byte[]> consumer, Predicate<ConsumerRecord<byte[], byte[]>> isEnough) {
+        Consumer<byte[], byte[]> consumer,
+        IsolationLevel level,
+        Predicate<ConsumerRecord<byte[], byte[]>> isEnough) {
+      this.level = level;
       this.consumer = consumer;
       this.isEnough = isEnough;
+    }
+
+    private Iterable<ConsumerRecord<byte[], byte[]>> poll() {
+      if (soundCopies.isEmpty()) {
+        return DamagedBatches.pollPast(consumer, POLL, PartitionTail.this::noteDamage);
+      }
+      return level == IsolationLevel.READ_COMMITTED
+          ? soundCopies.get().poll(consumer, POLL)
+          : DamagedBatches.pollPast(consumer, POLL);
     }
 
     void between(long from, long to) {
       consumer.seek(partition, from);
       long progressNs = System.nanoTime();
       for (long reached = from; reached < to; ) {
-        for (var record :
-            DamagedBatches.pollPast(
-                consumer, Duration.ofMillis(10), PartitionTail.this::noteDamage)) {
+        for (var record : poll()) {
           if (record.offset() < to) {
             hasEnough |= isEnough.test(record);
             oldestMs = Math.min(oldestMs, record.timestamp());

@@ -3,9 +3,9 @@ package dev.weir.cli.export;
 import static dev.weir.kafka.KafkaFutures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -14,79 +14,86 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.header.Header;
 
 /**
  * How far an export has got. A power cut can take rows and leave their group's offsets, or the
  * reverse. So the rows are the truth: each has a header with the offset reached in every source of
  * its partition. The group's offsets serve only where no row says.
+ *
+ * <p>A shard stays in the partition that has its rows, its <i>home</i>, even if partitions are
+ * added. That keeps its rows in order, and its place in the last of them.
  */
 final class ExportProgress {
-  private static final String HEADER = "weir.exported";
-
-  private final KafkaSettings kafka;
   private final String into;
   private final int partitions;
 
   /** Each source's name in a header. It changes if the source's topic is made again. */
-  private final Map<TopicPartition, Long> keys = new HashMap<>();
+  private final Map<TopicPartition, Long> keys;
 
+  private final Map<TopicPartition, OffsetAndMetadata> saved;
   private final Map<TopicPartition, SourcePosition> next = new HashMap<>();
   private final Set<TopicPartition> cutShort = new HashSet<>();
+  private final Map<Integer, Integer> homeByShard = new HashMap<>();
 
-  /** Finds out where to go on, once every earlier export is fenced. */
+  /** The producer's thread writes it. */
+  private final Map<Integer, Long> lastRowByPartition = new ConcurrentHashMap<>();
+
+  /** It goes on from the group's offsets, until it has {@linkplain #followRows seen the rows}. */
   ExportProgress(
-      KafkaSettings kafka, String group, Set<TopicPartition> sources, String into, int partitions) {
-    this.kafka = kafka;
+      String into,
+      int partitions,
+      Map<TopicPartition, Long> keys,
+      Map<TopicPartition, OffsetAndMetadata> saved) {
     this.into = into;
     this.partitions = partitions;
-    try (Admin admin = kafka.admin()) {
-      var names = sources.stream().map(TopicPartition::topic).distinct().toList();
-      var topics = await(admin.describeTopics(names).allTopicNames());
-      // A consumer would wait for ever if Kafka has forgotten a transaction among the offsets.
-      var saved = await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
-      for (TopicPartition source : sources) {
-        String name = group + topics.get(source.topic()).topicId() + source.partition();
-        keys.put(source, UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits());
-        SourcePosition at =
-            saved.get(source) == null ? SourcePosition.START : SourcePosition.of(saved.get(source));
-        next.put(source, at);
-        if (at.offset() > 0 && at.offset() < start(admin, source)) {
-          cutShort.add(source);
-        }
-      }
-      followRows(admin);
-    } catch (TopicAuthorizationException mayOnlyWrite) {
-      // The group's offsets are all that it has.
+    this.keys = keys;
+    this.saved = saved;
+    for (TopicPartition source : keys.keySet()) {
+      next.put(source, SourcePosition.of(savedOf(source)));
+      homeByShard.put(source.partition(), source.partition() % partitions);
     }
   }
 
-  private void followRows(Admin admin) {
-    Map<TopicPartition, SourcePosition> found = new HashMap<>();
-    boolean saysAll = true;
-    for (int p = 0; p < partitions; p++) {
-      var output = new TopicPartition(into, p);
-      var tail = new PartitionTail(PartitionTail.consumersOf(kafka), output, 0);
-      Map<TopicPartition, SourcePosition> saved = new HashMap<>(next);
-      saved.keySet().removeIf(source -> source.partition() % partitions != output.partition());
-      var said = positionsIn(tail, keys, saved);
-      said.ifPresent(
-          offsets ->
-              offsets.forEach((source, at) -> found.merge(source, at, SourcePosition::orLater)));
-      saysAll &= said.isPresent() ? !said.get().isEmpty() : start(admin, output) == 0;
+  /** Finds out where to go on, once every earlier export is fenced. */
+  static ExportProgress find(
+      KafkaSettings kafka, String group, Set<TopicPartition> sources, String into, int partitions) {
+    try (Admin admin = kafka.admin()) {
+      var names = sources.stream().map(TopicPartition::topic).distinct().toList();
+      var topics = await(admin.describeTopics(names).allTopicNames());
+      Map<TopicPartition, Long> keys = new HashMap<>();
+      for (TopicPartition source : sources) {
+        String name = group + topics.get(source.topic()).topicId() + source.partition();
+        keys.put(source, UUID.nameUUIDFromBytes(name.getBytes(UTF_8)).getMostSignificantBits());
+      }
+      // A consumer would wait for ever if Kafka has forgotten a transaction among the offsets.
+      var saved = await(admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata());
+      var progress = new ExportProgress(into, partitions, keys, saved);
+      progress.next.forEach(
+          (source, at) -> {
+            if (at.offset() > 0 && at.offset() < start(admin, source)) {
+              progress.cutShort.add(source);
+            }
+          });
+      try {
+        progress.followRows(
+            p ->
+                new PartitionTail(PartitionTail.consumersOf(kafka), new TopicPartition(into, p), 0)
+                    .withSoundCopies(kafka));
+      } catch (TopicAuthorizationException mayOnlyWrite) {
+        // The group's offsets are all that it has.
+      }
+      return progress;
     }
-    if (saysAll) {
-      next.replaceAll(
-          (source, offset) -> SourcePosition.START); // No row was ever made from the others.
-    }
-    next.putAll(found);
   }
 
   private static long start(Admin admin, TopicPartition partition) {
@@ -94,37 +101,46 @@ final class ExportProgress {
     return await(offsets.partitionResult(partition)).offset();
   }
 
-  /**
-   * What a partition's last row says. If later rows are damaged, the group's offsets speak for
-   * them.
-   */
-  static Optional<Map<TopicPartition, SourcePosition>> positionsIn(
-      PartitionTail tail,
-      Map<TopicPartition, Long> keys,
-      Map<TopicPartition, SourcePosition> saved) {
-    var last = lastRowOf(tail);
-    var said = last.map(row -> offsetsIn(row, keys));
-    if (!tail.isDamagedAfter(last.map(ConsumerRecord::offset).orElse(-1L))) {
-      return said;
+  private OffsetAndMetadata savedOf(TopicPartition source) {
+    return Optional.ofNullable(saved.get(source)).orElse(new OffsetAndMetadata(0));
+  }
+
+  void followRows(IntFunction<PartitionTail> tails) {
+    List<LastRow> rows =
+        IntStream.range(0, partitions).mapToObj(p -> LastRow.read(tails.apply(p), keys)).toList();
+    homeByShard.replaceAll((shard, usual) -> homeOf(shard, usual, rows));
+    for (TopicPartition source : keys.keySet()) {
+      LastRow home = rows.get(homeOf(source));
+      SourcePosition said = home.positions().getOrDefault(source, SourcePosition.START);
+      // The group speaks for damaged rows, unless it also counts later ones, which are lost.
+      long savedRow = SourcePosition.lastRowOf(savedOf(source));
+      boolean isBelieved = home.isSilent() || home.isDamagedThrough(savedRow);
+      next.put(source, isBelieved ? said.orLater(next.get(source)) : said);
+      noteRow(homeOf(source), isBelieved ? Math.max(home.offset(), savedRow) : home.offset());
     }
-    Map<TopicPartition, SourcePosition> latest = new HashMap<>(said.orElse(Map.of()));
-    saved.forEach((source, at) -> latest.merge(source, at, SourcePosition::orLater));
-    return Optional.of(latest);
   }
 
-  private static Optional<ConsumerRecord<byte[], byte[]>> lastRowOf(PartitionTail tail) {
-    tail.read(IsolationLevel.READ_UNCOMMITTED, any -> true);
-    List<ConsumerRecord<byte[], byte[]>> rows = new ArrayList<>();
-    tail.read(IsolationLevel.READ_COMMITTED, rows::add);
-    return rows.stream().max(Comparator.comparingLong(ConsumerRecord::offset));
+  private int homeOf(int shard, int usual, List<LastRow> rows) {
+    int latest =
+        IntStream.range(0, partitions)
+            .boxed()
+            .max(
+                Comparator.comparingLong((Integer p) -> rows.get(p).progressOf(shard))
+                    .thenComparing(p -> p == usual))
+            .orElseThrow();
+    boolean isBegun =
+        keys.keySet().stream().anyMatch(s -> s.partition() == shard && savedOf(s).offset() > 0);
+    if (rows.get(latest).progressOf(shard) >= 0 || !isBegun || rows.get(usual).hidesItsSources()) {
+      return latest;
+    }
+    return IntStream.range(0, partitions)
+        .filter(p -> rows.get(p).hidesItsSources())
+        .findFirst()
+        .orElse(usual);
   }
 
-  private static Map<TopicPartition, SourcePosition> offsetsIn(
-      ConsumerRecord<byte[], byte[]> row, Map<TopicPartition, Long> keys) {
-    Header header = row.headers().lastHeader(HEADER);
-    return header == null || header.value() == null
-        ? Map.of()
-        : SourcePosition.inHeader(header.value(), keys);
+  private int homeOf(TopicPartition source) {
+    return homeByShard.get(source.partition());
   }
 
   SourcePosition next(TopicPartition source) {
@@ -138,15 +154,26 @@ final class ExportProgress {
 
   /** The record for a row that was made from another. They must come in their sources' order. */
   ProducerRecord<byte[], byte[]> rowFrom(
-      ConsumerRecord<byte[], byte[]> origin, SourcePosition after, byte[] key, byte[] value) {
-    next.put(new TopicPartition(origin.topic(), origin.partition()), after);
-    int partition = origin.partition() % partitions;
+      ConsumerRecord<byte[], byte[]> origin, SourcePosition after, Row row) {
+    var from = new TopicPartition(origin.topic(), origin.partition());
+    next.put(from, after);
+    int partition = homeOf(from);
     Map<Long, SourcePosition> feeding = new HashMap<>();
     keys.keySet().stream()
-        .filter(source -> source.partition() % partitions == partition)
+        .filter(source -> homeOf(source) == partition)
         .forEach(source -> feeding.put(keys.get(source), next.get(source)));
-    var row = new ProducerRecord<>(into, partition, key, value);
-    row.headers().add(HEADER, SourcePosition.toHeader(feeding));
-    return row;
+    var made = new ProducerRecord<>(into, partition, row.key().getBytes(UTF_8), row.valueBytes());
+    made.headers().add(LastRow.HEADER, SourcePosition.toHeader(feeding));
+    return made;
+  }
+
+  /** Takes note of where a row was written. For any thread. */
+  void noteRow(int partition, long offset) {
+    lastRowByPartition.merge(partition, offset, Math::max);
+  }
+
+  /** What to commit for a source, once its rows are written. */
+  OffsetAndMetadata toGroupOffset(TopicPartition source, SourcePosition at) {
+    return at.toGroupOffset(lastRowByPartition.getOrDefault(homeOf(source), -1L));
   }
 }

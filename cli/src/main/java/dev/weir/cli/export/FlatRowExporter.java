@@ -6,19 +6,22 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.SoundCopies;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,6 +35,7 @@ public final class FlatRowExporter implements AutoCloseable {
 
   private static final Logger LOG = LoggerFactory.getLogger(FlatRowExporter.class);
   private static final Duration POLL = Duration.ofMillis(500);
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private final KafkaSettings kafka;
   private final TopicNames topics;
@@ -41,6 +45,10 @@ public final class FlatRowExporter implements AutoCloseable {
   private final Consumer<byte[], byte[]> consumer;
 
   private final Map<TopicPartition, TornWindows> torn = new HashMap<>();
+  private final Map<TopicPartition, SupersededRows> superseded = new HashMap<>();
+
+  /** Reads corrections a second time. */
+  private final Consumer<byte[], byte[]> rereader;
 
   /** The offsets of the {@code group} say what is done, where the rows themselves do not. */
   public FlatRowExporter(
@@ -67,10 +75,11 @@ public final class FlatRowExporter implements AutoCloseable {
     consumer =
         kafka.consumer(
             Map.of("group.id", group, "max.poll.records", 10_000, "request.timeout.ms", 10_000));
+    rereader = kafka.consumer(Map.of("fetch.max.wait.ms", 10, "request.timeout.ms", 10_000));
   }
 
   /** Fences any earlier exporter, and then copies until something fails. */
-  public void run(int shards) {
+  public void run(int shards, ExportTurn turn) {
     producer.initTransactions();
     Set<TopicPartition> sources = new HashSet<>();
     boolean hasCorrections = hasCorrections();
@@ -84,7 +93,7 @@ public final class FlatRowExporter implements AutoCloseable {
     consumer.assign(sources);
     String group = consumer.groupMetadata().groupId();
     var progress =
-        new ExportProgress(kafka, group, sources, into, producer.partitionsFor(into).size());
+        ExportProgress.find(kafka, group, sources, into, producer.partitionsFor(into).size());
     sources.forEach(source -> consumer.seek(source, progress.next(source).offset()));
     for (TopicPartition source : sources) {
       LongSupplier logStart = () -> consumer.beginningOffsets(Set.of(source)).get(source);
@@ -98,14 +107,19 @@ public final class FlatRowExporter implements AutoCloseable {
     while (true) {
       List<ConsumerRecord<byte[], byte[]>> records = sound.poll(consumer, POLL);
       if (!records.isEmpty()) {
+        // Reading corrections again could outlast a transaction.
+        var made = records.stream().flatMap(record -> rowsOf(record, progress).stream()).toList();
         producer.beginTransaction();
-        records.forEach(record -> copy(record, progress));
+        made.forEach(row -> send(row, progress));
+        producer.flush(); // The offsets say where the rows were written.
         // Every partition is committed each time, since Kafka forgets an offset that is left alone.
-        Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>();
+        Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>(turn.renewal());
         sources.forEach(
             each ->
                 done.put(
-                    each, torn.get(each).position().at(consumer.position(each)).toGroupOffset()));
+                    each,
+                    progress.toGroupOffset(
+                        each, torn.get(each).position().at(consumer.position(each)))));
         producer.sendOffsetsToTransaction(done, consumer.groupMetadata());
         Transactions.commit(producer);
       }
@@ -130,29 +144,63 @@ public final class FlatRowExporter implements AutoCloseable {
     return topic.equals(topics.recounts()) ? Source.RECOUNT : Source.CORRECTION;
   }
 
-  private void copy(ConsumerRecord<byte[], byte[]> record, ExportProgress progress) {
+  private List<ProducerRecord<byte[], byte[]>> rowsOf(
+      ConsumerRecord<byte[], byte[]> record, ExportProgress progress) {
     Source source = sourceOf(record.topic());
-    TornWindows windows = torn.get(new TopicPartition(record.topic(), record.partition()));
+    var partition = new TopicPartition(record.topic(), record.partition());
+    TornWindows windows = torn.get(partition);
     windows.reach(record.offset());
-    rows.of(record)
-        .flatMap(own -> own.flatten(record.value(), source))
-        .filter(row -> !windows.isEndedBy(record.value()))
-        .ifPresent(row -> send(row, record, windows.position(), progress));
+    SourcePosition before = windows.position().at(record.offset());
+    Optional<Row> row = flatten(record, source).filter(any -> !windows.isEndedBy(record.value()));
+    List<ProducerRecord<byte[], byte[]>> made = new ArrayList<>();
+    if (source == Source.CORRECTION && row.filter(Row::endsWindow).isPresent()) {
+      superseded
+          .computeIfAbsent(partition, this::supersededIn)
+          .by(row.get(), record.offset())
+          .forEach(old -> made.add(progress.rowFrom(record, before, old)));
+    }
+    row.ifPresent(own -> made.add(progress.rowFrom(record, windows.position(), own)));
+    return made;
+  }
+
+  private Optional<Row> flatten(ConsumerRecord<byte[], byte[]> record, Source source) {
+    return rows.of(record).flatMap(own -> own.flatten(record.value(), source));
+  }
+
+  private SupersededRows supersededIn(TopicPartition partition) {
+    var sound = new SoundCopies(kafka, (any, offset) -> {});
+    return new SupersededRows(
+        (from, until, each) -> {
+          rereader.assign(List.of(partition));
+          rereader.seek(partition, from);
+          long progressNs = System.nanoTime();
+          for (long at = from; at < until; at = rereader.position(partition)) {
+            sound.poll(rereader, POLL).stream().filter(r -> r.offset() < until).forEach(each);
+            if (rereader.position(partition) > at) {
+              progressNs = System.nanoTime();
+            } else if (System.nanoTime() - progressNs > PATIENCE.toNanos()) {
+              throw new TimeoutException("Cannot read " + partition + " at offset " + at);
+            }
+          }
+        },
+        record -> flatten(record, Source.SUPERSEDED));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
-  private void send(
-      Row row,
-      ConsumerRecord<byte[], byte[]> origin,
-      SourcePosition after,
-      ExportProgress progress) {
-    byte[] key = row.key().getBytes(StandardCharsets.UTF_8);
-    producer.send(progress.rowFrom(origin, after, key, row.valueBytes()));
+  private void send(ProducerRecord<byte[], byte[]> row, ExportProgress progress) {
+    producer.send(
+        row,
+        (written, failure) -> {
+          if (failure == null) {
+            progress.noteRow(written.partition(), written.offset());
+          }
+        });
   }
 
   @Override
   public void close() {
     producer.close(Duration.ZERO);
     KafkaSettings.closeNow(consumer);
+    KafkaSettings.closeNow(rereader);
   }
 }

@@ -38,15 +38,27 @@ import java.util.function.Function;
  */
 public final class ResultFlattener {
 
-  /** The topic that a record came from. */
+  /** The topic that a record came from, or else that it is of a correction which was replaced. */
   public enum Source {
     RESULT,
     RECOUNT,
-    CORRECTION
+    CORRECTION,
+    SUPERSEDED
   }
 
   /** A key that no other row has, and a JSON object with no nesting. */
   public record Row(String key, JsonNode value) {
+
+    private static final String WINDOW = "window";
+
+    boolean endsWindow() {
+      return key.endsWith("-" + WINDOW);
+    }
+
+    /** Whether it is of the same window, source and shard as a row that ends a window. */
+    boolean isOfWindow(Row end) {
+      return key.startsWith(end.key.substring(0, end.key.length() - WINDOW.length()));
+    }
 
     /** Jackson's own bytes would have twelve for an emoji, and so outgrow a topic's limit. */
     public byte[] valueBytes() {
@@ -171,10 +183,10 @@ public final class ResultFlattener {
   public Optional<Row> flatten(byte[] record, Source source) {
     return RawResultRecord.parseWithMarks(record, 0)
         .filter(result -> result.query().equals(query) && !result.json().has("unrecountable"))
-        .map(result -> row(result, source.name().toLowerCase(Locale.ROOT)));
+        .map(result -> row(result, source));
   }
 
-  private Row row(RawResultRecord result, String source) {
+  private Row row(RawResultRecord result, Source source) {
     JsonNode record = result.json();
     if (record.path("group").valueStream().anyMatch(JsonNode::isDouble)) {
       record = withExactDecimals(result.text());
@@ -186,8 +198,9 @@ public final class ResultFlattener {
             : record.path("kind").asText();
     boolean sharesStart = result.windowStart() < sharesStartsBeforeMs;
     String window = result.windowStart() + (sharesStart ? "-" + result.windowEnd() : "");
-    String key = window + "-" + source + "-" + record.path("shard").asInt() + "-" + group;
-    ObjectNode row = NODES.objectNode().put(ID, key).put(SOURCE, source);
+    String from = nameOf(source == Source.SUPERSEDED ? Source.CORRECTION : source);
+    String key = window + "-" + from + "-" + record.path("shard").asInt() + "-" + group;
+    ObjectNode row = NODES.objectNode().put(ID, key).put(SOURCE, nameOf(source));
     for (Column column : columns) {
       row.set(column.name(), typed(column.read().apply(record), column.type()));
     }
@@ -196,6 +209,10 @@ public final class ResultFlattener {
     }
     ObjectNode envelope = NODES.objectNode().set("schema", schema.get());
     return new Row(key, envelope.set("payload", row));
+  }
+
+  private static String nameOf(Source source) {
+    return source.name().toLowerCase(Locale.ROOT);
   }
 
   /** As doubles, two decimals could be equal, and one group would then replace the other. */

@@ -3,6 +3,8 @@ package dev.weir.cli.export;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
@@ -16,6 +18,8 @@ record SourcePosition(long offset, int rowsSinceLoss) {
   static final SourcePosition START = new SourcePosition(0, NO_LOSS);
 
   private static final int ENTRY_BYTES = 2 * Long.BYTES;
+  private static final Pattern LOSS = Pattern.compile("([0-9]{1,9})(?:@.*)?");
+  private static final Pattern LAST_ROW = Pattern.compile("[0-9]*@([0-9]{1,18})");
 
   /** A header is pairs of a key and an offset. A loss is one more, with the key's complement. */
   static byte[] toHeader(Map<Long, SourcePosition> byKey) {
@@ -49,14 +53,23 @@ record SourcePosition(long offset, int rowsSinceLoss) {
   }
 
   static SourcePosition of(OffsetAndMetadata saved) {
-    boolean hasLoss = saved.metadata().matches("[0-9]{1,9}");
-    return new SourcePosition(
-        saved.offset(), hasLoss ? Integer.parseInt(saved.metadata()) : NO_LOSS);
+    return new SourcePosition(saved.offset(), (int) numberIn(saved, LOSS));
   }
 
-  OffsetAndMetadata toGroupOffset() {
-    return new OffsetAndMetadata(
-        offset, rowsSinceLoss == NO_LOSS ? "" : Integer.toString(rowsSinceLoss));
+  /** The offset of the last row that had been written when this was saved, or -1. */
+  static long lastRowOf(OffsetAndMetadata saved) {
+    return numberIn(saved, LAST_ROW);
+  }
+
+  private static long numberIn(OffsetAndMetadata saved, Pattern place) {
+    Matcher number = place.matcher(saved.metadata());
+    return number.matches() ? Long.parseLong(number.group(1)) : -1;
+  }
+
+  /** Its metadata is as in "5@123": the rows since a loss, and the last row. Both are optional. */
+  OffsetAndMetadata toGroupOffset(long lastRow) {
+    String loss = rowsSinceLoss == NO_LOSS ? "" : Integer.toString(rowsSinceLoss);
+    return new OffsetAndMetadata(offset, lastRow < 0 ? loss : loss + "@" + lastRow);
   }
 
   SourcePosition at(long other) {

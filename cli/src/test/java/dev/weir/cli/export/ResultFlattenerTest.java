@@ -13,12 +13,17 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ResultFlattenerTest {
 
@@ -105,18 +110,43 @@ class ResultFlattenerTest {
   }
 
   /** The sink keeps the last row of each key, and the view takes all of a window's correction. */
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: EXPORT-1, a row that a second correction drops stays in the table",
-      withExceptions = AssertionError.class)
-  void aSecondCorrectionLeavesNoRowOfTheFirst() {
+  @ParameterizedTest
+  @CsvSource({"false, c1 c2, c2", "true, c1 c2, c2", "false, c1 c2 c1, c1", "true, c1 c2 c2, c2"})
+  void aLaterCorrectionLeavesNoRowOfAnEarlier(boolean restarts, String tops, String lastTop) {
     String topOne = WINDOW.replace("\"rows\":7", "\"rows\":1");
-    Map<String, JsonNode> table = new HashMap<>();
-    for (String record : List.of(ROW, topOne, ROW.replace("c1", "c2"), topOne)) {
-      flatten(rows, record, Source.CORRECTION).ifPresent(row -> table.put(row.key(), row.value()));
+    List<String> log = new ArrayList<>();
+    log.add(ROW.replace("10000", "0").replace("c1", "other"));
+    log.add(topOne.replace("10000", "0"));
+    Arrays.stream(tops.split(" "))
+        .forEach(top -> log.addAll(List.of(ROW.replace("c1", top), topOne)));
+    Map<String, JsonNode> table = new LinkedHashMap<>();
+
+    SupersededRows superseded = supersededIn(log);
+    for (int offset = 0; offset < log.size(); offset++) {
+      superseded = restarts ? supersededIn(log) : superseded;
+      var row = flatten(rows, log.get(offset), Source.CORRECTION).orElseThrow();
+      if (row.endsWindow()) {
+        superseded.by(row, offset).forEach(old -> table.put(old.key(), old.value()));
+      }
+      table.put(row.key(), row.value());
     }
 
-    assertThat(table.values()).noneMatch(row -> row.path("campaign_id").asText().equals("c1"));
+    assertThat(table.values())
+        .filteredOn(row -> row.get("source").asText().equals("correction"))
+        .filteredOn(row -> row.get("kind").asText().equals("row"))
+        .map(row -> row.get("campaign_id").asText())
+        .containsExactly("other", lastTop);
+  }
+
+  private SupersededRows supersededIn(List<String> log) {
+    return new SupersededRows(
+        (from, until, each) ->
+            IntStream.range((int) from, (int) until)
+                .mapToObj(
+                    at ->
+                        new ConsumerRecord<>("c", 1, at, new byte[0], log.get(at).getBytes(UTF_8)))
+                .forEach(each),
+        record -> rows.flatten(record.value(), Source.SUPERSEDED));
   }
 
   @Test

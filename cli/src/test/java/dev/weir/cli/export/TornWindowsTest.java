@@ -49,7 +49,7 @@ class TornWindowsTest {
     }
     byte[] header = SourcePosition.toHeader(Map.of(7L, before.position()));
     SourcePosition saved = SourcePosition.inHeader(header, Map.of("results", 7L)).get("results");
-    assertThat(SourcePosition.of(before.position().toGroupOffset())).isEqualTo(saved);
+    assertThat(SourcePosition.of(before.position().toGroupOffset(123))).isEqualTo(saved);
 
     TornWindows after = new TornWindows(saved, () -> 0);
 

@@ -24,6 +24,11 @@ class ExportIT {
       {"kind":"window","query":"pacing","window_start":10000,"window_end":20000,"shard":0,
        "shards":2,"rows":0}""";
 
+  private static final String CORRECTED_ROW =
+      """
+      {"kind":"row","query":"pacing","window_start":10000,"window_end":20000,"shard":0,
+       "group":{"campaign_id":"dropped"}}""";
+
   @TempDir private Path folder;
 
   @Test
@@ -62,6 +67,18 @@ class ExportIT {
                   assertThat(rows(site))
                       .extracting(row -> row.get("id").asText())
                       .containsOnlyOnce("10000-correction-0-window"));
+
+      for (String record : List.of(CORRECTED_ROW, CORRECTION, CORRECTION)) {
+        producer.send(new ProducerRecord<>(site.topics().corrections(), 0, null, record)).get();
+      }
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(
+              () ->
+                  assertThat(rows(site))
+                      .filteredOn(row -> row.get("campaign_id").asText().equals("dropped"))
+                      .extracting(row -> row.get("source").asText())
+                      .containsExactly("correction", "superseded"));
     }
   }
 
