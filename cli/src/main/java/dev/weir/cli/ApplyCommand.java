@@ -5,6 +5,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.node.JobChanger;
+import dev.weir.engine.node.JobChanger.Seam;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
@@ -35,6 +36,15 @@ final class ApplyCommand implements Callable<Integer> {
       names = "--cut-windows",
       description = "Do not wait for the open windows of changed or removed queries to end.")
   private boolean cutsWindows;
+
+  // Lets a TUMBLE get another offset under the same name; no gain in speed was measured. Off
+  // because
+  // a sum of its rows then counts some events twice. Turn it on if nobody adds them up. See
+  // journal/bug-overlap-at-a-change.md.
+  @Option(
+      names = "--overlap-windows",
+      description = "Let a changed query's first tumbling window overlap its last old one.")
+  private boolean overlapsWindows;
 
   private static final class Change {
     @Option(
@@ -67,7 +77,9 @@ final class ApplyCommand implements Callable<Integer> {
   public Integer call() {
     String given = change.file == null ? null : JobFile.read(change.file);
     TopicNames topics =
-        given == null ? running.topics() : new TopicNames(JobFile.parse(given).namespace());
+        given == null
+            ? running.topics()
+            : JobChanger.topicsOf(given, named -> JobHistory.read(kafka.connect(), named));
     KafkaSettings settings = kafka.connect();
     JobHistory history = RunningJobOptions.history(settings, topics);
     if (change.lists) {
@@ -75,11 +87,17 @@ final class ApplyCommand implements Callable<Integer> {
       return 0;
     }
     String jobFile = given != null ? given : earlierFile(history);
-    JobManifest latest =
-        JobChanger.apply(settings, history, jobFile, change.raisesFormat, cutsWindows);
+    JobManifest latest = JobChanger.apply(settings, history, jobFile, change.raisesFormat, seam());
     System.out.println(
         (latest.equals(history.latest()) ? "Nothing has changed. " : "") + describe(latest));
     return 0;
+  }
+
+  private Seam seam() {
+    if (cutsWindows) {
+      return Seam.CUT;
+    }
+    return overlapsWindows ? Seam.OVERLAPPING : Seam.EXACT;
   }
 
   private String earlierFile(JobHistory history) {

@@ -109,6 +109,29 @@ public final class ChangeBoundary {
             .formatted(longWindowed(), when));
   }
 
+  /**
+   * The same, but a tumbling query's rows must go on adding up to its events.
+   *
+   * @throws SetupException also if its first new window would overlap its last old one
+   */
+  public long firstWithoutOverlapMs(long earliestMs) {
+    long boundaryMs = firstMs(earliestMs);
+    List<String> overlapping =
+        replaced.stream()
+            .filter(query -> query.old().windows().kind() == WindowSpec.Kind.TUMBLE)
+            .filter(query -> !isSeamless(query, boundaryMs))
+            .map(query -> query.old().query().name())
+            .toList();
+    if (!overlapping.isEmpty()) {
+      throw new SetupException(
+          ("The new windows of the queries %s cannot begin where the old ones end, so some events"
+                  + " would be in two rows. Give the changed query a new name, or accept the overlap"
+                  + " with 'weir apply --overlap-windows'.")
+              .formatted(overlapping));
+    }
+    return boundaryMs;
+  }
+
   private List<String> longWindowed() {
     return replaced.stream()
         .filter(

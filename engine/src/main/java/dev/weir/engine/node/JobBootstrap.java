@@ -92,8 +92,8 @@ final class JobBootstrap {
   }
 
   /**
-   * The job of a node's file. One that would be refused as a new version is still accepted if it is
-   * a stored one, so that an upgraded node starts with the command that it had.
+   * The job of a given file. One that would be refused as a new version is still accepted if it is
+   * a stored one, so that the commands of a deployment still work after an upgrade.
    */
   static Job givenJob(String jobFile, Function<TopicNames, Optional<JobHistory>> stored) {
     try {

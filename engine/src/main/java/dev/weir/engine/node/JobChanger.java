@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -63,11 +64,21 @@ public final class JobChanger {
   /** It fits in the part of the default heap that no table may take. */
   private static final long MOST_BYTES_OF_FILES = 256 << 20;
 
+  /** How the old and the new windows of a changed query may meet. */
+  public enum Seam {
+    /** None is cut short, and tumbling ones do not overlap. */
+    EXACT,
+    /** None is cut short. */
+    OVERLAPPING,
+    /** The change is made at once. */
+    CUT
+  }
+
   private final KafkaSettings kafka;
   private final Admin admin;
   private final LongSupplier clock;
   private final TopicNames topics;
-  private boolean cutsWindows;
+  private Seam seam = Seam.EXACT;
 
   JobChanger(KafkaSettings kafka, Admin admin, TopicNames topics, LongSupplier clock) {
     this.kafka = kafka;
@@ -76,22 +87,23 @@ public final class JobChanger {
     this.clock = clock;
   }
 
+  /** The topics of a file's job. It asks for the stored versions only if the file is refused. */
+  public static TopicNames topicsOf(
+      String jobFile, Function<TopicNames, Optional<JobHistory>> stored) {
+    return new TopicNames(JobBootstrap.givenJob(jobFile, stored).namespace());
+  }
+
   /**
    * Makes a file the job's latest version, in the newest format. This is the work of {@code weir
    * apply}.
    *
    * @param raisesFormat whether to add a version even if only the format would change
-   * @param cutsWindows whether to change at once, even if that cuts windows short
    * @return that version, which is not a new one if there was nothing to change
    */
   public static JobManifest apply(
-      KafkaSettings kafka,
-      JobHistory known,
-      String jobFile,
-      boolean raisesFormat,
-      boolean cutsWindows) {
+      KafkaSettings kafka, JobHistory known, String jobFile, boolean raisesFormat, Seam seam) {
     Job job = known.job(known.latest());
-    requireChangeable(known, JobFile.parse(jobFile));
+    requireChangeable(known, JobBootstrap.givenJob(jobFile, any -> Optional.of(known)));
     TopicNames topics = new TopicNames(job.namespace());
     try (Admin admin = kafka.admin()) {
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, known.first().byArrival());
@@ -99,7 +111,7 @@ public final class JobChanger {
       try {
         clock.awaitFirstReading();
         JobChanger changer = new JobChanger(kafka, admin, topics, clock::nowMs);
-        changer.cutsWindows = cutsWindows;
+        changer.seam = seam;
         return changer.insist(jobFile, raisesFormat);
       } finally {
         ticking.abandon();
@@ -197,7 +209,11 @@ public final class JobChanger {
   private long boundaryMs(JobHistory history, Job nextJob, long notBeforeMs) {
     ChangeBoundary boundary = new ChangeBoundary(new CompiledJobVersions(() -> history), nextJob);
     long earliestMs = Math.max(clock.getAsLong() + NOTICE_MS, notBeforeMs);
-    return cutsWindows ? boundary.firstOfPanesMs(earliestMs) : boundary.firstMs(earliestMs);
+    return switch (seam) {
+      case EXACT -> boundary.firstWithoutOverlapMs(earliestMs);
+      case OVERLAPPING -> boundary.firstMs(earliestMs);
+      case CUT -> boundary.firstOfPanesMs(earliestMs);
+    };
   }
 
   private Map<String, Object> producerSettings(String id) {

@@ -13,7 +13,6 @@ import dev.weir.core.job.SetupException;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.query.JobFile;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ChangeBoundaryTest {
 
@@ -73,15 +72,25 @@ class ChangeBoundaryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: CHANGE-2, windows overlap across a change of their offset",
-      withExceptions = AssertionError.class)
-  void tumblingWindowsDoNotOverlapAcrossAChangeOfOffset() {
+  void aChangeOfOffsetThatWouldOverlapTumblingWindowsIsRefused() {
     Job next = job(MINUTE.replace("SECOND", "SECOND, INTERVAL '20' SECOND"));
-    long boundaryMs = new ChangeBoundary(new ChangedJob(job(MINUTE)), next).firstMs(START_MS + 1);
-    WindowSpec windows = ResultSchedule.of(next, next.query("q")).windows();
+    var boundary = new ChangeBoundary(new ChangedJob(job(MINUTE)), next);
 
-    assertThat(windows.startOf(windows.endAfter(boundaryMs))).isEqualTo(boundaryMs);
+    assertThatThrownBy(() -> boundary.firstWithoutOverlapMs(START_MS + 1))
+        .isInstanceOf(SetupException.class)
+        .hasMessageContainingAll("[q]", "--overlap-windows");
+  }
+
+  @Test
+  void aChangeOfOffsetIsMadeIfTheWindowsMeet() {
+    Job next = job(tumble(SPEND, "log_time", 45).replace("SECOND", "SECOND, INTERVAL '15' SECOND"));
+    var boundary = new ChangeBoundary(new ChangedJob(job(MINUTE)), next);
+
+    long boundaryMs = boundary.firstWithoutOverlapMs(START_MS + 1);
+
+    WindowSpec windows = ResultSchedule.of(next, next.query("q")).windows();
+    assertThat(windows.isStart(boundaryMs)).isTrue();
+    assertThat(boundaryMs % 60_000).isZero();
   }
 
   @Test

@@ -8,6 +8,8 @@ import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.engine.JobManifest;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -87,6 +89,26 @@ class ChangeIT {
 
       MistakesIT.assertExplained(site.start("apply", "--job", sharded), "shards", "namespace");
       MistakesIT.assertExplained(site.start("apply", "--job", moved), site.input(), "namespace");
+    }
+  }
+
+  @Test
+  void aJobsOwnFileCanBeAppliedThoughANewOneLikeItIsRefused() throws Exception {
+    try (Site site = new Site(folder);
+        var admin = site.kafka().admin();
+        var producer = site.kafka().producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      String octal = site.jobText() + "rows_per_stratum: 0400\n";
+      var stored = new JobManifest(octal, 0, 7, 1, "id", 2, null, 1, false);
+      admin.createTopics(List.of(new NewTopic(site.topics().job(), 1, (short) 1))).all().get();
+      producer.send(stored.toRecord(stored.job())).get();
+
+      ChildProcess same = site.start("apply", "--job", site.write("same.yaml", octal));
+      Path other = site.write("other.yaml", octal.replace("0400", "0401"));
+
+      MistakesIT.assertExplained(site.start("apply", "--job", other), "octal");
+      Site.succeed(same);
+      assertThat(same.output()).contains("Nothing has changed");
     }
   }
 
