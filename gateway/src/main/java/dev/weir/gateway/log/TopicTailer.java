@@ -44,6 +44,12 @@ final class TopicTailer implements AutoCloseable {
   /** How long a first read waits for a second replica to confirm who leads. */
   private static final long CONFIRMATION_MS = 3000;
 
+  /** How long it waits for other replicas' copies of a damaged batch. Later results wait too. */
+  private static final long COPY_PATIENCE_MS = 5000;
+
+  /** A batch that is damaged on some replicas, and where to go on if it is on all. */
+  private record Damage(long offset, long resumeOffset, long foundMs, Set<Node> replicas) {}
+
   private static final long ORIGIN_NS = System.nanoTime();
 
   private final BrokerClient brokers;
@@ -53,6 +59,7 @@ final class TopicTailer implements AutoCloseable {
   private final LastEpochs epochs;
   private final PartitionEnd[] ends;
   private final Set<Node> asking = new HashSet<>();
+  private final Map<Integer, Damage> damages = new HashMap<>();
 
   // When each replica was last asked who leads, and when it was asked for its last answer.
   private final Map<Node, Long> consultedMs = new HashMap<>();
@@ -103,14 +110,12 @@ final class TopicTailer implements AutoCloseable {
     for (int partition = 0; partition < positions.length; partition++) {
       Optional<BrokerClient.Leader> leader = brokers.leaderOf(partition);
       if (leader.isPresent() && wanted.test(partition) && isConfirmed(leader.get(), nowMs)) {
-        wants
-            .computeIfAbsent(leader.get().node(), node -> new ArrayList<>())
-            .add(
-                new Want(
-                    partition,
-                    leader.get().epoch(),
-                    positions[partition],
-                    epochs.before(partition, positions[partition])));
+        List<Node> sources = sourcesOf(partition, leader.get(), nowMs);
+        long offset = positions[partition];
+        var want =
+            new Want(partition, leader.get().epoch(), offset, epochs.before(partition, offset));
+        sources.forEach(
+            source -> wants.computeIfAbsent(source, any -> new ArrayList<>()).add(want));
       }
     }
     wants.forEach((broker, itsWants) -> ask(broker, itsWants, nowMs));
@@ -119,6 +124,24 @@ final class TopicTailer implements AutoCloseable {
       brokers.refreshFromReplicas();
     }
     brokers.poll(timeoutMs);
+  }
+
+  /** Whom to ask: the leader, or at a damaged batch the replicas that may have a sound copy. */
+  private List<Node> sourcesOf(int partition, BrokerClient.Leader leader, long nowMs) {
+    Damage damage = damages.get(partition);
+    if (damage != null && damage.offset() == positions[partition]) {
+      List<Node> others =
+          leader.inSync().stream()
+              .filter(replica -> !replica.isEmpty() && !damage.replicas().contains(replica))
+              .toList();
+      if (!others.isEmpty() && nowMs - damage.foundMs() < COPY_PATIENCE_MS) {
+        return others;
+      }
+      // A result that loses rows is left out, and counts as missing.
+      positions[partition] = damage.resumeOffset();
+    }
+    damages.remove(partition);
+    return List.of(leader.node());
   }
 
   /**
@@ -167,17 +190,21 @@ final class TopicTailer implements AutoCloseable {
           WAIT_MS,
           answers -> {
             asking.remove(broker);
-            wants.forEach(want -> take(want, answers.get(want.partition()), nowMs));
+            wants.forEach(want -> take(broker, want, answers.get(want.partition()), nowMs));
           });
     }
   }
 
-  private void take(Want want, Fetched<FetchedBatch> fetched, long askedAtMs) {
+  private void take(Node broker, Want want, Fetched<FetchedBatch> fetched, long askedAtMs) {
     int partition = want.partition();
     if (positions[partition] != want.offset()) {
       return; // A new leader has answered meanwhile.
     }
+    // A follower may lag, so it says nothing of where the log ends.
+    Optional<Damage> mending =
+        Optional.ofNullable(damages.get(partition)).filter(it -> it.offset() == want.offset());
     if (fetched != null
+        && mending.isEmpty()
         && (fetched.outcome() == Outcome.OUT_OF_RANGE || fetched.outcome() == Outcome.DIVERGED)) {
       epochs.forget(partition);
       throw new OffsetOutOfRangeException(
@@ -192,9 +219,16 @@ final class TopicTailer implements AutoCloseable {
       positions[partition] = batch.nextOffset();
       epochs.read(partition, batch);
     }
-    if (fetched
-        .endsInCorruption()) { // A result that loses rows is left out, and counts as missing.
-      positions[partition] = fetched.resumeOffset(want.offset());
+    if (fetched.endsInCorruption()) {
+      long offset = positions[partition];
+      var found = new Damage(offset, fetched.resumeOffset(offset), nowMs(), new HashSet<>());
+      damages
+          .merge(partition, found, (old, any) -> old.offset() == offset ? old : found)
+          .replicas()
+          .add(broker);
+    }
+    if (mending.isPresent()) {
+      return;
     }
     if (positions[partition] > want.offset()) {
       ends[partition].grew(want.leaderEpoch());

@@ -12,6 +12,7 @@ import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.engine.JobManifest;
+import dev.weir.gateway.log.TailedOffsets;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -36,6 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 class DamagedBatchIT {
   private static final TopicNames TOPICS = new TopicNames("weir");
   private static final JobManifest JOB = new JobManifest(JobFile.defaultText(), 0, 7, 1, "id");
+  private static final String ROWS = "weir.rows.pacing";
+  private static final int MARKER_BYTES = 78;
   private static final String ROW =
       "{\"kind\":\"row\",\"query\":\"pacing\",\"window_start\":%d,\"window_end\":%d,\"shard\":0,\"group\":{\"region\":\"%s\"}}";
   private static final String WINDOW =
@@ -56,7 +59,7 @@ class DamagedBatchIT {
       damage(kafka, TOPICS.results(), "first-20000", 0, 1, 2);
 
       assertThat(JobManifest.read(kafka.settings(), TOPICS)).contains(JOB);
-      assertThat(exported(kafka))
+      assertThat(exported(kafka, "30000 window"))
           .containsExactly(
               "10000 row",
               "10000 row",
@@ -68,6 +71,21 @@ class DamagedBatchIT {
               "30000 window");
 
       assertThat(offsetsThatAMarkerReads(kafka)).containsExactly(1L, 2L, 4L, 5L, 6L, 7L, 8L, 9L);
+
+      assertThat(TailedOffsets.upTo(kafka.settings(), TOPICS.results(), 10))
+          .as("what a gateway reads")
+          .containsExactly(0L, 1L, 2L, 4L, 5L, 6L, 7L, 8L, 9L);
+
+      // As a power cut might, this leaves the group's offsets behind the damaged rows.
+      for (var group : admin.listGroups().all().get()) {
+        admin.deleteConsumerGroups(List.of(group.groupId())).all().get();
+      }
+      damageLastRowsOnTheirLeader(kafka, admin);
+      try (var producer = kafka.settings().producer(Map.of())) {
+        byte[] next = ROW.formatted(40_000, 50_000, "next").getBytes(UTF_8);
+        producer.send(new ProducerRecord<>(TOPICS.results(), next)).get();
+      }
+      assertThat(exported(kafka, "40000 row")).containsOnlyOnce("30000 window").hasSize(9);
 
       damage(kafka, TOPICS.job(), "job_file", 2);
       assertThatThrownBy(() -> JobManifest.read(kafka.settings(), TOPICS))
@@ -111,6 +129,19 @@ class DamagedBatchIT {
     }
   }
 
+  private static void damageLastRowsOnTheirLeader(LocalKafka kafka, Admin admin) throws Exception {
+    var rows = admin.describeTopics(List.of(ROWS)).allTopicNames().get().get(ROWS);
+    Path logs = kafka.broker(rows.partitions().get(0).leader().id()).dataDir();
+    try (var file =
+        new RandomAccessFile(logs.resolve(ROWS + "-0/" + "0".repeat(20) + ".log").toFile(), "rw")) {
+      long lastOfRows = file.length() - MARKER_BYTES - 1;
+      file.seek(lastOfRows);
+      int sound = file.read();
+      file.seek(lastOfRows);
+      file.write(~sound);
+    }
+  }
+
   private static List<Long> offsetsThatAMarkerReads(LocalKafka kafka) {
     List<Long> offsets = new ArrayList<>();
     try (var log = BlockingBatchFetcher.ofOwnTopic(kafka.settings(), TOPICS.results())) {
@@ -119,15 +150,15 @@ class DamagedBatchIT {
     return offsets;
   }
 
-  private List<String> exported(LocalKafka kafka) {
+  private List<String> exported(LocalKafka kafka, String last) {
     List<String> command = InstallDirectory.weir("export", "--bootstrap", kafka.bootstrap());
     List<String> rows = new ArrayList<>();
-    try (ChildProcess export = ChildProcess.start(command, folder.resolve("export.log"))) {
+    try (ChildProcess export = ChildProcess.start(command, folder.resolve(last + ".log"))) {
       await().atMost(Site.PATIENCE).until(() -> export.output().contains("Exporting to"));
       try (var feed =
           new CommittedRecordReader<>(
               kafka.settings(),
-              "weir.rows.pacing",
+              ROWS,
               0,
               (value, stamp) -> JsonRecords.parse(value, JsonNode.class))) {
         await()
@@ -139,7 +170,7 @@ class DamagedBatchIT {
                       .forEach(
                           row ->
                               rows.add(row.get("window_start") + " " + row.get("kind").asText()));
-                  return rows.contains("30000 window");
+                  return rows.contains(last);
                 });
       }
     }
