@@ -10,7 +10,9 @@ earlier time never ended.
 An id with no copy, such as one at the start of junk, still hung the bill (found by reading, while fixing this). A bill now gives up on an address that the job no
 longer names after 30 s, and refuses.
 
-**What is left.** Replay and nodes' recounts still wait (REGISTRY-1). A recount is written once, so giving up would lose valid events to a short outage. The new
+Replay gives up in the same way. It then finds other ids unknown than the reader did, and so declines the window (`aReplayThatLacksASchemaDoesNotPassForTheOriginal`).
+
+**What is left.** Nodes' recounts still wait (REGISTRY-1). A recount is written once, so giving up would lose valid events to a short outage. The new
 address is not asked, since nothing says that it has the same ids.
 
 **Test.** `SchemaCacheTest.aCopyIsUsedIfTheRegistryDoesNotAnswer` and `aBillGivesUpOnAFormerRegistryThatStaysSilent`.

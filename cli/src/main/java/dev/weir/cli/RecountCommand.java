@@ -16,14 +16,12 @@ import dev.weir.engine.recount.MissingSchemaCheck;
 import dev.weir.engine.recount.RecountRangeByJobVersion;
 import dev.weir.gateway.http.CsvFormat;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.query.binary.SavedSchema;
 import java.io.BufferedWriter;
 import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
@@ -81,7 +79,7 @@ final class RecountCommand implements Callable<Integer> {
     KafkaSettings settings = kafka.connect();
     JobHistory history = RunningJobOptions.history(settings, jobOptions.topics());
     SchemaArchive.restore(settings, history);
-    doNotWaitForFormerRegistries(history);
+    SchemaArchive.doNotWaitForFormerRegistries(history);
     String name =
         queryName != null ? queryName : history.jobAt(askedToMs - 1).queries().get(0).name();
     if (history.versions().stream().noneMatch(version -> history.outline(version).composes(name))) {
@@ -118,14 +116,6 @@ final class RecountCommand implements Callable<Integer> {
         bill.query().measures().stream().map(Measure::name).toList(),
         List.of(new Period(bill.fromMs(), bill.toMs(), totals.rows())),
         List.of(totals));
-  }
-
-  private static void doNotWaitForFormerRegistries(JobHistory history) {
-    Optional<String> current = history.outline(history.latest()).encoding().registry();
-    history.versions().stream()
-        .map(version -> history.outline(version).encoding().registry())
-        .filter(address -> !address.equals(current))
-        .forEach(address -> address.ifPresent(SavedSchema::giveUpIfSilent));
   }
 
   private void requireSchemas(

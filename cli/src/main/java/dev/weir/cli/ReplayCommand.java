@@ -3,6 +3,7 @@ package dev.weir.cli;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.replay.Replay;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
@@ -64,6 +65,7 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
       create(settings, manifest.shards());
       producer = writer;
       partitions = writer.partitionsFor(into).size();
+      SchemaArchive.doNotWaitForFormerRegistries(history);
       Replay.run(settings, history, fromMs, toMs, this);
     }
     System.out.printf("Replayed %d results into %s.%n", results, into);

@@ -11,6 +11,7 @@ import dev.weir.query.binary.SavedSchema;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
@@ -62,6 +63,15 @@ public final class SchemaArchive implements WorkerThread.Task {
     } finally {
       archive.finish();
     }
+  }
+
+  /** Only for a process that refuses to answer if it meets a schema that it cannot read. */
+  public static void doNotWaitForFormerRegistries(JobHistory history) {
+    Optional<String> current = history.outline(history.latest()).encoding().registry();
+    history.versions().stream()
+        .map(version -> history.outline(version).encoding().registry())
+        .filter(address -> !address.equals(current))
+        .forEach(address -> address.ifPresent(SavedSchema::giveUpIfSilent));
   }
 
   private List<String> registries() {

@@ -158,8 +158,11 @@ public final class Replay implements AutoCloseable {
         ids.parallelStream()
             .collect(Collectors.toMap(id -> id, id -> rescan(samplingRecords.get(id))));
     if (partials.containsValue(Optional.empty())) {
+      boolean hasRegistry = compiled.job().encoding().registry().isPresent();
       listener.impossible(
-          windowMs, "its input has been deleted or has changed, as when a topic is created again");
+          windowMs,
+          "its input has been deleted or has changed, as when a topic is created again"
+              + (hasRegistry ? "; or its registry no longer gives one of its schemas" : ""));
       return;
     }
     List<Result> results = new ArrayList<>();

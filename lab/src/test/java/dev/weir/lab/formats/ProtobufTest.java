@@ -214,6 +214,20 @@ class ProtobufTest {
   }
 
   @Test
+  void theVerifierReadsByTheCopyWhileTheRegistryIsAway() throws Exception {
+    byte[] event = framed(7002, bytes("000805"));
+    String settings;
+    try (LocalRegistry registry = new LocalRegistry()) {
+      registry.register(7002, "PROTOBUF", "syntax = 'proto3'; message O { int32 v = 1; }");
+      settings = "format: protobuf\nregistry: " + registry.address();
+      new Events(settings, "v: {type: integer}").read(event);
+      SavedSchema.unsavedAt(registry.address()).forEach(SavedSchema::restore);
+    }
+
+    assertThat(new Events(settings, "v: {type: integer}").verifies(event)).isTrue();
+  }
+
+  @Test
   void theVerifierReadsAnEditionToo() {
     String schema = "edition = '2023'; message Order { int32 v = 1; }";
 

@@ -129,6 +129,25 @@ class SchemaCacheTest {
     assertThat(decode(address + "/later", 5)).isNull();
   }
 
+  /** By that difference replay declines the window, and so may give up on a former registry. */
+  @Test
+  void aReplayThatLacksASchemaDoesNotPassForTheOriginal() {
+    answer = EMPTY_RECORD;
+    EventBatch batch = BatchOfValues.ofSchemaIds(1, 2);
+    BatchScanner live = scanner(address);
+    live.begin(0, 10, new LatestSamplePlans(new CompiledJob(job(address)), 1));
+    live.read(0, batch, true);
+    SamplingRecord recorded = live.finish(new Partial.Header(1, 1, 0, List.of())).samplingRecord();
+    byte[] original = recorded.toBytes();
+    answer = NONE;
+
+    BatchScanner.Output replayed =
+        recorded.replay(scanner(address + "/later"), (p, from, to, each) -> each.accept(batch));
+
+    assertThat(replayed.samplingRecord().toBytes()).isNotEqualTo(original);
+    assertThat(recorded.toBytes()).isEqualTo(original);
+  }
+
   @Test
   void aSchemaThatTheRegistryHasLostIsReadByItsCopy() {
     answer = EMPTY_RECORD;
@@ -218,7 +237,7 @@ class SchemaCacheTest {
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: REGISTRY-1, replay and nodes wait for a registry that has moved",
+      value = "Known issue: REGISTRY-1, recounts on nodes wait for a registry that has moved",
       withExceptions = AssertionError.class)
   void nobodyWaitsForEverForAFormerRegistry() {
     assertTimeoutPreemptively(Duration.ofSeconds(1), () -> silentWhileDaysPass().find(1));

@@ -7,6 +7,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JobVersionHeader;
@@ -74,6 +75,26 @@ record JobVersionUnderAudit(JobHistory history, JobManifest manifest) {
       }
     }
     return ends;
+  }
+
+  /** When a change last gave a query other windows than it had, or 0. */
+  long hasHadItsWindowsSinceMs(Query query) {
+    Optional<JobVersionUnderAudit> before =
+        previous().map(each -> new JobVersionUnderAudit(history, each));
+    Optional<WindowSpec> earlier = before.flatMap(version -> version.windowsOf(query.name()));
+    if (earlier.isEmpty()) {
+      return 0;
+    }
+    return earlier.equals(windowsOf(query.name()))
+        ? before.get().hasHadItsWindowsSinceMs(query)
+        : manifest.firstWindowMs();
+  }
+
+  private Optional<WindowSpec> windowsOf(String name) {
+    return job().queries().stream()
+        .filter(query -> query.name().equals(name))
+        .map(query -> ResultSchedule.of(job(), query).windows())
+        .findAny();
   }
 
   /** Empty unless it has a composed query of this name. */

@@ -248,7 +248,7 @@ public final class Verifier {
   AuditReport withBills(AuditReport report, InputCensus census, KafkaOptions connection) {
     return isChartered()
         ? new RecountCommandAudit(job, census, new RecountProcess(connection, job)::run)
-            .addTo(report)
+            .addTo(report, version.orElseThrow()::hasHadItsWindowsSinceMs)
         : report;
   }
 

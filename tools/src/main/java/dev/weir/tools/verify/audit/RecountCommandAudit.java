@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -45,10 +46,22 @@ public final class RecountCommandAudit {
 
   /** Adds to a report the verdicts on bills for the windows that it has checked. */
   public AuditReport addTo(AuditReport report) {
+    return addTo(report, query -> 0);
+  }
+
+  /**
+   * The same for a job that has changed.
+   *
+   * @param sinceMs since when a query has had these windows. One that starts earlier has no bill
+   */
+  public AuditReport addTo(AuditReport report, ToLongFunction<Query> sinceMs) {
     BreachTally breaches = new BreachTally();
     List<AuditReport.Bill> bills = new ArrayList<>();
     for (Query query : job.queries()) {
-      List<AuditReport.Window> run = lastRun(query, report);
+      List<AuditReport.Window> run =
+          lastRun(query, report).stream()
+              .filter(window -> window.windowStart() >= sinceMs.applyAsLong(query))
+              .toList();
       if (!run.isEmpty()) {
         bills.add(judge(query, run, breaches));
       }

@@ -57,11 +57,16 @@ final class JobSchemas {
   }
 
   private Optional<Object> fetch(int id) {
-    JsonNode found = get("/schemas/ids/" + id);
     String kind = encoding.kind().name();
+    var saved = SavedSchema.restored(encoding.registry().orElseThrow(), id, kind);
+    JsonNode found;
+    try {
+      found = get("/schemas/ids/" + id);
+    } catch (SetupException noAnswer) {
+      return parse(saved.orElseThrow(() -> noAnswer).texts(MAIN));
+    }
     if (!found.has("schema")) {
-      return SavedSchema.restored(encoding.registry().orElseThrow(), id, kind)
-          .flatMap(copy -> parse(copy.texts(MAIN)));
+      return saved.flatMap(copy -> parse(copy.texts(MAIN)));
     } else if (!found.path("schemaType").asText("AVRO").equals(kind)) {
       return Optional.empty();
     }

@@ -59,6 +59,15 @@ class RecountCommandAuditTest {
     assertThat(run.audit().bills().get(0).windows()).isEqualTo(Run.WINDOWS - 3);
   }
 
+  @Test
+  void noBillIsAskedForWindowsThatStartBeforeAChangeOfWindows() {
+    run.bill = csv -> new Printed(true, csv, "");
+
+    var bills = run.auditWithOtherWindowsUntil(2 * Run.JOB.windowLengthMs()).bills();
+
+    assertThat(bills.get(0).windows()).isEqualTo(Run.WINDOWS - 2);
+  }
+
   private static Lie wrongBill(String name, UnaryOperator<String> edit) {
     return new Lie(
         name,

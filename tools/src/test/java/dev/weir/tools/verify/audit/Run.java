@@ -63,6 +63,7 @@ final class Run {
 
   final NavigableMap<Long, WindowTruth> truth = new TreeMap<>();
   boolean judgesTotals;
+  private long windowsSinceMs;
   long intactFromMs;
   AckOutcomeCounts acks = AckOutcomeCounts.NONE;
 
@@ -101,6 +102,11 @@ final class Run {
     return commits.stream().flatMap(c -> c.records.stream()).filter(r -> r.has("measures"));
   }
 
+  AuditReport auditWithOtherWindowsUntil(long timeMs) {
+    windowsSinceMs = timeMs;
+    return audit();
+  }
+
   AuditReport audit() {
     return audit(Audit.Scope.EVERYTHING);
   }
@@ -117,7 +123,7 @@ final class Run {
     return bill == null
         ? report
         : new RecountCommandAudit(JOB, census, (query, over) -> bill.apply(rightBill(over)))
-            .addTo(report);
+            .addTo(report, query -> windowsSinceMs);
   }
 
   private static String rightBill(WindowRange over) {
