@@ -21,5 +21,13 @@ node asks again about 16 ids every 5 s, which also tells running nodes. Asking b
 **A third.** The same tester showed that nearly any bytes parse as any Protobuf message, so every event of such an id was invalid. A schema now fits only if it gives
 the job's required fields (`aSchemaThatLacksARequiredFieldIsNoSecondReading`). The price is that an event which is invalid by its own schema can pass by the other.
 
+**Why the rest stays open** (QUERY-6). An event is an id and some bytes. Take bytes that both schemas accept, with different values. They may come from a producer that still runs with
+the old schema, or from one with the new. The log, the registry and the copies are the same in both cases, and the right values differ, so no reader can be right in both. The most that it can do is
+to flag the event, as Weir does once it knows of both schemas. The same holds for bytes that are invalid by their own schema and valid by the other.
+
+Nor can it always know in time. While a registry is silent, one that has been restored and is giving ids to producers looks the same as one that is down. A node that waited for its word before each result
+would flag or delay every result in every outage, all of which are right today. While the registry does answer, that wait would close the gap of 5 s, at the price of a round trip to it before each partial.
+That part is a choice, and has not been tried: it would put a second service into every result's deadline, to turn an unflagged wrong value into a flagged absent one.
+
 **Test.** `SchemaCacheTest.anEventOfAReusedIdIsReadByTheSchemaThatItFits` and `anEventThatTheSchemasOfAReusedIdReadDifferentlyIsNotGuessedAt`,
 `aCopyThatWasTakenInAnOutageIsCheckedOnceTheRegistryIsBack` and `everyIdIsCheckedAgainInItsTurn`.

@@ -46,4 +46,8 @@ and permissions, and an id that it lacked would be taken for junk.
 some total short, and no limit lets one junk record keep a total open for ever. Reopening the window when the schema comes would
 take asking about every junk id for as long as the input is kept. The result is flagged, and the bill is right.
 
+For results no fix is possible. A result is final by its deadline, and until then the late schema and junk give the same log and the same answers from the registry. It must either call the event invalid, or
+call it unread. The second is wrong for junk, which the contract says is invalid, and would let one junk record in each window keep all results inexact, and stop a job under `--exact`. Totals given before the schema
+comes are in the same position. Only totals given afterwards could be mended, by a correction, and that has not been built.
+
 **Tests.** `SchemaCacheTest`, `JunkSchemaIdsTest`, `SchemaRegistryIT`, `AvroTest.aReferenceThatIsNotFoundIsAskedForAgain`.
