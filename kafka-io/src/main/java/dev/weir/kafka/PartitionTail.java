@@ -1,6 +1,5 @@
 package dev.weir.kafka;
 
-import dev.weir.kafka.log.SoundCopies;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -31,13 +31,18 @@ public final class PartitionTail {
   /** A record about a moment is stamped after it, but for the skew between brokers. */
   private static final long SKEW_MS = 120_000;
 
+  /** Polls in another way than a consumer does by itself. */
+  public interface Poller {
+    Iterable<ConsumerRecord<byte[], byte[]>> poll(Consumer<byte[], byte[]> consumer, Duration wait);
+  }
+
   private final Function<IsolationLevel, Consumer<byte[], byte[]>> consumers;
   private final TopicPartition partition;
   private final long sinceMs;
   private long end = -1;
   private long start;
   private long lastDamaged = -1;
-  private Optional<SoundCopies> soundCopies = Optional.empty();
+  private Optional<Poller> soundCopies = Optional.empty();
   private OptionalLong trimmedAtMs = OptionalLong.empty();
 
   /** It need not read what was written before {@code sinceMs}. */
@@ -64,9 +69,13 @@ public final class PartitionTail {
     return this;
   }
 
-  /** Makes a read of committed records take a damaged batch from another replica. */
-  public PartitionTail withSoundCopies(KafkaSettings kafka) {
-    soundCopies = Optional.of(new SoundCopies(kafka, this::noteDamage));
+  /**
+   * Makes a read of committed records take a damaged batch from another replica.
+   *
+   * @param copies makes a poller that does so, given whom to tell of offsets that no replica has
+   */
+  public PartitionTail withSoundCopies(Function<ObjLongConsumer<TopicPartition>, Poller> copies) {
+    soundCopies = Optional.of(copies.apply(this::noteDamage));
     return this;
   }
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
+import dev.weir.kafka.log.SoundCopies;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +89,7 @@ final class ExportProgress {
         progress.followRows(
             p ->
                 new PartitionTail(PartitionTail.consumersOf(kafka), new TopicPartition(into, p), 0)
-                    .withSoundCopies(kafka));
+                    .withSoundCopies(lost -> new SoundCopies(kafka, lost)::poll));
       } catch (TopicAuthorizationException mayOnlyWrite) {
         // The group's offsets are all that it has.
       }
