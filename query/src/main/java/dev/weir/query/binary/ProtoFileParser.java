@@ -41,6 +41,7 @@ final class ProtoFileParser {
 
   private final ProtoTokens in;
   private final FileDescriptorProto.Builder file = FileDescriptorProto.newBuilder();
+  private int depth;
 
   private ProtoFileParser(String text) {
     in = new ProtoTokens(text);
@@ -165,6 +166,9 @@ final class ProtoFileParser {
 
   /** The types of maps and groups go last, since an event's indexes do not count them. */
   private void readMessage(DescriptorProto.Builder type) {
+    if (++depth > ProtoTokens.DEEPEST) {
+      throw in.mistake("types are nested over " + ProtoTokens.DEEPEST + " deep");
+    }
     List<DescriptorProto.Builder> implied = new ArrayList<>();
     in.expect("{");
     while (!in.accept("}")) {
@@ -190,6 +194,7 @@ final class ProtoFileParser {
       }
     }
     implied.forEach(type::addNestedType);
+    depth--;
   }
 
   private void readOneOf(DescriptorProto.Builder type, List<DescriptorProto.Builder> implied) {

@@ -60,15 +60,18 @@ public final class ProtoSchemaParser {
    * @param imports the files that it imports, directly or not, by the paths that it uses for them
    */
   public static FileDescriptor parse(Map<String, String> imports, String text) {
-    return new ProtoSchemaParser(imports).build("weir-event.proto", text);
+    return new ProtoSchemaParser(imports).build("weir-event.proto", text, 0);
   }
 
-  private FileDescriptor build(String path, String text) {
+  private FileDescriptor build(String path, String text, int depth) {
+    if (depth > ProtoTokens.DEEPEST) {
+      throw new IllegalArgumentException("its imports go over " + ProtoTokens.DEEPEST + " deep");
+    }
     FileDescriptorProto.Builder file = ProtoFileParser.parse(text).setName(path);
     List<FileDescriptor> imports = new ArrayList<>();
     for (String imported : file.getDependencyList()) {
       if (unread.containsKey(imported)) {
-        built.put(imported, build(imported, unread.remove(imported)));
+        built.put(imported, build(imported, unread.remove(imported), depth + 1));
       }
       if (built.containsKey(imported)) {
         imports.add(built.get(imported));

@@ -5,6 +5,9 @@ import java.util.StringJoiner;
 /** A cursor over the words, quoted strings and symbols of a .proto file, without its comments. */
 final class ProtoTokens {
 
+  /** Parsers call themselves for each nested type, each import, and each part of a package. */
+  static final int DEEPEST = 100;
+
   private final String text;
   private int start;
   private int end;
@@ -50,7 +53,10 @@ final class ProtoTokens {
   /** The name of a type, which may have space around its dots. */
   String dottedName() {
     StringBuilder name = new StringBuilder(accept(".") ? "." : "").append(next());
-    while (accept(".")) {
+    for (int parts = 1; accept("."); parts++) {
+      if (parts == DEEPEST) {
+        throw mistake("a name has over " + DEEPEST + " parts");
+      }
       name.append('.').append(next());
     }
     return name.toString();

@@ -29,6 +29,9 @@ final class SchemaRegistry {
 
   private static final int TIMEOUT_MS = 2000;
 
+  /** A reference further down a chain than this counts as not found, so that no stack overflows. */
+  private static final int LONGEST_CHAIN = 500;
+
   /** The registry's own codes for a subject, a version or an id that it does not have. */
   private static final Set<Integer> NOT_FOUND = Set.of(40401, 40402, 40403);
 
@@ -56,7 +59,7 @@ final class SchemaRegistry {
   private Optional<Registered> withReferences(JsonNode schema) throws IOException {
     Map<String, String> references = new LinkedHashMap<>();
     Set<String> named = new HashSet<>();
-    addReferences(schema, references, named);
+    addReferences(schema, references, named, 0);
     // Readers bring Google's well-known types with them.
     named.removeIf(name -> references.containsKey(name) || name.startsWith("google/protobuf/"));
     String kind = schema.path("schemaType").asText("AVRO");
@@ -65,16 +68,17 @@ final class SchemaRegistry {
         : Optional.empty();
   }
 
-  private void addReferences(JsonNode schema, Map<String, String> into, Set<String> begun)
-      throws IOException {
+  private void addReferences(
+      JsonNode schema, Map<String, String> into, Set<String> begun, int depth) throws IOException {
     for (JsonNode reference : schema.path("references")) {
       String name = reference.path("name").asText();
       String subject =
           URLEncoder.encode(reference.path("subject").asText(), UTF_8).replace("+", "%20");
       String path = "/subjects/" + subject + "/versions/" + reference.path("version").asInt();
-      Optional<JsonNode> found = begun.add(name) ? get(path + "?deleted=true") : Optional.empty();
+      boolean isWanted = begun.add(name) && depth < LONGEST_CHAIN;
+      Optional<JsonNode> found = isWanted ? get(path + "?deleted=true") : Optional.empty();
       if (found.isPresent()) {
-        addReferences(found.get(), into, begun);
+        addReferences(found.get(), into, begun, depth + 1);
         into.put(name, found.get().path("schema").asText());
       }
     }

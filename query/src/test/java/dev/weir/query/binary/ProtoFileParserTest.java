@@ -1,9 +1,14 @@
 package dev.weir.query.binary;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
+import com.google.protobuf.Descriptors.FileDescriptor;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +35,29 @@ class ProtoFileParserTest {
     assertThat(fieldsOf(text.replace("%s", type)))
         .extracting(FieldDescriptorProto::getTypeName)
         .containsExactly(type, type, type);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"messages", "groups", "packages", "imports"})
+  void aSchemaThatWouldOverflowTheStackIsRefused(String kind) {
+    assertThat(parseNested(kind, 90)).isNotNull();
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> parseNested(kind, 20_000))
+        .withMessageContaining("over 100");
+  }
+
+  private static FileDescriptor parseNested(String kind, int depth) {
+    Map<String, String> chain = new HashMap<>(Map.of("f" + depth, ""));
+    IntStream.range(0, depth).forEach(n -> chain.put("f" + n, "import 'f" + (n + 1) + "';"));
+    String text =
+        switch (kind) {
+          case "messages" -> "message M {".repeat(depth) + "}".repeat(depth);
+          case "groups" ->
+              "message M {" + "optional group G = 1 {".repeat(depth) + "}".repeat(depth + 1);
+          case "packages" -> "package a" + ".a".repeat(depth) + ";";
+          default -> "import 'f0';";
+        };
+    return ProtoSchemaParser.parse(chain, text);
   }
 
   private static List<FieldDescriptorProto> fieldsOf(String text) {

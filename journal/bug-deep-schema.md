@@ -1,0 +1,12 @@
+# A deeply nested Protobuf schema ended the node
+
+**How it showed.** Found by a tester of clients. One event named a registered schema with 5,000 nested messages, and its reader died of a `StackOverflowError`.
+
+**Cause.** The parser called itself for each nested type and each import, as the registry's client did for each reference, and Google's library does for each part of a package's name.
+
+**Fix.** The first, the second and the last may go 100 deep, and references 500. Beyond that the schema is one that Weir cannot read, or lacks a reference, so its events are invalid. Catching the error lost: how deep a
+stack goes depends on the JIT, so a replay could disagree.
+
+**Cost.** A schema beyond those limits is no longer read.
+
+**Test.** `ProtoFileParserTest.aSchemaThatWouldOverflowTheStackIsRefused`.
