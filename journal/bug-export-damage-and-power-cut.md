@@ -6,7 +6,7 @@ Found by reading, while fixing [damage to an export's own topic](bug-export-dama
 
 **Fix.** It reads those rows from another replica. If none is sound, the group's offsets now say which row they reach, and are not believed if that lies beyond the damage.
 
-**Cost.** A start waits while a replica that may be sound is down. If the only copy of the last rows is damaged and the offsets do not end just there, those rows are written again.
+**Cost.** A start waits while a replica that may be sound is down. If the only copy of the last rows is damaged and the offsets do not end just there, those rows are written again (EXPORT-2).
 The topic then has one readable copy of each, but a sink that read them before the damage gets them twice. Nothing is left that says which rows they were, so the only other choice is
 to risk leaving some out. An older build does not understand the new metadata, and may forget [a loss](bug-export-damage-forgotten.md).
 

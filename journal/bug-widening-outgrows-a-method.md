@@ -10,6 +10,6 @@ Found by a tester of the fix for [integer arithmetic](bug-integer-overflow.md), 
 is tried without guards, then in 32 bits, and then with neither. Overflow fails in every form. Leaving those checks out too would bring back wrong answers.
 
 **Cost.** Such a job takes some seconds longer to start. In 32 bits, an overflow makes its event invalid, as it did when the job was stored. The checks take two bytes for each
-operation on integers inside one on decimals, so a `CASE` that is inside another expression and fitted by less than that is still refused.
+operation on integers inside one on decimals, so a `CASE` that is inside another expression and fitted by less than that is still refused (QUERY-20).
 
 **Test.** `ExpressionFailureTest.aStoredExpressionThatIsTooLargeIn64BitsStillRuns`.

@@ -2,6 +2,7 @@ package dev.weir.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.core.job.Decoder;
@@ -14,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An expression that has no value for an event makes that event invalid, and does no more harm. */
 class ExpressionFailureTest {
@@ -235,6 +237,23 @@ class ExpressionFailureTest {
       assertThat(formula.evaluate(new Object[] {0L, zero, "x3", ""}))
           .isEqualTo(zero < 23 ? 40 * zero + 7 : -1);
     }
+  }
+
+  /** Builds that did not check these integers compiled it. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-20, checks for overflow make a stored expression too large",
+      withExceptions = AssertionError.class)
+  void aStoredExpressionThatOnlyJustFittedStillRuns() {
+    StringBuilder fee = new StringBuilder("SUM(CASE WHEN big = 0 THEN (0");
+    for (int i = 0; i < 1170; i++) {
+      fee.append(i > 0 && i % 40 == 0 ? ") * 1.5 WHEN big = " + i + " THEN (0" : "");
+      fee.append(" + zero * ").append(i + 2);
+    }
+    String file =
+        file(fee + ") * 1.5 END + 0)", "TRUE", "").replace("min: 0}", "min: 0, optional: true}");
+
+    assertThatCode(() -> JobFile.parse(file, JobFileRules.ofFormat(3))).doesNotThrowAnyException();
   }
 
   @Test

@@ -16,9 +16,11 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ExportProgressTest {
 
@@ -55,6 +57,18 @@ class ExportProgressTest {
     this.damaged = damaged;
 
     assertThat(start(1).next(FIRST).offset()).isEqualTo(goesOnAt);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: EXPORT-2, rows with no sound copy are repeated after a power cut",
+      withExceptions = AssertionError.class)
+  void damagedRowsAreNotRepeatedThoughTheirOffsetsAreLost() {
+    export(start(1), FIRST, 10, 20, 30);
+    saved.clear();
+    damaged = 2;
+
+    assertThat(start(1).next(FIRST).offset()).isEqualTo(30);
   }
 
   @ParameterizedTest
