@@ -64,7 +64,7 @@ public record JobManifest(
   /** The first format in which a job may have more than one version. */
   public static final int FORMAT_WITH_VERSIONS = 2;
 
-  private static final int FORMAT_WITH_JOB_IDS = 3;
+  static final int FORMAT_WITH_JOB_IDS = 3;
 
   /** By job file, since an id is asked for each record and a file may be large. */
   private static final Map<String, String> DIGESTS =

@@ -301,6 +301,7 @@ final class JobBootstrap {
       }
     }
     if (history.isEmpty()) {
+      EarlierJobs earlier = EarlierJobs.find(admin, topics);
       int shards = job.shards() > 0 ? job.shards() : defaultShards();
       long startMs = startMs(options.startMs(), clock.nowMs());
       JobManifest proposal =
@@ -318,6 +319,7 @@ final class JobBootstrap {
         proposal = proposal.withArrival(new JobManifest.Arrival(takesAll));
       }
       await(producer.send(proposal.toRecord(job)));
+      earlier.stopTheirNodes(producer);
     }
     while (history.isEmpty()) {
       history = history();
