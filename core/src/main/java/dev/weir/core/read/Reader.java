@@ -2,6 +2,7 @@ package dev.weir.core.read;
 
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.RescueSchedule;
+import dev.weir.core.merge.Merger;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.SampleAllocation;
@@ -448,6 +449,8 @@ public final class Reader {
     keepUp(nowMs);
     if (setup.keepsOrder()) {
       rereadIfStuck(nowMs);
+    } else {
+      rereadIfStuckAtTheEnd(nowMs);
     }
     rescue.remove(cursor -> isOver(cursor.stopsAtMs() - schedule.windowLengthMs(), nowMs));
     cursorGroups().forEach(cursorGroup -> cursorGroup.tick(nowMs));
@@ -474,6 +477,30 @@ public final class Reader {
       partitions().forEach(partition -> all.put(partition, Checkpoint.startOf(settledBeforeMs)));
       rescue.remove(cursor -> true);
       rescue(all, all.keySet(), nowMs);
+    }
+  }
+
+  /**
+   * A merger that waits for all gives a gap up once it sees a reader that sheds far ahead. Nobody
+   * gets that far after a version's last windows, so there such a reader fills the gap too. It
+   * first leaves other mergers the time to give up.
+   */
+  private void rereadIfStuckAtTheEnd(long nowMs) {
+    if (nowMs < endMs
+        || settledBeforeMs == 0
+        || settledBeforeMs >= endMs
+        || !late.cursors().isEmpty()) {
+      rereadAtMs = 0;
+    } else if (rereadAtMs == 0) {
+      rereadAtMs = nowMs + schedule.deadlineMs() + 2 * Merger.PATIENCE_MS + rereadWaitMs;
+    } else if (nowMs >= rereadAtMs) {
+      rereadAtMs = 0;
+      rereadWaitMs *= 2;
+      for (int partition : partitions()) {
+        leaveForLater(
+            cursor(partition, Checkpoint.startOf(settledBeforeMs)),
+            schedule.endMs(settledBeforeMs));
+      }
     }
   }
 

@@ -26,6 +26,7 @@ class RescueTest {
 
   private static final int LIVE = 0;
   private static final int RESCUE = 1;
+  private static final int LATE = 2;
   private static final long CLOSE_MS = window(1);
   private static final EventBatch FIRST = block(0, 10, window(0));
   private static final EventBatch SECOND = block(10, 20, window(0) + 1);
@@ -161,6 +162,32 @@ class RescueTest {
     }
 
     assertThat(readings).isEqualTo(5);
+    assertWhole();
+  }
+
+  /** Mergers with --exact wait for that, and no later window will show them that it sheds. */
+  @Test
+  void aReaderThatShedsReadsAVersionsLastWindowAgainIfItStaysUnpublished() {
+    Reader reader = reader();
+    reader.assign(0, new Checkpoint(window(1), 30, true, window(1)));
+    reader.endAt(window(1));
+    reader.follow(new LatestSamplePlans(Toy.COMPILED, 1), window(0));
+    CursorGroup late = reader.cursorGroups().get(LATE);
+    List<Long> readingsMs = new ArrayList<>();
+    for (long nowMs = CLOSE_MS; nowMs < CLOSE_MS + 600_000; nowMs += 1000) {
+      if (nowMs == CLOSE_MS + 100_000) {
+        reader.follow(new LatestSamplePlans(Toy.COMPILED, 1), window(1));
+      }
+      reader.tick(nowMs, 0);
+      reader.schedule(nowMs);
+      for (PartitionCursor again : late.cursors().stream().filter(c -> !c.isLocated()).toList()) {
+        readingsMs.add(nowMs - CLOSE_MS);
+        again.located(0, 0, nowMs);
+        Delivery.to(reader, again, List.of(FIRST, SECOND, THIRD, NEXT_WINDOW), nowMs);
+      }
+    }
+
+    assertThat(readingsMs).hasSize(2).allMatch(ms -> 30_000 < ms && ms < 100_000);
     assertWhole();
   }
 
