@@ -23,6 +23,9 @@ import org.apache.kafka.common.errors.TimeoutException;
  */
 public final class PartitionTail {
 
+  /** In place of an offset: wherever the partition ends when it is first read. */
+  public static final long LOG_END = -1;
+
   private static final Duration PATIENCE = Duration.ofSeconds(5);
   private static final Duration POLL = Duration.ofMillis(10);
   private static final int FIRST_STRETCH = 8;
@@ -39,7 +42,7 @@ public final class PartitionTail {
   private final Function<IsolationLevel, Consumer<byte[], byte[]>> consumers;
   private final TopicPartition partition;
   private final long sinceMs;
-  private long end = -1;
+  private long end = LOG_END;
   private long start;
   private long lastDamaged = -1;
   private Optional<Poller> soundCopies = Optional.empty();
@@ -82,6 +85,22 @@ public final class PartitionTail {
   /** The partition's first offset, as the last read found it. */
   public long start() {
     return start;
+  }
+
+  /**
+   * The first offset that is stamped at or after a time and is stable, or else {@link #LOG_END}.
+   */
+  public long firstOffsetFrom(long timeMs) {
+    Consumer<byte[], byte[]> consumer = consumers.apply(IsolationLevel.READ_COMMITTED);
+    try {
+      if (consumer.partitionsFor(partition.topic(), PATIENCE).isEmpty()) {
+        return LOG_END;
+      }
+      var found = consumer.offsetsForTimes(Map.of(partition, timeMs), PATIENCE).get(partition);
+      return found == null ? LOG_END : found.offset();
+    } finally {
+      KafkaSettings.closeNow(consumer);
+    }
   }
 
   /** The offset from which it reads back, once it has begun. */

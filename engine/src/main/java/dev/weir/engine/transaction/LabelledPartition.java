@@ -55,20 +55,29 @@ record LabelledPartition(
 
   /** Looks back no further than to a time, or than so many offsets. It waits for no transaction. */
   Tail tail(long sinceMs, long mostOffsets) {
-    return new Tail(sinceMs, mostOffsets);
+    return new Tail(sinceMs, PartitionTail.LOG_END, mostOffsets);
+  }
+
+  /** The same as the partition was at a time. */
+  Tail tailBetween(long sinceMs, long untilMs) {
+    long end = new PartitionTail(consumers, partition, sinceMs).firstOffsetFrom(untilMs);
+    return new Tail(sinceMs, end, Long.MAX_VALUE);
   }
 
   /** The last transaction that is committed here, and all after it. */
   final class Tail {
     private final Map<CommitLabel, Outcome> outcomes = new HashMap<>();
     private final long sinceMs;
+    private final long end;
     private long oldestMs = Long.MAX_VALUE;
+    private long newestMs;
     private ConsumerRecord<byte[], byte[]> lastCommitted;
     private long searchedFrom;
 
-    private Tail(long sinceMs, long mostOffsets) {
+    private Tail(long sinceMs, long end, long mostOffsets) {
       this.sinceMs = sinceMs;
-      var committed = new PartitionTail(consumers, partition, sinceMs);
+      this.end = end;
+      var committed = new PartitionTail(consumers, partition, sinceMs).endingAt(end);
       committed.read(
           READ_COMMITTED,
           record -> {
@@ -93,10 +102,12 @@ record LabelledPartition(
     private void note(CommitLabel label, ConsumerRecord<byte[], byte[]> record, Outcome outcome) {
       outcomes.merge(label, outcome, (was, now) -> now == Outcome.ABORTED ? was : now);
       oldestMs = Math.min(oldestMs, record.timestamp());
+      newestMs = Math.max(newestMs, record.timestamp());
     }
 
     private void readLater(BiConsumer<CommitLabel, ConsumerRecord<byte[], byte[]>> each) {
       new PartitionTail(consumers, partition, sinceMs)
+          .endingAt(end)
           .read(
               READ_UNCOMMITTED,
               record -> {
@@ -114,6 +125,11 @@ record LabelledPartition(
     /** When the first of those transactions was written. */
     long oldestMs() {
       return oldestMs;
+    }
+
+    /** When the last of them was. */
+    long newestMs() {
+      return newestMs;
     }
 
     /** What a transaction wrote here, in order, if that was aborted. */

@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
@@ -38,6 +39,9 @@ final class TornCommits {
   /** Partitions may have seen epochs that the coordinator has forgotten, and a fence adds one. */
   private static final int MOST_FENCES = 50;
 
+  /** The most patient writer's timeout of eight minutes, and the skew between brokers. */
+  private static final long LONGEST_TRANSACTION_MS = 600_000;
+
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
 
   private final List<LabelledPartition> partitions;
@@ -58,7 +62,7 @@ final class TornCommits {
       return;
     }
     // One that is merely being committed differs between partitions for only a moment.
-    Set<CommitLabel> suspects = differing(tails());
+    Set<CommitLabel> suspects = differing(tailsWithoutLaterCopies());
     if (suspects.isEmpty() || Collections.disjoint(suspects, differing(tails()))) {
       return;
     }
@@ -99,14 +103,29 @@ final class TornCommits {
     }
   }
 
+  /**
+   * A writer's last transaction may be a day old, and others may have written much since. None of
+   * that need be read to see that it was never torn.
+   */
+  private List<Tail> tailsWithoutLaterCopies() {
+    return tails(
+        (partition, ledger) -> {
+          long endedMs = ledger.newestMs() + LONGEST_TRANSACTION_MS;
+          return endedMs < System.currentTimeMillis()
+              ? partition.tailBetween(ledger.oldestMs(), endedMs)
+              : partition.tail(ledger.oldestMs(), Long.MAX_VALUE);
+        });
+  }
+
   private List<Tail> tails() {
-    List<Tail> tails = new ArrayList<>();
-    for (LabelledPartition each : partitions) {
-      if (tails.isEmpty()) {
-        tails.add(each.tail(0, MOST_OFFSETS_IN_LEDGER));
-      } else if (!tails.get(0).outcomes().isEmpty()) {
-        tails.add(each.tail(tails.get(0).oldestMs(), Long.MAX_VALUE));
-      }
+    return tails((partition, ledger) -> partition.tail(ledger.oldestMs(), Long.MAX_VALUE));
+  }
+
+  private List<Tail> tails(BiFunction<LabelledPartition, Tail, Tail> besideLedger) {
+    Tail ledger = partitions.get(0).tail(0, MOST_OFFSETS_IN_LEDGER);
+    List<Tail> tails = new ArrayList<>(List.of(ledger));
+    if (!ledger.outcomes().isEmpty()) {
+      partitions.stream().skip(1).forEach(each -> tails.add(besideLedger.apply(each, ledger)));
     }
     return tails;
   }
