@@ -120,11 +120,10 @@ public final class StuckThreadDetector implements WorkerThread.Task {
     long cpuNs = cpuNsOfThread.applyAsLong(worker.thread().getId());
     long progress = worker.progress();
     Standstill standstill = seen.get(worker);
-    if (standstill == null || standstill.progress != progress || cpuNs < 0) {
+    if (standstill == null || standstill.progress != progress || cpuNs < 0 || worker.isResting()) {
       seen.put(worker, new Standstill(progress, cpuNs));
     } else {
-      boolean waits =
-          cpuNs == standstill.cpuNs && !worker.isResting() && !waitsItsTurn(worker.thread());
+      boolean waits = cpuNs == standstill.cpuNs && !waitsItsTurn(worker.thread());
       standstill.waitedNs = waits ? standstill.waitedNs + passedNs : 0;
       // Where a clock is emulated, a step of it moves CPU times too. So no one look counts for
       // much.

@@ -94,6 +94,24 @@ class StuckThreadDetectorTest {
   }
 
   @Test
+  void aRestingThreadIsNotStuckHoweverOftenTheCpuClockJumps() {
+    long[] cpuNs = {0};
+    var fooled =
+        new StuckThreadDetector(
+            Duration.ofMinutes(1), () -> true, everStuck::addAll, thread -> cpuNs[0]);
+    start("resting", () -> WorkerThread.rest(600_000));
+    while (!workers.get(0).isResting()) {
+      Thread.onSpinWait();
+    }
+    for (int jump = 0; jump < 6; jump++) {
+      cpuNs[0] += Duration.ofSeconds(1300).toNanos();
+      fooled.look();
+    }
+
+    assertThat(everStuck).doesNotContain("weir-resting");
+  }
+
+  @Test
   void aThreadThatWaitsForEverIsStuck() {
     start("blocked", () -> loop(LockSupport::park));
     start("resting", () -> WorkerThread.rest(600_000));
