@@ -17,17 +17,23 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   // A partial must fit in one Kafka record. It is sent while the next slice is sure to fit,
   // unless its names take megabytes.
   private static final int ROOM = 1 << 17;
-  private static final int SENT_AT_ROOM = ROOM / 4;
-  private static final int SLICE_OFFSETS = ROOM / 8;
+  private static final int LONGEST_SLICE = ROOM / 8;
+  private static final int SHORTEST_SLICE = 1024;
   private static final long MOST_ROW_BYTES = 2 << 20;
 
   private final CompletenessCheckedRead.Range range;
   private final CompletenessCheckedRead read;
   private final long spanId;
-  private final BatchScanner scanner;
+  private final BatchScanner.Setup setup;
   private final SampleAllocation allocation;
   private final Consumer<List<Partial>> sink;
 
+  /**
+   * A partial is sent once it has twice as many strata, so it holds three times as many at most.
+   */
+  private final int sliceOffsets;
+
+  private BatchScanner scanner;
   private long position;
   private boolean started;
   private long spanFrom;
@@ -37,6 +43,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
    * Begins a scan, which the host feeds through its {@link #read}.
    *
    * @param spanId is the source of all its partials, to tell them from those of other attempts
+   * @param heapBytes what its strata may take
    * @param sink gets each span's partials, one for each shard; they must be discarded if the read
    *     then fails
    */
@@ -44,6 +51,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
       BatchScanner.Setup setup,
       NodeRecountQueue.Task task,
       long spanId,
+      long heapBytes,
       Consumer<List<Partial>> sink) {
     long lengthMs = setup.compiled().job().windowLengthMs();
     long fromMs = task.windowMs();
@@ -53,7 +61,9 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     read = new CompletenessCheckedRead(range, this);
     this.spanId = spanId;
     this.sink = sink;
-    scanner = new BatchScanner(setup);
+    long fitting = heapBytes / 3 / BatchScanner.heapBytesOfStratum(setup.compiled());
+    sliceOffsets = (int) Math.max(SHORTEST_SLICE, Math.min(LONGEST_SLICE, fitting));
+    this.setup = setup;
     allocation = new LatestSamplePlans(setup.compiled(), setup.shards());
   }
 
@@ -68,7 +78,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
 
   @Override
   public void take(long windowMs, EventBatch batch) {
-    long step = batch.events() == 0 ? batch.nextOffset() - batch.baseOffset() : SLICE_OFFSETS;
+    long step = batch.events() == 0 ? batch.nextOffset() - batch.baseOffset() : sliceOffsets;
     for (long from = batch.baseOffset(); from < batch.nextOffset(); from += step) {
       scan(BatchSlice.of(batch, from, from + step));
     }
@@ -78,7 +88,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     position = batch.baseOffset();
     if (!started) {
       beginSpan();
-    } else if (scanner.roomUsed() > SENT_AT_ROOM || scanner.detailBytes() > MOST_ROW_BYTES) {
+    } else if (scanner.roomUsed() > 2 * sliceOffsets || scanner.detailBytes() > MOST_ROW_BYTES) {
       finishSpan(false);
       beginSpan();
     }
@@ -97,6 +107,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   private void beginSpan() {
     started = true;
     spanFrom = position;
+    scanner = new BatchScanner(setup); // The last would keep its names, up to all the room.
     scanner.begin(range.fromMs(), ROOM, allocation);
   }
 

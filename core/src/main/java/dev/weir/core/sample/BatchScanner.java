@@ -82,6 +82,11 @@ public final class BatchScanner {
     reset(windowMs, room);
   }
 
+  /** About how much heap each of a job's strata takes while it is held. */
+  public static long heapBytesOfStratum(CompiledJob compiled) {
+    return 400 + 200L * compiled.terms().size() + 60L * compiled.channels();
+  }
+
   /**
    * Gives the reservoirs of a partial that has just begun a {@linkplain PpsReservoir head start}.
    * Each takes its usual share of so many of the window's events to have come.

@@ -235,7 +235,8 @@ class ExactPartitionScanTest {
 
   private ExactPartitionScan scan(PartitionWindowOffsets known) {
     var task = new NodeRecountQueue.Task(1, window(1), 0, known);
-    return new ExactPartitionScan(Toy.scanning(Toy.COMPILED), task, 7, partials::addAll);
+    return new ExactPartitionScan(
+        Toy.scanning(Toy.COMPILED), task, 7, Long.MAX_VALUE, partials::addAll);
   }
 
   /** One whose search found the start that live readers did. */

@@ -7,6 +7,7 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
+import dev.weir.core.sample.BatchScanner;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
@@ -171,7 +172,7 @@ public final class ReaderThreads implements AutoCloseable {
   private static int roomFor(NodeContext context, int readerThreads) {
     CompiledJob compiled = context.compiled();
     int shards = context.manifest().shards();
-    long heapBytesEach = 400 + 200L * compiled.terms().size() + 60L * compiled.channels();
+    long heapBytesEach = BatchScanner.heapBytesOfStratum(compiled);
     long wireBytesEach = 80 + 110L * compiled.terms().size();
     long byHeap = context.heapFor(HeapShare.READERS_STRATA) / (2L * readerThreads) / heapBytesEach;
     long most = Math.min(MOST_ROOM, MOST_PARTIAL_BYTES / wireBytesEach * Math.max(1, shards / 2));

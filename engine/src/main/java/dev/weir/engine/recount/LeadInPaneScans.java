@@ -60,7 +60,9 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
       finishPane();
       paneMs = atMs;
       var task = new NodeRecountQueue.Task(0, atMs, partition, PartitionWindowOffsets.UNKNOWN);
-      scan = new ExactPartitionScan(scanning, task, 0, ofSpan -> sink.accept(atMs, ofSpan));
+      scan =
+          new ExactPartitionScan(
+              scanning, task, 0, Long.MAX_VALUE, ofSpan -> sink.accept(atMs, ofSpan));
     }
     scan.take(paneMs, batch);
     position = batch.nextOffset();

@@ -20,6 +20,9 @@ final class RecountCpuThrottle {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+  /** The CPU time up to which a thread's step has been charged for. */
+  private static final ThreadLocal<Long> CHARGED_TO_NS = new ThreadLocal<>();
+
   /** The share of the node's CPU that is left unused, for live work to vary in. */
   private static final double HEADROOM = 0.04;
 
@@ -115,15 +118,24 @@ final class RecountCpuThrottle {
 
   /** Runs a step, and charges for its CPU. */
   void run(Runnable step) {
-    long beforeNs = THREADS.getCurrentThreadCpuTime();
+    CHARGED_TO_NS.set(THREADS.getCurrentThreadCpuTime());
     try {
       step.run();
     } finally {
-      long spentNs = THREADS.getCurrentThreadCpuTime() - beforeNs;
-      synchronized (this) {
-        cpu.spentInBackground(spentNs, !burst.isLasting(clock.nowMs()));
-        creditNs = Math.max(creditNs - (double) spentNs, -cpu.cpus() * MOST_DEBT_MS * 1e6);
-      }
+      charge();
     }
+  }
+
+  /** As {@link #waitMs}, for a step that is running and takes long. It charges for it so far. */
+  long waitInsideStepMs() {
+    charge();
+    return waitMs(true);
+  }
+
+  private synchronized void charge() {
+    long spentNs = THREADS.getCurrentThreadCpuTime() - CHARGED_TO_NS.get();
+    CHARGED_TO_NS.set(CHARGED_TO_NS.get() + spentNs);
+    cpu.spentInBackground(spentNs, !burst.isLasting(clock.nowMs()));
+    creditNs = Math.max(creditNs - (double) spentNs, -cpu.cpus() * MOST_DEBT_MS * 1e6);
   }
 }

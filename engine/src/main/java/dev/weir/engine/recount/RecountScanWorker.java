@@ -47,6 +47,7 @@ final class RecountScanWorker implements WorkerThread.Task {
   private final RecountCpuThrottle throttle;
   private final RecountRequestFollower requests;
   private final Counter events;
+  private final long scanBytes;
   private final SecureRandom random = new SecureRandom();
   private final List<Future<?>> unacknowledged = new ArrayList<>();
 
@@ -68,7 +69,9 @@ final class RecountScanWorker implements WorkerThread.Task {
       Supplier<LivePipelineState> live,
       RecountCpuThrottle throttle,
       RecountRequestFollower requests,
-      Counter events) {
+      Counter events,
+      long scanBytes) {
+    this.scanBytes = scanBytes;
     this.context = context;
     this.live = live;
     this.throttle = throttle;
@@ -146,7 +149,7 @@ final class RecountScanWorker implements WorkerThread.Task {
     begunMs = context.clock().nowMs();
     schemasSettledMs = task.windowMs() + job.windowLengthMs() + Decoder.SCHEMA_LAG_MS;
     spanId = random.nextLong();
-    scan = new ExactPartitionScan(scanning, task, spanId, this::send);
+    scan = new ExactPartitionScan(scanning, task, spanId, scanBytes, this::send);
     input.begin(scan.read());
   }
 

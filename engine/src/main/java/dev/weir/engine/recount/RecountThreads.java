@@ -1,5 +1,6 @@
 package dev.weir.engine.recount;
 
+import dev.weir.engine.HeapBudget;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
@@ -76,11 +77,19 @@ public final class RecountThreads implements AutoCloseable {
               .register(context.meters());
       RecountRequestFollower requests = new RecountRequestFollower(context);
       workers.add(context.start("recount-requests", requests));
-      for (int i = 0; i < Math.min(MOST_READERS, RecountCpuThrottle.MOST_SHARE * cpu.cpus()); i++) {
-        var reader = new RecountScanWorker(context, live, throttle, requests, events);
+      int readers =
+          (int) Math.ceil(Math.min(MOST_READERS, RecountCpuThrottle.MOST_SHARE * cpu.cpus()));
+      for (int i = 0; i < readers; i++) {
+        var reader =
+            new RecountScanWorker(context, live, throttle, requests, events, scanBytes(readers));
         workers.add(context.start("recount-" + i, reader));
       }
     }
+  }
+
+  /** The heap for each of so many scans, which share what {@link HeapBudget} sets aside. */
+  static long scanBytes(int scans) {
+    return Runtime.getRuntime().maxMemory() / 8 / scans;
   }
 
   @Override

@@ -46,9 +46,6 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class WindowRecountState {
 
-  /** Shares take time as the square of the rows, and their partials are kept only for an hour. */
-  private static final long LONGEST_ADDING_MS = 20 * 60_000;
-
   private final NodeContext context;
   private final RecountCpuThrottle throttle;
   private final Supplier<LivePipelineState> live;
@@ -75,7 +72,7 @@ final class WindowRecountState {
   /** A later window whose result it needs, and that has none yet. */
   private OptionalLong awaitedMs = OptionalLong.empty();
 
-  private long giveUpMs;
+  private AddingTime adding;
   private boolean anyTooLarge;
   private long stragglersBefore;
 
@@ -169,7 +166,7 @@ final class WindowRecountState {
    * again.
    */
   Optional<List<ShardRecount>> records(RecordSpool spool) {
-    giveUpMs = context.clock().nowMs() + LONGEST_ADDING_MS;
+    adding = new AddingTime(context.clock()::nowMs, throttle::waitInsideStepMs, WorkerThread::rest);
     List<ShardRecount> all = new ArrayList<>();
     for (int shard = 0; shard < partialsFrom.length; shard++) {
       Optional<ShardRecount> records = records(shard, spool);
@@ -232,8 +229,7 @@ final class WindowRecountState {
     boolean isWhole =
         RecountResultBuilder.isExact(answer)
             ? spooled.add(answer)
-            : assembler.forEachShare(
-                query, part -> context.clock().nowMs() < giveUpMs && spooled.add(part));
+            : assembler.forEachShare(query, part -> !adding.isUp() && spooled.add(part));
     anyTooLarge |= !isWhole;
     return isWhole
         ? spooled.finish()
@@ -260,6 +256,7 @@ final class WindowRecountState {
         reader.end(partials(shard)),
         record -> {
           WorkerThread.rest(throttle.closingMs()); // A flood is added up over many closes.
+          adding.awaitTurn();
           Partial.parse(record.value())
               .filter(this::wasReported)
               .filter(each -> headers.putIfAbsent(each.header().id(), each.withoutSums()) == null)

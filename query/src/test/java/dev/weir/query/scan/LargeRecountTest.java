@@ -100,6 +100,36 @@ class LargeRecountTest {
     assertThat(spend(recount(1000, this::handOver).get(1))).isEqualTo(Map.of("eu", 420_000.0));
   }
 
+  @Test
+  void aScanWithLittleHeapHoldsFewerNamesAtATime() {
+    scan(0, campaigns(30_000), 6000 * BatchScanner.heapBytesOfStratum(COMPILED));
+
+    handOver(partial -> assertThat(partial.strata()).isLessThanOrEqualTo(6000));
+    assertThat(spend(recount(1000, this::handOver).get(1))).isEqualTo(Map.of("eu", 90_000.0));
+  }
+
+  @Test
+  void aScanKeepsNoNameOnceItsPartialIsSent() {
+    List<Ad> ads = campaigns(100_000);
+    var setup =
+        new BatchScanner.Setup(COMPILED, Decoders.of(COMPILED.job()), 0, 1, (p, offset, why) -> {});
+    var task = new NodeRecountQueue.Task(1, 0, 0, PartitionWindowOffsets.UNKNOWN);
+    var scan = new ExactPartitionScan(setup, task, 0, 4 << 20, sent -> {});
+    var block = new SaleBlock(0, ads);
+    scan.read().locatedExactly(0);
+    long beforeBytes = liveBytes();
+
+    scan.read().take(block);
+
+    assertThat(liveBytes() - beforeBytes).isLessThan(30 << 20);
+    scan.read().provenEnd();
+  }
+
+  private static long liveBytes() {
+    System.gc();
+    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+  }
+
   /** Each partition's partial repeats every name, so together they can be larger than the heap. */
   @Test
   void noPartialIsKeptOnceItIsAdded() {
@@ -138,10 +168,16 @@ class LargeRecountTest {
   }
 
   private void scan(int partition, List<Ad> ads) {
+    scan(partition, ads, Long.MAX_VALUE);
+  }
+
+  private void scan(int partition, List<Ad> ads, long heapBytes) {
     var setup =
         new BatchScanner.Setup(COMPILED, Decoders.of(COMPILED.job()), 0, 1, (p, offset, why) -> {});
     var task = new NodeRecountQueue.Task(1, 0, partition, PartitionWindowOffsets.UNKNOWN);
-    var scan = new ExactPartitionScan(setup, task, 0, sent -> partials.add(sent.get(0).toBytes()));
+    var scan =
+        new ExactPartitionScan(
+            setup, task, 0, heapBytes, sent -> partials.add(sent.get(0).toBytes()));
     scan.read().locatedExactly(0);
     scan.read().take(new SaleBlock(0, ads));
     scan.read().provenEnd();
