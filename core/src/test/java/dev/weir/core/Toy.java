@@ -3,6 +3,7 @@ package dev.weir.core;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
@@ -10,12 +11,14 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.WindowSpec;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.LongStream;
 
 /**
@@ -32,6 +35,16 @@ public final class Toy {
   private Toy() {}
 
   public static CompiledJob compiled(long windowMs) {
+    return compiled(windowMs, query -> query);
+  }
+
+  /** The same with its windows for panes, which are composed in pairs. */
+  public static CompiledJob composing() {
+    WindowSpec pairs = WindowSpec.tumble(2 * WINDOW_MS);
+    return compiled(WINDOW_MS, query -> ComposedQuery.of(query, pairs).paneQuery());
+  }
+
+  private static CompiledJob compiled(long windowMs, UnaryOperator<Query> change) {
     Measure sum = Measure.of("sum", new Aggregate(0, Condition.ALWAYS));
     Query query = new Query("toy", List.of(), Condition.ALWAYS, List.of(sum), 0.01, 0.95, 2000);
     List<Field> fields = List.of(Field.integer("offset", 0, CAP));
@@ -43,7 +56,7 @@ public final class Toy {
             List.of(),
             Optional.empty(),
             windowMs,
-            List.of(query),
+            List.of(change.apply(query)),
             1,
             16,
             16,

@@ -106,6 +106,7 @@ public final class ComposerReplica {
 
   private boolean inHandWasClaimed;
   private boolean hasRestarted;
+  private long leaderWatchedUntilMs;
 
   public ComposerReplica(Setup setup, ComposerLog log, Observer observer) {
     this.setup = setup;
@@ -133,6 +134,13 @@ public final class ComposerReplica {
       assembler.throttle(log);
       log.poll(POLL_MS, records);
     }
+  }
+
+  /**
+   * Tells it until when its host would make it lead if the leader's node died; 0 for not at all.
+   */
+  public void leaderIsWatchedUntil(long timeMs) {
+    leaderWatchedUntilMs = timeMs;
   }
 
   /** Tells it that the log threw during a step. */
@@ -313,6 +321,9 @@ public final class ComposerReplica {
         soonestMs < dueMs && backoffMs == BACKOFF_MS
             ? Math.max(soonestMs, dueMs - TAKEOVER_MS)
             : waitingSinceMs + backoffMs;
+    if (claimMs < leaderWatchedUntilMs) { // So the leader is alive, and may yet be in time.
+      claimMs = Math.max(dueMs, waitingSinceMs + backoffMs);
+    }
     return log.nowMs() >= claimMs;
   }
 

@@ -15,13 +15,22 @@ import java.util.TreeMap;
  * every partial that was saved before it was sent.
  *
  * @param leading whether the replica holds the shard's claim, or is taking it
+ * @param staysAlert whether it leads and goes on sending them often after its commit, for the sake
+ *     of the composer beside it
  * @param edges by window and partition, what the input's leaders have told a standby. The publisher
  *     may be cut off from some of them.
  */
 public record Heartbeat(
-    String node, boolean leading, long sentMs, Map<Long, Map<Integer, LeaderWindowOffsets>> edges) {
+    String node,
+    boolean leading,
+    boolean staysAlert,
+    long sentMs,
+    Map<Long, Map<Integer, LeaderWindowOffsets>> edges) {
 
   private static final int VERSION = 1;
+
+  /** In place of the flag that it leads. Older builds take any number but 0 for true. */
+  private static final int LEADS_AND_STAYS_ALERT = 2;
 
   private static final long PERIOD_MS = 100;
   private static final long PERIOD_WHEN_LATE_MS = 500;
@@ -29,7 +38,7 @@ public record Heartbeat(
 
   /** One that passes nothing on. */
   public Heartbeat(String node, boolean leading, long sentMs) {
-    this(node, leading, sentMs, Map.of());
+    this(node, leading, false, sentMs, Map.of());
   }
 
   /**
@@ -49,8 +58,8 @@ public record Heartbeat(
   }
 
   public byte[] toBytes() {
-    WireWriter out =
-        new WireWriter().number(VERSION).bytes(node.getBytes(UTF_8)).flag(leading).number(sentMs);
+    WireWriter out = new WireWriter().number(VERSION).bytes(node.getBytes(UTF_8));
+    (staysAlert ? out.number(LEADS_AND_STAYS_ALERT) : out.flag(leading)).number(sentMs);
     // Older builds stop reading before this.
     edges.forEach(
         (windowMs, found) ->
@@ -64,8 +73,10 @@ public record Heartbeat(
   }
 
   private static Heartbeat read(WireReader in) {
+    String node = new String(in.bytes(), UTF_8);
+    long role = in.number();
     Heartbeat heartbeat =
-        new Heartbeat(new String(in.bytes(), UTF_8), in.flag(), in.number(), new TreeMap<>());
+        new Heartbeat(node, role != 0, role == LEADS_AND_STAYS_ALERT, in.number(), new TreeMap<>());
     while (in.remaining() > Integer.BYTES) {
       heartbeat
           .edges

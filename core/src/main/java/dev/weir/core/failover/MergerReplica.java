@@ -63,6 +63,12 @@ public final class MergerReplica {
   /** From this long before a close, records are taken as soon as they come. */
   private static final long ALERT_MS = 1000;
 
+  /** The longest after a close that a leader's heartbeats stay frequent for a composer's sake. */
+  private static final long LONGEST_COMPOSING_MS = 3000;
+
+  /** A standby stops counting silence this much sooner, since their clocks differ a little. */
+  private static final long COMPOSING_MARGIN_MS = 200;
+
   /**
    * What a replica is given.
    *
@@ -94,6 +100,7 @@ public final class MergerReplica {
 
   private final Setup setup;
   private final DeadlineSchedule schedule;
+  private final boolean composes;
   private final ShardLog log;
   private final Observer observer;
   private final FailureDetector detector;
@@ -103,6 +110,7 @@ public final class MergerReplica {
   private volatile ReplicaState state = CATCHING_UP;
   private volatile List<String> replicas;
   private volatile long owedSinceMs = Long.MAX_VALUE;
+  private volatile boolean rivalStaysAlert;
   private volatile double rowsKeptShare = 1;
   private volatile Map<Long, Map<Integer, LeaderWindowOffsets>> edgesToRelay = Map.of();
 
@@ -134,6 +142,7 @@ public final class MergerReplica {
     this.log = log;
     this.observer = observer;
     schedule = new DeadlineSchedule(setup.compiled().job());
+    composes = setup.settings().shard() == 0 && setup.compiled().job().composes();
     detector = new FailureDetector(setup.node());
     backoff = new ElectionBackoff(setup.seed());
     ledgerAtStart = PublicationLedger.startingAt(setup.firstWindowMs());
@@ -296,10 +305,36 @@ public final class MergerReplica {
     if (untilEndMs > Math.min(ALERT_MS, schedule.windowLengthMs() / 2)) {
       merger.rehearsal(openWindowMs).ifPresent(this::render);
     }
-    if (nowMs < owedSinceMs && untilEndMs > IDLE_MS + ALERT_MS) {
+    if (nowMs < alertSinceMs(nowMs) && untilEndMs > IDLE_MS + ALERT_MS) {
       log.letGather(IDLE_MS);
     }
     log.poll(Math.min(IDLE_MS, untilEndMs), records);
+  }
+
+  /**
+   * The time from which heartbeats are frequent. That is while a result is owed, and in the shard
+   * whose leader composes, also until the composed windows of the last close are due.
+   */
+  private long alertSinceMs(long nowMs) {
+    return nowMs < composingUntilMs(nowMs)
+        ? Math.min(owedSinceMs, schedule.windowOf(nowMs))
+        : owedSinceMs;
+  }
+
+  /** 0 if it has no composer beside it, or its version of the job has not begun or is finished. */
+  private long composingUntilMs(long nowMs) {
+    long closeMs = schedule.windowOf(nowMs);
+    return composes && owedSinceMs <= schedule.endMs(closeMs)
+        ? closeMs + Math.min(schedule.deadlineMs(), LONGEST_COMPOSING_MS)
+        : 0;
+  }
+
+  /**
+   * Until when this standby would notice the death of the leader's node, even though the last close
+   * is published; 0 if it would not.
+   */
+  public long watchesLeaderUntilMs(long nowMs) {
+    return state == STANDBY && rivalStaysAlert ? composingUntilMs(nowMs) : 0;
   }
 
   /** Whether the claim is this node's own, or is vacant and this is the senior replica. */
@@ -435,13 +470,14 @@ public final class MergerReplica {
   }
 
   public long untilHeartbeatMs(long nowMs) {
-    return Heartbeat.untilNextMs(setup.compiled().job(), nowMs, owedSinceMs);
+    return Heartbeat.untilNextMs(setup.compiled().job(), nowMs, alertSinceMs(nowMs));
   }
 
   /** What to write among the shard's partials now. */
   public Heartbeat heartbeat(long nowMs) {
     boolean leads = state.leads();
-    return new Heartbeat(setup.node(), leads, nowMs, leads ? Map.of() : edgesToRelay);
+    return new Heartbeat(
+        setup.node(), leads, leads && composes, nowMs, leads ? Map.of() : edgesToRelay);
   }
 
   public double rowsKeptShare() {
@@ -481,7 +517,13 @@ public final class MergerReplica {
 
     @Override
     public void heartbeat(Heartbeat heartbeat) {
-      detector.hear(heartbeat, owedSinceMs, log.nowMs());
+      if (heartbeat.leading() && !heartbeat.node().equals(setup.node())) {
+        rivalStaysAlert = heartbeat.staysAlert();
+      }
+      long sentMs = heartbeat.sentMs();
+      boolean isWatched =
+          rivalStaysAlert && sentMs + COMPOSING_MARGIN_MS < composingUntilMs(sentMs);
+      detector.hear(heartbeat, isWatched ? alertSinceMs(sentMs) : owedSinceMs, log.nowMs());
       heartbeat.edges().forEach(merger::hearRelayed);
     }
 

@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComposerReplicaTest {
 
@@ -439,11 +438,19 @@ class ComposerReplicaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: COMPOSE-19, a standby fences a composer that is slow but in time",
-      withExceptions = AssertionError.class)
   void aStandbyDoesNotMakeTheWindowOfASlowComposerLate() {
     assertThat(publishSlowlyBeside(1)).singleElement().matches(each -> !each.late(), "on time");
+  }
+
+  @Test
+  void aStandbyStillTakesOverFromAComposerThatIsStuckOnANodeThatLives() {
+    begin(SHARDS, 1);
+    Node standby = new Node(false);
+    standby.replica.leaderIsWatchedUntil(Long.MAX_VALUE);
+    runPanes(0, 6, standby);
+    run(3000, standby);
+
+    assertThat(topics.published).singleElement().matches(Published::late);
   }
 
   @Test
@@ -456,6 +463,8 @@ class ComposerReplicaTest {
     begin(SHARDS, 1);
     Node[] nodes =
         IntStream.rangeClosed(0, standbys).mapToObj(n -> new Node(n == 0)).toArray(Node[]::new);
+    // Their hosts hear each other's heartbeats throughout.
+    Stream.of(nodes).forEach(node -> node.replica.leaderIsWatchedUntil(Long.MAX_VALUE));
     topics.whileWriting = () -> run(1400, nodes);
     runPanes(0, 6, nodes);
     run(30_000, nodes);

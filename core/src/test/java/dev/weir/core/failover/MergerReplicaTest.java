@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.Toy;
 import dev.weir.core.control.SamplePlan;
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
@@ -44,9 +45,13 @@ class MergerReplicaTest {
   private long writingMs = 20;
 
   private MergerReplica replica(boolean waitsForAll) {
+    return replica(Toy.COMPILED, waitsForAll);
+  }
+
+  private MergerReplica replica(CompiledJob compiled, boolean waitsForAll) {
     var settings = new Merger.Settings(0, waitsForAll, 16, 1 << 20);
     return new MergerReplica(
-        new MergerReplica.Setup("me", Toy.COMPILED, settings, window(0), 0, 1),
+        new MergerReplica.Setup("me", compiled, settings, window(0), 0, 1),
         List.of("me", "other"),
         log,
         new Observer());
@@ -94,6 +99,12 @@ class MergerReplicaTest {
     writingMs = 3000;
     assertThat(publishAt(300)).containsExactly("late");
     assertThat(states).contains(ReplicaState.ABORTING);
+  }
+
+  @Test
+  void aResultWhoseCommitStallsPastTheDeadlineIsMarkedLateAfterwards() {
+    log.commitStallsMs = 3000;
+    assertThat(publishAt(300)).containsExactly("on time", "late");
   }
 
   @Test
@@ -174,6 +185,63 @@ class MergerReplicaTest {
   }
 
   @Test
+  void aLeaderBesideAComposerSendsHeartbeatsOftenUntilTheDeadline() {
+    standByAfterACommit(true);
+    assertThat(replica.untilHeartbeatMs(END_MS + 1200)).isEqualTo(100);
+    assertThat(replica.untilHeartbeatMs(END_MS + 2000)).isEqualTo(1000);
+  }
+
+  @Test
+  void aLeaderThatDiesJustAfterItsCommitIsReplacedInTimeForTheComposer() {
+    standByAfterACommit(true);
+    assertThat(replica.watchesLeaderUntilMs(log.nowMs())).isEqualTo(END_MS + 2000);
+
+    beatUntil(1000, false);
+
+    assertThat(replica.state()).isEqualTo(ReplicaState.LEADER);
+  }
+
+  @Test
+  void aLeaderThatIsHeardUntilTheDeadlineIsLeftInPeace() {
+    standByAfterACommit(true);
+    beatUntil(1900, true);
+    beatUntil(9000, false);
+
+    assertThat(replica.state()).isEqualTo(ReplicaState.STANDBY);
+  }
+
+  @Test
+  void aLeaderOfAnOlderBuildMayFallSilentAfterItsCommit() {
+    standByAfterACommit(false);
+    beatUntil(9000, false);
+
+    assertThat(replica.state()).isEqualTo(ReplicaState.STANDBY);
+    assertThat(replica.watchesLeaderUntilMs(END_MS + 1000)).isZero();
+  }
+
+  /** In a job that composes, the other replica publishes the first window after 0.3 s. */
+  private void standByAfterACommit(boolean leaderStaysAlert) {
+    replica = replica(Toy.composing(), false);
+    runUntil(-1000);
+    log.claim("other");
+    runUntil(300);
+    byte[] sent = new Heartbeat("other", true, leaderStaysAlert, END_MS + 300, Map.of()).toBytes();
+    hear(Heartbeat.parse(sent).orElseThrow());
+    log.unread.add(listener -> listener.published(PublicationLedger.startingAt(window(1))));
+    runUntil(350);
+  }
+
+  private void beatUntil(long untilMs, boolean isAnswered) {
+    while (clockMs < untilMs) {
+      runUntil(clockMs + replica.untilHeartbeatMs(log.nowMs()));
+      hear(replica.heartbeat(log.nowMs()));
+      if (isAnswered) {
+        hear(new Heartbeat("other", true, true, log.nowMs(), Map.of()));
+      }
+    }
+  }
+
+  @Test
   void aCommitWhoseAnswerWasLostIsNotRepeated() {
     log.losesCommitReply = true;
     assertThat(publishAt(300)).containsExactly("on time");
@@ -215,7 +283,7 @@ class MergerReplicaTest {
   void aPublisherThatCannotReachTheInputsLeaderTakesItsStandbysCount() {
     runUntil(1200);
     var edges = Map.of(window(0), Map.of(0, new LeaderWindowOffsets(0, 10, 0, true)));
-    byte[] sent = new Heartbeat("other", false, END_MS + 1200, edges).toBytes();
+    byte[] sent = new Heartbeat("other", false, false, END_MS + 1200, edges).toBytes();
     hear(Heartbeat.parse(sent).orElseThrow());
     runUntil(1900);
 
@@ -296,6 +364,7 @@ class MergerReplicaTest {
     boolean holdsClaim;
     Map<Integer, LeaderWindowOffsets> edges = Map.of();
     Result written;
+    private final AwaitedReceipts receipts = new AwaitedReceipts();
     private long claims;
     private long claimsRead;
     private MergeDecision openDecision;
@@ -324,6 +393,7 @@ class MergerReplicaTest {
         unread.remove().accept(to);
       }
       claimsRead = claims;
+      receiptOrMark();
     }
 
     @Override
@@ -381,10 +451,23 @@ class MergerReplicaTest {
     @Override
     public void confirm() {
       confirmedMs.add(clockMs);
+      receiptOrMark();
+    }
+
+    /** Does what publishers and late markers do between them, by the same rule. */
+    private void receiptOrMark() {
+      receipts.logReached(nowMs());
+      receipts.wereReadableBefore(visible.size());
+      if (receipts.isLate(visible.size() - 1)) {
+        visible.add("late");
+      }
     }
 
     @Override
     public Reply commit() {
+      if (!openDecision.late().get(0)) {
+        receipts.await(visible.size(), openDecision.windowMs() + Toy.WINDOW_MS + 2000);
+      }
       clockMs += commitStallsMs;
       visible.add(openDecision.late().get(0) ? "late" : "on time");
       PublicationLedger committed = openLedger;

@@ -14,6 +14,7 @@ import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
@@ -33,6 +34,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
   private final RecountThreads recounting;
   private final BooleanSupplier shouldRun;
   private final BooleanSupplier shouldLead;
+  private final LongSupplier leaderWatchedUntilMs;
   private final ComposerTopics topics;
 
   // Null while it has no replica.
@@ -46,11 +48,13 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
       RecountThreads recounting,
       boolean ofRecounts,
       BooleanSupplier shouldRun,
-      BooleanSupplier shouldLead) {
+      BooleanSupplier shouldLead,
+      LongSupplier leaderWatchedUntilMs) {
     this.context = context;
     this.recounting = recounting;
     this.shouldRun = shouldRun;
     this.shouldLead = shouldLead;
+    this.leaderWatchedUntilMs = leaderWatchedUntilMs;
     topics = new ComposerTopics(context.topics(), context.manifest().shards(), ofRecounts);
   }
 
@@ -69,8 +73,8 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
       return;
     }
     try {
+      replica.leaderIsWatchedUntil(leaderWatchedUntilMs.getAsLong());
       replica.step(shouldLead.getAsBoolean());
-
     } catch (InterruptException stopping) {
       LOG.debug("The node is stopping");
     } catch (AuthorizationException e) {

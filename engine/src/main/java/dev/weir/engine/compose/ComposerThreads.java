@@ -9,6 +9,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.recount.RecountThreads;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -25,6 +26,7 @@ public final class ComposerThreads implements AutoCloseable {
   private final RecountThreads recounting;
   private final BooleanSupplier mergesShardZero;
   private final BooleanSupplier publishesShardZero;
+  private final LongSupplier leaderWatchedUntilMs;
 
   // Null until they are needed.
   private WorkerThread ofResults;
@@ -36,11 +38,13 @@ public final class ComposerThreads implements AutoCloseable {
       NodeContext context,
       RecountThreads recounting,
       BooleanSupplier mergesShardZero,
-      BooleanSupplier publishesShardZero) {
+      BooleanSupplier publishesShardZero,
+      LongSupplier leaderWatchedUntilMs) {
     this.context = context;
     this.recounting = recounting;
     this.mergesShardZero = mergesShardZero;
     this.publishesShardZero = publishesShardZero;
+    this.leaderWatchedUntilMs = leaderWatchedUntilMs;
   }
 
   /**
@@ -72,13 +76,20 @@ public final class ComposerThreads implements AutoCloseable {
       ofResults =
           context.start(
               "composer",
-              new ComposerTask(context, recounting, false, mergesShardZero, publishesShardZero));
+              new ComposerTask(
+                  context,
+                  recounting,
+                  false,
+                  mergesShardZero,
+                  publishesShardZero,
+                  leaderWatchedUntilMs));
     }
     if (ofRecounts == null && recounts) {
       ofRecounts =
           context.start(
               "recount-composer",
-              new ComposerTask(context, recounting, true, publishesShardZero, publishesShardZero));
+              new ComposerTask(
+                  context, recounting, true, publishesShardZero, publishesShardZero, () -> 0));
     }
   }
 

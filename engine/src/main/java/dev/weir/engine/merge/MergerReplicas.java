@@ -125,6 +125,12 @@ public final class MergerReplicas implements AutoCloseable {
     return running.values().stream().anyMatch(each -> each.replica().state().leads());
   }
 
+  /** As {@link MergerReplica#watchesLeaderUntilMs}, of the first shard. This never blocks. */
+  public long watchesLeaderUntilMs() {
+    Running first = running.get(0);
+    return first == null ? 0 : first.replica().watchesLeaderUntilMs(context.clock().nowMs());
+  }
+
   public synchronized double rowsKeptShare() {
     return running.values().stream()
         .mapToDouble(r -> r.replica().rowsKeptShare())

@@ -103,7 +103,8 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
             node,
             recounts,
             () -> running.stream().anyMatch(each -> each.replicas().shards().contains(0)),
-            () -> current().replicas().publishing().contains(0));
+            () -> current().replicas().publishing().contains(0),
+            () -> current().replicas().watchesLeaderUntilMs());
     reconcile();
   }
 
