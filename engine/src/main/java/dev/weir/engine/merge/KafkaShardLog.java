@@ -116,7 +116,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
                 context.kafka(),
                 context.admin(),
                 context.topics(),
-                context.manifest().format(),
+                context.history().get().versions(),
                 shard)
             .after(changersId);
   }

@@ -14,6 +14,7 @@ import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.merge.LedgerReader;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.recount.RecountThreads;
+import dev.weir.engine.transaction.TransactionalId;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.EnumMap;
@@ -146,7 +147,7 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
     try {
       running.stream().filter(this::hasJustFinished).forEach(this::announceFinished);
     } catch (KafkaException e) {
-      LOG.debug("The ledgers cannot be read", e);
+      LOG.debug("It cannot be told whether a version is finished", e);
     }
     reconcile();
   }
@@ -220,9 +221,28 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
   @SuppressWarnings(
       "FutureReturnValueIgnored") // If it is lost, the next node finds out for itself.
   private void announceFinished(JobVersionPipeline pipeline) {
-    int version = pipeline.context().manifest().jobVersion();
-    seenFinished.add(version);
-    node.producer().send(JobHistory.finishedRecord(node.topics(), version));
+    JobManifest version = pipeline.context().manifest();
+    if (offer.merges()) {
+      completeLastCommits(pipeline.context());
+      node.producer().send(JobHistory.finishedRecord(node.topics(), version.jobVersion()));
+    }
+    seenFinished.add(version.jobVersion());
+  }
+
+  /**
+   * A power cut may have left a commit in the ledger alone, and nobody looks at a finished version
+   * again. It throws unless each is whole.
+   */
+  private static void completeLastCommits(NodeContext context) {
+    for (int shard = 0; shard < context.manifest().shards(); shard++) {
+      TransactionalId.ofMergers(
+              context.kafka(),
+              context.admin(),
+              context.topics(),
+              context.manifest().format(),
+              shard)
+          .current();
+    }
   }
 
   private void retire(JobVersionPipeline pipeline) {

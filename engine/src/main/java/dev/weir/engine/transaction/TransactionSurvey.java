@@ -92,12 +92,22 @@ final class TransactionSurvey {
 
   private boolean isOrphan(Entry entry) {
     ProducerState producer = entry.producer();
-    return entry.isOpen()
-        && known.values().stream().noneMatch(each -> each.producerId() == producer.producerId())
+    return isOpenUnderUnknownId(entry)
         && readable.containsKey(entry.partition())
         && readable
             .get(entry.partition())
             .isOwn(producer.currentTransactionStartOffset().orElseThrow());
+  }
+
+  private boolean isOpenUnderUnknownId(Entry entry) {
+    long producerId = entry.producer().producerId();
+    return entry.isOpen()
+        && known.values().stream().noneMatch(each -> each.producerId() == producerId);
+  }
+
+  /** Whether a transaction is open that the coordinator does not know to be of these ids. */
+  boolean showsAnothersTransaction() {
+    return entries.stream().anyMatch(this::isOpenUnderUnknownId);
   }
 
   /**

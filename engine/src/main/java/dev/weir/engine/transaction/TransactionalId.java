@@ -2,6 +2,7 @@ package dev.weir.engine.transaction;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.engine.JobManifest;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.util.Collection;
@@ -49,6 +50,10 @@ public final class TransactionalId {
   private static final Logger LOG = LoggerFactory.getLogger(TransactionalId.class);
 
   private static final int GENERATIONS = 16;
+
+  /** An earlier version than these ended long enough ago for its markers to be on disk. */
+  private static final int PREDECESSORS = 2;
+
   private static final long ASK_EVERY_NS = TimeUnit.SECONDS.toNanos(4);
   private static final long TRUSTED_NS = TimeUnit.SECONDS.toNanos(20);
 
@@ -83,6 +88,7 @@ public final class TransactionalId {
   private final List<TopicPartition> partitions;
 
   private volatile Runnable afterDisconnect = () -> {};
+  private volatile List<TransactionalId> predecessors = List.of();
 
   /** How many connections had been lost when the last commit was found whole. */
   private volatile double wholeAfterDisconnects = -1;
@@ -120,6 +126,26 @@ public final class TransactionalId {
         Stream.of(topics.ledger(), topics.decisions(), topics.results(), topics.panes())
             .map(topic -> new TopicPartition(topic, shard))
             .toList());
+  }
+
+  /**
+   * The same, which also mends what a power cut has left open of the versions just before. They
+   * share its results, and may have no mergers any more.
+   */
+  public static TransactionalId ofMergers(
+      KafkaSettings kafka, Admin admin, TopicNames topics, List<JobManifest> versions, int shard) {
+    List<TransactionalId> ids =
+        versions
+            .subList(Math.max(0, topics.jobVersion() - 1 - PREDECESSORS), topics.jobVersion())
+            .stream()
+            .map(
+                each ->
+                    ofMergers(
+                        kafka, admin, topics.ofVersion(each.jobVersion()), each.format(), shard))
+            .toList();
+    TransactionalId own = ids.get(ids.size() - 1);
+    own.predecessors = ids.subList(0, ids.size() - 1);
+    return own;
   }
 
   /** All versions share the results topic, which was placed beside the first one's coordinator. */
@@ -261,11 +287,20 @@ public final class TransactionalId {
     double disconnects = KafkaSettings.connectionsClosed(admin.metrics());
     if (disconnects != wholeAfterDisconnects) {
       afterDisconnect.run();
+      if (survey.showsAnothersTransaction()) {
+        predecessors.forEach(TransactionalId::askIfUnsound);
+      }
       new TornCommits(survey.partitions()).complete(() -> producer(id));
       wholeAfterDisconnects = disconnects;
     }
     answer = new Answer(id, askedNs);
     return id;
+  }
+
+  private void askIfUnsound() {
+    if (!survey(partitions).isSound()) {
+      ask();
+    }
   }
 
   /** For one who is no writer, and need not know all its partitions. */

@@ -7,12 +7,15 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -134,6 +137,43 @@ class OwnTopicsIT {
             read(topics.job()).stream().skip(50).map(record -> new String(record.value(), UTF_8)))
         .anyMatch(json -> json.startsWith("{\"format\":3,\"job_version\":3,"));
     assertThat(JobManifest.read(site.kafka(), topics).orElseThrow().jobVersion()).isOne();
+  }
+
+  @Test
+  void aForgottenTransactionOfAFinishedVersionIsCompletedAndHidesNoLaterResults() throws Exception {
+    ChildProcess node = site.startNode("--roles", "reader,merger");
+    awaitBothQueriesPast(0);
+    Site.succeed(
+        site.start(
+            "apply", "--job", site.write("next.yaml", site.jobText().replace("> 0", "> 1"))));
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> JobHistory.read(site.kafka(), topics).orElseThrow().unfinished().size() == 1);
+    node.stop(Site.PATIENCE);
+
+    // Under another id, but with the first version's label, as if Kafka had forgotten whose it is.
+    try (var forgotten =
+        site.kafka()
+            .producer(
+                Map.of("transactional.id", site.input(), "transaction.timeout.ms", 600_000))) {
+      forgotten.initTransactions();
+      forgotten.beginTransaction();
+      forgotten.send(inOneCommitOfTheFirstVersion(topics.ledger())).get();
+      forgotten.commitTransaction();
+      forgotten.beginTransaction();
+      forgotten.send(inOneCommitOfTheFirstVersion(topics.results())).get();
+
+      site.startNode("--roles", "reader,merger");
+      awaitBothQueriesPast(System.currentTimeMillis());
+    }
+    assertThat(read(topics.results())).filteredOn(CommitLabel::isCopy).hasSize(1);
+  }
+
+  private ProducerRecord<byte[], byte[]> inOneCommitOfTheFirstVersion(String topic) {
+    var record = new ProducerRecord<>(topic, 0, new byte[1], "{}".getBytes(UTF_8));
+    long writer = CommitLabel.writerOf(topics.transactionalId(0));
+    record.headers().add("weir.commit", ByteBuffer.allocate(16).putLong(writer).array());
+    return record;
   }
 
   @Test
