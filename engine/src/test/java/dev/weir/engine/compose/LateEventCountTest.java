@@ -2,6 +2,7 @@ package dev.weir.engine.compose;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.weir.core.compose.ComposedWindow;
 import dev.weir.engine.compose.OrderStream.Reading;
@@ -28,7 +29,10 @@ class LateEventCountTest {
             .count();
 
     assertThat(last.eventsLate()).isCloseTo(late, within(last.eventsLateError()));
-    assertThat(last.eventsLateError()).isLessThan(last.result().events() / 2);
+    assertThat(last.eventsLate()).isCloseTo(late, withinPercentage(15));
+    assertThat(last.eventsLateError())
+        .as("so that it shows some to be late")
+        .isLessThan(last.eventsLate());
     return last.eventsLateError();
   }
 

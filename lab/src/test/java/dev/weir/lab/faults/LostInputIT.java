@@ -31,6 +31,7 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
+import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -167,12 +168,12 @@ class LostInputIT {
   @Test
   void aComposedTotalIsExactInTheEndThoughItsStragglersAreSomeWindowsBack() throws IOException {
     assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
-    jobText = jobText.replace("AS spend,", "AS spend, SUM(cost_micros) + COUNT(*) AS composed,");
+    selectInPlaceOfSpend("AS spend, SUM(cost_micros) + COUNT(*) AS composed,");
     start(List.of(0, 1), true, 0);
     long fromMs = windowOf(send(0, 400));
     awaitExactWindowAfter(fromMs + 3 * WINDOW_MS);
 
-    long lastMs = sendStampedAbout(fromMs);
+    long lastMs = openTotalWithStragglers(fromMs, fromMs, any -> true);
     awaitExactTotal(fromMs, lastMs);
     awaitExactTotal(fromMs, awaitExactWindowAfter(System.currentTimeMillis()));
   }
@@ -187,7 +188,8 @@ class LostInputIT {
     await().atMost(PATIENCE).until(() -> recounts.containsKey(firstMs));
     awaitExactTotal(fromMs, firstMs);
 
-    awaitExactTotal(fromMs, Math.max(firstMs, sendStampedAbout(fromMs)));
+    // On a slow machine these fall in another window, which its first recount mends at once.
+    awaitExactTotal(fromMs, openTotalWithStragglers(fromMs, firstMs, ms -> ms == firstMs));
     assertThat(repeats).isEmpty();
     assertThat(billed()).isEqualTo(acknowledged);
   }
@@ -197,7 +199,7 @@ class LostInputIT {
   void aTotalOpensWithRecountsOffThoughItsStragglersAreSomeWindowsBack(String columns)
       throws IOException {
     assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
-    jobText = jobText.replace("AS spend,", columns);
+    selectInPlaceOfSpend(columns);
     jobText += "\nrecounts: off\n";
     start(List.of(0, 1), true, 0);
     long fromMs = windowOf(send(0, 400));
@@ -205,6 +207,35 @@ class LostInputIT {
 
     awaitOpenTotal(fromMs, sendStampedAbout(fromMs));
     assertThat(recounts).isEmpty();
+  }
+
+  private void selectInPlaceOfSpend(String columns) {
+    assertThat(jobText).contains("AS spend,");
+    jobText = jobText.replace("AS spend,", columns);
+  }
+
+  /**
+   * Sends stragglers, and waits for the total to open. An open transaction hides the corrections
+   * until then. Gives the last window of that total.
+   */
+  private long openTotalWithStragglers(
+      long fromMs, long atLeastToMs, LongPredicate needsCorrection) {
+    try (var blocker =
+        cluster
+            .kafka()
+            .producer(Map.of("transactional.id", "blocker", "transaction.timeout.ms", 300_000))) {
+      blocker.initTransactions();
+      blocker.beginTransaction();
+      var hiding = new ProducerRecord<byte[], byte[]>(TOPICS.corrections(), 0, null, new byte[0]);
+      KafkaFutures.await(blocker.send(hiding));
+      long stampedMs = sendStampedAbout(fromMs);
+      long lastMs = Math.max(atLeastToMs, stampedMs);
+      if (needsCorrection.test(stampedMs)) {
+        awaitOpenTotal(fromMs, lastMs);
+      }
+      blocker.abortTransaction();
+      return lastMs;
+    }
   }
 
   /** Puts the leader's clock back to a time for one batch, and gives the window of its stamp. */

@@ -77,8 +77,7 @@ final class Invariants {
     long unreported = 0;
     long safe = 0;
     for (MergeDecision.Used used : decision.used()) {
-      long its =
-          checkSpans(result.windowMs(), used, spans.getOrDefault(used.partition(), List.of()));
+      long its = checkSpans(result, used, spans.getOrDefault(used.partition(), List.of()));
       unreported += its;
       safe += used.lossy() ? 0 : its;
     }
@@ -118,7 +117,8 @@ final class Invariants {
   }
 
   /** Gives the window's offsets that are in none of a partition's spans, which are in order. */
-  private long checkSpans(long windowMs, MergeDecision.Used used, List<OffsetSpan> spans) {
+  private long checkSpans(Result result, MergeDecision.Used used, List<OffsetSpan> spans) {
+    long windowMs = result.windowMs();
     SimulatedPartition log = cluster.partition(used.partition());
     long endMs = windowMs + SimulatedJobs.WINDOW_MS;
     long first = log.firstOffsetOf(windowMs);
@@ -136,6 +136,10 @@ final class Invariants {
           (used.lossy() || used.extent().equals(PartitionWindowOffsets.UNKNOWN))
               && span.length() == 0
               && span.doubt() == OffsetSpan.Doubt.FOLLOWS_DELETED;
+      if (foundNothing && !used.lossy()) {
+        require(span.from() <= log.start(), "only input that is deleted is said to be");
+        require(result.eventsMissing().isEmpty(), "a window that may have been deleted is open");
+      }
       if (!span.lossy() && !foundNothing) {
         require(span.from() >= first && span.to() <= end, "an offset is in its own window");
       }
