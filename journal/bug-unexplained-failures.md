@@ -12,6 +12,6 @@ The logs of those runs are gone. What follows is by reading, unless it names a r
 | A broker whose clock is over 1.3 s behind makes every window `missing_input` | Cannot be fixed. A window is defined by that broker's stamps, so at the cutoff it is still taking events there. Any result by the deadline lacks them. `IdleWindowCloser` and `WindowOffsetFinder` both wait for that broker's own clock, so no window is closed or counted too soon. A longer deadline cures it |
 | A setting that is changed and changed back can go unseen in skipped ranges | Cannot be seen without fetching, since Kafka tells clients no history of settings. It must be undone within 2 s. Records that producers stamped meanwhile are real events between the window's edges, so counting them is right. Only a compaction that ran in those seconds would overstate a count, and the recount, which fetches everything, refuses such a window |
 | Uncounted input with no fault, at the edge of a quota (finding 21) | Explained. The count then depended on the slow reader, and mergers now [ask the leaders](unread-input.md). The throttle also [hid a small node's slowness from it](bug-small-nodes-never-skipped.md). Not run again under a quota |
-| Input missing 9 s after partitions moved | **Not found.** Reading found [a race in handovers](bug-handover-race.md), but that strikes 4 s after a move. In [a run of `nodes`](fault-harness.md#on-a-shared-machine) with 14 faults and 97% shed it did not come back, but one like it did in `closes`, on crowded cores, with no rescue begun and under a tenth of the events decoded |
+| Input missing 9 s after partitions moved | **Not found.** Reading found [a race in handovers](bug-handover-race.md), but that strikes 4 s after a move. In [a run of `nodes`](fault-harness.md#on-a-shared-machine) with 14 faults and 97% shed it did not come back, but one like it did in `closes`, on crowded cores, with no rescue begun and under a tenth of the events decoded. A node that reports its progress is never rescued, however little that is, which would fit but is not proved |
 | A killed controller made two windows late (finding 19) | Kafka's, by the audit's own account. The second window closed as the broker returned, and its write took over a second. A write waits for every in-sync replica, which by then includes one with a cold JVM. Not run again |
 | After a split, a second window missed 2,611 events | **Not proved.** The generator was stalled until the split healed, so some partition could acknowledge nothing. Events that a leader has stamped and not replicated cannot be read, and are rightly counted as missing in each window that has some. Not run again |

@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComposerReplicaTest {
 
@@ -443,14 +444,25 @@ class ComposerReplicaTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: COMPOSE-20, a composer that is stuck on a live node is replaced late",
+      withExceptions = AssertionError.class)
+  void aStandbyTakesOverInTimeFromAComposerThatIsStuckOnANodeThatLives() {
+    assertThat(publishBesideAStuckLeader()).singleElement().matches(each -> !each.late());
+  }
+
+  @Test
   void aStandbyStillTakesOverFromAComposerThatIsStuckOnANodeThatLives() {
+    assertThat(publishBesideAStuckLeader()).hasSize(1);
+  }
+
+  private List<Published> publishBesideAStuckLeader() {
     begin(SHARDS, 1);
     Node standby = new Node(false);
     standby.replica.leaderIsWatchedUntil(Long.MAX_VALUE);
     runPanes(0, 6, standby);
     run(3000, standby);
-
-    assertThat(topics.published).singleElement().matches(Published::late);
+    return topics.published;
   }
 
   @Test

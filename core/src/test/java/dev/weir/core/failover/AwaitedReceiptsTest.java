@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AwaitedReceiptsTest {
 
@@ -39,6 +40,17 @@ class AwaitedReceiptsTest {
     receipt(3300, RESULT + 2);
 
     assertThat(receipts.isLate(RESULT)).isTrue();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: PUBLISH-20, a result that was in time is marked if its receipt is not",
+      withExceptions = AssertionError.class)
+  void aResultThatWasReadableInTimeIsNotLateThoughItsReceiptIs() {
+    receipts.logReached(300);
+    receipt(DUE_MS + 100, RESULT + 2);
+
+    assertThat(receipts.isLate(RESULT)).isFalse();
   }
 
   @Test

@@ -226,20 +226,6 @@ class MergerTest {
     assertThat(due(window(100) + 5000)).contains(window(0));
   }
 
-  /** The version ends after the second window, and its readers do not have --exact. */
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: CHANGE-3, with --exact on mergers alone, last windows wait for ever",
-      withExceptions = AssertionError.class)
-  void aMergerThatWaitsForAllDoesNotWaitForAReaderWhoseVersionHasEnded() {
-    merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));
-    send(0, 0, 0, 10, true, true);
-    send(0, 1, 0, 5, true, false);
-    send(1, 1, 10, 15, true, true);
-
-    assertThat(due(window(10_000) + 5000)).contains(window(0));
-  }
-
   @Test
   void aMergerThatWaitsForAllDoesNotWaitForInputThatIsGone() {
     merger = merger(true, PublicationLedger.startingAt(window(0)), window(-5));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RescuePlannerTest {
 
@@ -74,6 +75,16 @@ class RescuePlannerTest {
     rounds(-400, 1300, node("slow", READING, 0), node("done", FINISHED, 1, 2, 3));
 
     assertThat(plans).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-30, nobody helps a new owner that is heard and reads nothing",
+      withExceptions = AssertionError.class)
+  void aNewOwnerThatHasNotBegunByTheCloseIsHelped() {
+    rounds(-400, 1300, node("new", Checkpoint.startOf(window(0)), 0), node("done", FINISHED, 1));
+
+    assertThat(plans).isNotEmpty();
   }
 
   @Test
