@@ -28,3 +28,6 @@ never met the loss. After a cut by timestamps it now fetches once.
 **Cost.** If the loss is wholly inside the first window of a stop, the second is refused too. If the first events left are followed by empty windows, those and the next are refused. A job that starts in the past, on a partition whose events of that time have all expired, or all but five older ones, has those windows flagged and refused, as on a topic that brokers stamp.
 
 **Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`, `CutInputLogTest.cutsBeforeTheLogsStart…`, and `DeletedStretchTest`, where one is expected to fail.
+
+**A slow start passed for a start in the past,** as a tester of that last rule found: a new job with three old events on a quiet partition had six windows refused.
+The first window is now compared with the node's launch, and not with the time of the cut. Only the tester's script shows this; the suite has no test of it.

@@ -19,3 +19,8 @@ A tester of this fix measured that the question waited behind a pending fetch, w
 **Cost.** One more connection, and one small request and one small write to the data folder each second. Windows between the restore and the node's start are refused too, though their input may be whole.
 
 **Tests.** `RestoreIT`, where one is expected to fail.
+
+**A backup that is not of one instant.** A tester of this fix copied the input 15 s before the saved ends, as a copy of a running broker does. The node noticed the restore, and forgot
+all ends, also those in the backup, which proved the earlier loss. A bill exited 0 with 502 of 2,995 events. It now reads the backup's ends again (`RestoreIT.aBackupWhoseInputIsOlder…`).
+
+The same tester showed that a restore goes unnoticed if the input fell quiet within 4 s of the backup, since the node's note moves only with the ends. That is part of INPUT-15.

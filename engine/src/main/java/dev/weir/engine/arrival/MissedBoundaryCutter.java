@@ -21,6 +21,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.EpochEndLookups;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -92,8 +93,13 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       deleted =
           isFirstCut
               ? DeletedStretch.ofNewJob(
-                  start, !fromLogStart && schedule.boundaryAfter(nextMs) <= clock.nowMs())
+                  start, !fromLogStart && schedule.boundaryAfter(nextMs) <= launchedMs())
               : DeletedStretch.after(accepted.of(end.partition()), start);
+    }
+
+    /** A new job's first window dates from its node's launch, however slowly that starts. */
+    private long launchedMs() {
+      return clock.nowMs() - ManagementFactory.getRuntimeMXBean().getUptime();
     }
 
     /**

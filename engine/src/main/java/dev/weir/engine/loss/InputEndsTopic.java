@@ -131,12 +131,15 @@ final class InputEndsTopic implements AutoCloseable {
     return first != null && first.timestamp() <= timeMs;
   }
 
-  /** After a restore, what it knew is of a log that is gone. */
-  void forgetEnds() {
+  /**
+   * After a restore, what it knew is of a log that is gone. The ends in the backup still count: its
+   * copy of the input may be older than they are.
+   */
+  void readAgain() {
     ends = InputEnds.NONE;
     tails = TailChecksums.NONE;
-    consumer.seekToEnd(List.of(ofEnds));
-    consumer.seekToBeginning(List.of(ofLosses));
+    consumer.unsubscribe();
+    catchUp();
   }
 
   /** The furthest that it has read. */

@@ -149,7 +149,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
         hear(loss);
         topic.save(loss);
       }
-      topic.forgetEnds();
+      topic.readAgain();
     }
     if (isNew || !topic.reached().equals(noted)) {
       noted = topic.reached();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.engine.JobHistory;
+import dev.weir.engine.loss.InputLossWatcher;
 import dev.weir.engine.recount.TimeRangeRecount;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
@@ -19,6 +20,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,6 +36,7 @@ class RestoreIT {
 
   private static boolean wasRefusedBeforeAnyNode;
   private static boolean wasRefusedAfterTheNode;
+  private static boolean isOlderInputNoticed;
 
   @BeforeAll
   static void restore(@TempDir Path folder) throws IOException, InterruptedException {
@@ -61,7 +65,45 @@ class RestoreIT {
       node.start();
       await().atMost(PATIENCE).until(() -> notedMs(note) > startedMs);
       wasRefusedAfterTheNode = isRefused(cluster, sentMs);
+      restoreAnOlderInput(cluster, note);
     }
+  }
+
+  /** As after a copy of a running broker, the backup's input lacks an event that its ends show. */
+  private static void restoreAnOlderInput(TestCluster cluster, Path note)
+      throws InterruptedException {
+    FaultableHost node = cluster.nodes().get(0);
+    FaultableHost broker = cluster.brokers().get(0);
+    RecordMetadata early = write(cluster);
+    await().atMost(PATIENCE).until(() -> notedMs(note) >= early.timestamp());
+    broker.kill();
+    long backupMs = System.currentTimeMillis();
+    broker.copyDisk();
+    cluster.startBrokers();
+    Wait.untilTime(backupMs + 2 * WINDOW_MS);
+    long sentMs = send(cluster);
+    await().atMost(PATIENCE).until(() -> notedMs(note) >= sentMs);
+    node.kill();
+    broker.kill();
+    broker.restoreDisk();
+    broker.cutLog(new TopicPartition(INPUT, early.partition()), early.offset());
+    cluster.startBrokers();
+
+    long startedMs = System.currentTimeMillis();
+    node.start();
+    await().atMost(PATIENCE).until(() -> notedMs(note) > startedMs);
+    send(cluster);
+    long laterMs = send(cluster);
+    await().atMost(PATIENCE).until(() -> notedMs(note) >= laterMs);
+    var job = JobHistory.read(cluster.kafka(), TOPICS).orElseThrow().jobAt(sentMs);
+    isOlderInputNoticed =
+        InputLossWatcher.lookOnce(cluster.kafka(), job, System::currentTimeMillis).stream()
+            .anyMatch(loss -> loss.fromMs() <= early.timestamp() && loss.toMs() > sentMs);
+  }
+
+  @Test
+  void aBackupWhoseInputIsOlderThanItsEndsIsALossFromThatInputsEnd() {
+    assertThat(isOlderInputNoticed).isTrue();
   }
 
   @Test
@@ -83,10 +125,14 @@ class RestoreIT {
   }
 
   private static long send(TestCluster cluster) {
+    return write(cluster).timestamp();
+  }
+
+  private static RecordMetadata write(TestCluster cluster) {
     try (var producer =
         cluster.kafka().producer(Map.of("max.in.flight.requests.per.connection", 1))) {
       var event = new ProducerRecord<>(INPUT, "c|eu|click".getBytes(UTF_8), "{}".getBytes(UTF_8));
-      return KafkaFutures.await(producer.send(event)).timestamp();
+      return KafkaFutures.await(producer.send(event));
     }
   }
 
