@@ -7,6 +7,9 @@
 **Fix.** The first, the second and the last may go 100 deep, and references 500. Beyond that the schema is one that Weir cannot read, or lacks a reference, so its events are invalid. Catching the error lost: how deep a
 stack goes depends on the JIT, so a replay could disagree.
 
+**Avro too,** found by trying the same there. Its library overflows on a chain of thousands of names that are each used before they are defined. Only the library sees that chain, so there the error is
+caught, and the schema cannot be read. Near the limit two processes may disagree; replay is then not digit for digit, and a bill that cannot read the schema is refused.
+
 **Cost.** A schema beyond those limits is no longer read.
 
-**Test.** `ProtoFileParserTest.aSchemaThatWouldOverflowTheStackIsRefused`.
+**Test.** `ProtoFileParserTest.aSchemaThatWouldOverflowTheStackIsRefused` and `AvroReaderTest`.

@@ -9,6 +9,7 @@ Found by reading, while fixing [changes that cut a window](bug-window-cut-by-cha
 **Fix.** Such a change is refused, with two ways on: a new name for the query, or `weir apply --overlap-windows`. A first window that is shorter than the others lost. It is no window of the
 query as Flink defines it, and composers, gateways, bills and `verify` all find a window's start from its end, so it would have needed a new format.
 
-**Cost.** A node that is started with such a file says why it is not in force, and waits for the `apply`.
+**Cost.** A node that is started with such a file says why it is not in force, and waits for the `apply`. A change that lengthens windows in event time and their `lateness` at once can
+overlap too, and must then be made in two steps.
 
 **Test.** `ChangeBoundaryTest.aChangeOfOffsetThatWouldOverlapTumblingWindowsIsRefused`.

@@ -1,4 +1,4 @@
-# `ROUND` wrapped round near 2⁶³, and a cast to `INT` gave four billion
+# `ROUND` wrapped round near 2⁶³
 
 Found by a tester of the fix for [integer arithmetic](bug-integer-overflow.md).
 
@@ -7,8 +7,11 @@ cast of a field fails. `TRY_CAST` of it made the event invalid.
 
 **Cause.** Calcite's `ROUND` keeps the low 64 bits. A cast from `INT` to `INT` was taken for one that Calcite had added, and was widened with its operand.
 
-**Fix.** Integers are rounded by a function that fails on overflow. A cast that the query's author wrote keeps its 32 bits, and `TRY_CAST` gives null.
+**Fix.** Integers are rounded by a function that fails on overflow. `TRY_CAST` gives null.
 
-**Cost.** An event that overflows such a cast is invalid again, as it was before integers were widened. Cast to `BIGINT`.
+Making the `CAST` fail was tried, and undone. A tester of the fix showed that a stored job's bill of an earlier, exact window fell from 1000 to 500, since events that had been read rightly in 64 bits
+became invalid. The value is the true one, so the documents now say that such a cast keeps it.
+
+**Cost.** A window with an event that overflowed `ROUND` or `TRY_CAST` no longer replays, and its bill changes.
 
 **Test.** New rows of `ExpressionFailureTest.aFailureIsExplained` and `integersHave64Bits`.

@@ -57,8 +57,13 @@ final class AvroReader implements RecordReader {
   /** Parses a schema, after those that it refers to. */
   static Schema parse(Iterable<String> references, String text) {
     Schema.Parser parser = new Schema.Parser().setValidateDefaults(false);
-    references.forEach(parser::parse);
-    return parser.parse(text);
+    try {
+      references.forEach(parser::parse);
+      return parser.parse(text);
+    } catch (StackOverflowError e) {
+      // The library follows a chain of names that are used before they are defined by recursion.
+      throw new AvroRuntimeException("its types refer to each other in too long a chain");
+    }
   }
 
   /** The types that the member at a path may have. There are none if there is no such member. */

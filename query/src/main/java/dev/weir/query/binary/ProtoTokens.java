@@ -53,11 +53,11 @@ final class ProtoTokens {
   /** The name of a type, which may have space around its dots. */
   String dottedName() {
     StringBuilder name = new StringBuilder(accept(".") ? "." : "").append(next());
-    for (int parts = 1; accept("."); parts++) {
-      if (parts == DEEPEST) {
-        throw mistake("a name has over " + DEEPEST + " parts");
-      }
+    while (accept(".")) {
       name.append('.').append(next());
+    }
+    if (name.chars().skip(1).filter(c -> c == '.').count() >= DEEPEST) {
+      throw mistake("a name has over " + DEEPEST + " parts");
     }
     return name.toString();
   }

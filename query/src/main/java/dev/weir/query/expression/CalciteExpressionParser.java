@@ -111,9 +111,6 @@ final class CalciteExpressionParser {
   final JobFileRules rules;
   private final List<Field> fields;
 
-  /** Where the last expression has casts that Calcite did not add. */
-  private Set<SqlParserPos> writtenCasts = Set.of();
-
   CalciteExpressionParser(List<Field> fields, JobFileRules rules) {
     this.fields = fields;
     this.rules = rules;
@@ -152,7 +149,6 @@ final class CalciteExpressionParser {
     AllowedFunctions.check(((SqlSelect) select).getSelectList().get(0));
 
     Casts casts = new Casts(select);
-    writtenCasts = casts.written;
 
     CalciteCatalogReader catalog = catalog();
     SqlValidator validator =
@@ -176,11 +172,6 @@ final class CalciteExpressionParser {
     return RexUtil.expandSearch(builder, null, checked.getProjects().get(0))
         .accept(casts)
         .accept(new CalciteKeywordCodegenFix(types));
-  }
-
-  /** Whether a cast in the last expression is its author's, and not one that Calcite added. */
-  boolean isWritten(RexCall cast) {
-    return writtenCasts.contains(cast.getParserPosition());
   }
 
   private CalciteCatalogReader catalog() {

@@ -167,7 +167,7 @@ final class CompiledExpression implements FieldFormula {
       CalciteExpressionParser translator, List<RexNode> nodes, List<Field> fields, Form form) {
     RexProgramBuilder program = new RexProgramBuilder(translator.rowType, translator.builder);
     var rewriter = new FlinkCallRewriter(translator.builder, translator.rules, form.hasGuards);
-    var widener = new IntegerWidener(translator);
+    var widener = new IntegerWidener(translator.builder);
     for (RexNode node : nodes) {
       RexNode checked = form.isWide ? widener.widen(node) : widener.check(node);
       program.addProject(checked.accept(rewriter), null);

@@ -44,12 +44,10 @@ final class IntegerWidener {
   private static final SqlOperator INT_OR_NULL =
       AllowedFunctions.own("TRY_CAST", CastFunctions.class, "intOrNull", null);
 
-  private final CalciteExpressionParser translator;
   private final RexBuilder builder;
 
-  IntegerWidener(CalciteExpressionParser translator) {
-    this.translator = translator;
-    builder = translator.builder;
+  IntegerWidener(RexBuilder builder) {
+    this.builder = builder;
   }
 
   /** The same value in the same types, in less code than {@link #widen} takes. Overflow fails. */
@@ -125,7 +123,7 @@ final class IntegerWidener {
 
   /** The cast that ends a TIMESTAMPDIFF, or one to the type that its operand has already. */
   private boolean isCastOfCalcites(RexCall call) {
-    if (!call.isA(SqlKind.CAST) || (isNarrow(call) && translator.isWritten(call))) {
+    if (!call.isA(SqlKind.CAST)) {
       return false;
     }
     RexNode operand = call.getOperands().get(0);

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -43,6 +44,15 @@ class ProtoFileParserTest {
     assertThat(parseNested(kind, 90)).isNotNull();
     assertThatIllegalArgumentException()
         .isThrownBy(() -> parseNested(kind, 20_000))
+        .withMessageContaining("over 100");
+  }
+
+  @Test
+  void thePartsOfAQuotedNameAreCountedToo() {
+    String text = "package 'a" + ".a".repeat(20_000) + "';";
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> ProtoSchemaParser.parse(Map.of(), text))
         .withMessageContaining("over 100");
   }
 
