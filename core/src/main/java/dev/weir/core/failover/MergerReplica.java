@@ -355,8 +355,9 @@ public final class MergerReplica {
     // already backed off.
     if (hasReadLedgerTo(offset + 1) && state == CLAIMING) {
       become(LEADER);
-      if (setup.settings().waitsForAll()) {
-        log.announce(merger.plan()); // Or readers might never hear which window to read again.
+      // Or nodes might never hear which window to read again, or that the version has ended.
+      if (setup.settings().waitsForAll() || merger.ledger().isFinished()) {
+        log.announce(merger.plan());
       }
     }
   }

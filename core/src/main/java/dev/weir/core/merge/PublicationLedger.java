@@ -73,6 +73,11 @@ public record PublicationLedger(
     return published.entrySet().stream().mapToLong(run -> run.getValue() - run.getKey()).sum();
   }
 
+  /** Whether it is sealed, and owes no window before its end. */
+  public boolean isFinished() {
+    return settledBeforeMs() == END_OF_TIME_MS;
+  }
+
   public boolean isSealed() {
     return publishedUntilMs() == END_OF_TIME_MS;
   }

@@ -84,6 +84,16 @@ class MergerReplicaTest {
   }
 
   @Test
+  void aLeaderThatFindsItsVersionFinishedSaysSoThoughItHasNothingToPublish() {
+    assertThat(announced).isEmpty();
+    PublicationLedger rebuilt = PublicationLedger.startingAt(window(0)).sealedAt(window(0));
+    log.unread.add(listener -> listener.published(rebuilt));
+    log.holdsClaim = false;
+    runUntil(-1000);
+    assertThat(announced).singleElement().matches(plan -> plan.settledBeforeMs() > window(1000));
+  }
+
+  @Test
   void aResultThatIsWrittenInTimeIsCommittedUnmarked() {
     assertThat(publishAt(1800)).containsExactly("on time");
   }
