@@ -5,7 +5,7 @@
 **Cause.** A node that doubts a leader asks another broker, and believes an answer with a later epoch. Once every broker's session has expired, that answer lists no brokers.
 Kafka's own client ignores such answers, and throws if it knows none.
 
-**Fix.** `BrokerClient.doubt` ignores them too.
+**Fix.** `BrokerClient.doubt` ignores them too. Another tester then saw no exit in 12 suspensions.
 
 **Cost.** None.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The coordinator goes by each window's own version, but a node started its readers only if the latest version had recounts.
 
-**Fix.** They start if any version has had them.
+**Fix.** They start if any version has had them. In the tester's script no recount waits any more; its judge still objects to the two estimates of the version that has none.
 
 **Cost.** Idle threads in a job that once had recounts.
 

@@ -12,6 +12,6 @@ most have answered, or for a second. The wall clock is still never believed.
 The tester's script stopped all processes for 1.1 s and moved their clocks 40 s on. It still failed with the fix, but libfaketime takes up to 2 s to see a new setting, so that each
 process seems to have jumped at its own moment after resuming. With a stop of 2.2 s, the old build failed in 3 of 3 suspensions and the new one in none.
 
-**Cost.** A look at the wall clock whenever the time is asked, and one round trip's wait when a node's clock is set forward. The clock of a job by arrival got the same change, but was not run through a suspension.
+**Cost.** A look at the wall clock whenever the time is asked, and one round trip's wait when a node's clock is set forward. Another tester ran a job by arrival through three suspensions, and it held.
 
 **Tests.** `SuspendedMachineIT` and `SuspensionDetectorTest`.

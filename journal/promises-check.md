@@ -8,6 +8,19 @@
 | `f881921f` | 2701 | 40,399,017 | 259 | 1,021 | 11: P2, P9, P10, P14, P18, P20, P21, P28, P44, P45, P49. With Kafka unflushed, P3 and P39 too |
 | `7b483f58` | 2702 | About 41 million | 262 | | 9: P9, P10, P21, P45 (`broker-clocks`), P18, P20 (`commit`), P28 (`slow`), P44 (`change`; the judge's error), P14 (`arrival`, `transactions`). `burst` could not judge |
 | `23967024` | 2703 | 41,393,641 | 264 | 1,025 | 8: P5, P9, P10, P21, P28, P35, P45, and P44 by the judge's error |
+| `fe9b4cf1` | 2704 | 30,804,854 | 232 | 1,437 | 11, on a machine that was suspended four times: P9, P10, P15, P18, P21, P23, P25, P26, P28, P45, P47. `change` and `power` could not judge |
+
+## The run at `fe9b4cf1`
+
+The machine was crowded, and stood still for up to 168 s at a time. A tester who wrote none of the fixes read the objections.
+
+| Promise | Cause | State |
+|---|---|---|
+| P23, P47 | Nodes' clocks lagged after a suspension | [Fixed](bug-suspended-machine.md) |
+| P9, P10, P21, P45 | A broker's clock stepped back into a final window | [No design can remove it](bug-stragglers.md) |
+| P18 | Eight results that came in time were marked late, behind a backlog on saturated cores | Open (PUBLISH-20) |
+| P25, P26, P28 | Each window that was printed was due in a suspension, or queued behind one | Not judged |
+| P15 | Nodes were launched just before a suspension, and the judge took a lead-in for missing windows | The judge's error |
 
 ## The first 23 scenarios at `23967024`
 
