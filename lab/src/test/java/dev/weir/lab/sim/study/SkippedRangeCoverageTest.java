@@ -191,6 +191,33 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
+  void aSmallFlushOfStraysToAHotPartitionIsCovered() {
+    runWithAFlushInEveryWindow(60, 20);
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-14, a large flush of strays to a hot partition is not learned",
+      withExceptions = AssertionError.class)
+  void aLargeFlushOfStraysToAHotPartitionIsCovered() {
+    runWithAFlushInEveryWindow(600, 20);
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-14, a flush of strays as each window begins is not learned",
+      withExceptions = AssertionError.class)
+  void aSmallFlushOfStraysAsEachWindowBeginsIsCovered() {
+    runWithAFlushInEveryWindow(60, 0);
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Known issue: BOUNDS-12, one run of strays widens every group's bounds for long",
       withExceptions = AssertionError.class)
@@ -291,6 +318,20 @@ class SkippedRangeCoverageTest {
     runIntoAFirstAbort();
 
     assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  /** The small campaigns have 1,200 events a window at home, and a flush in the hot partition. */
+  private void runWithAFlushInEveryWindow(int strays, int inBatch) {
+    AtomicInteger batches = new AtomicInteger();
+    run(
+        new Bursts(4, 8, 3, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) -> {
+          boolean flushes = partition == 0 && batches.getAndIncrement() % BATCHES == inBatch;
+          return LongStream.concat(
+              hashed(partition, 2),
+              events(flushes ? strays : 0, () -> event(10 + random.nextInt(30), 1000)));
+        });
   }
 
   private void runIntoAFirstAbort() {
