@@ -12,4 +12,7 @@ caught, and the schema cannot be read. Near the limit two processes may disagree
 
 **Cost.** A schema beyond those limits is no longer read.
 
+**Still open:** QUERY-21. A chain of Avro records that are defined in order does not overflow, but the library's work grows at least with the square of its length. One of 8,000 held a reader
+for over five minutes. A test in `AvroReaderTest` that is expected to fail counts the bytes allocated: 80 times as many for a chain ten times as long.
+
 **Test.** `ProtoFileParserTest.aSchemaThatWouldOverflowTheStackIsRefused` and `AvroReaderTest`.

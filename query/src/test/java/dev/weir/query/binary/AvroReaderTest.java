@@ -1,12 +1,16 @@
 package dev.weir.query.binary;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.FutureTask;
 import org.apache.avro.AvroRuntimeException;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AvroReaderTest {
 
@@ -29,5 +33,34 @@ class AvroReaderTest {
         .cause()
         .isInstanceOf(AvroRuntimeException.class)
         .hasMessageContaining("chain");
+  }
+
+  /** Allocation stands for work, since it does not depend on how busy the machine is. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-21, the work of parsing a chain of records grows with its square",
+      withExceptions = AssertionError.class)
+  void theWorkOfParsingAChainOfRecordsIsInProportionToItsLength() {
+    bytesAllocatedToParseAChainOf(50); // Loads the library's classes.
+    long forShort = bytesAllocatedToParseAChainOf(50);
+    long forTenTimesAsLong = bytesAllocatedToParseAChainOf(500);
+
+    assertThat(forTenTimesAsLong).isLessThan(20 * forShort);
+  }
+
+  /** Each record has a field of the one before. */
+  private static long bytesAllocatedToParseAChainOf(int records) {
+    StringJoiner union =
+        new StringJoiner(",", "{'type':'record','name':'E','fields':[{'name':'u','type':[", "]}]}");
+    for (int i = 0; i < records; i++) {
+      union.add(
+          "{'type':'record','name':'R%d','fields':[{'name':'x','type':'%s'}]}"
+              .formatted(i, i == 0 ? "long" : "R" + (i - 1)));
+    }
+    String text = union.toString().replace('\'', '"');
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    AvroReader.parse(List.of(), text);
+    return threads.getCurrentThreadAllocatedBytes() - before;
   }
 }
