@@ -115,8 +115,10 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 
 - [By arrival, absent offsets passed for markers (INPUT-5, KNOWN-6, INPUT-6)](bug-absent-offsets.md)
 - [Recounts were given up, and a change was lost, on the word of a deposed leader](bug-absent-on-a-deposed-leader.md)
+- [A composed breakdown put other campaigns' amounts into a row's `high`](bug-amounts-in-composed-bounds.md)
 - [`AND` did not guard a division](bug-and-does-not-guard.md)
 - [Another job's partials](bug-another-jobs-partials.md)
+- [`weir apply` refused the file that its job already had](bug-apply-own-file.md)
 - [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](bug-audit-leak.md)
 - [By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)](bug-batch-from-the-future.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
@@ -131,9 +133,12 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A composed window could be taken for a plain one of the version before](bug-composed-window-taken-for-plain.md)
 - [The composer waited for ever for an old version's panes (COMPOSE-2)](bug-composer-waits-for-old-panes.md)
 - [Two composers fenced each other for ever (COMPOSE-3)](bug-composers-fence-each-other.md)
+- [Replay can give other composed bounds after a change of job in mid-upgrade (open)](bug-composers-method.md)
 - [Producers' timestamps placed cuts too early](bug-cut-before-what-was-read.md)
+- [By arrival, windows whose cuts and input were both lost were recounted as exact zeros](bug-cuts-remade-in-deleted-input.md)
 - [A changer that died held all results up (KNOWN-28)](bug-dead-changer.md)
 - [One invalid event could hold a reader for good](bug-dead-letter-wait.md)
+- [A deeply nested Protobuf schema ended the node](bug-deep-schema.md)
 - [By arrival, input that was deleted before it was cut was billed as nothing](bug-deleted-while-uncut.md)
 - [A gateway beside a deposed leader served an old window as the latest (AUDIT-5)](bug-deposed-leader.md)
 - [`weir doctor` asked for the example's topic](bug-doctor-asked-for-the-example.md)
@@ -141,24 +146,34 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [An empty breakdown over skipped ranges had no flag (COMPOSE-16, KNOWN-25)](bug-empty-breakdown-unflagged.md)
 - [An empty search by time was taken for an empty log](bug-empty-search.md)
 - [One request for the end of time exhausted a gateway's heap (GATEWAY-19)](bug-end-of-time.md)
+- [Comparing tails never ended, so a power cut went unflagged](bug-endless-comparing.md)
 - [Large escaped texts filled the heap (QUERY-9)](bug-escaped-text-memory.md)
 - [`--exact` gave windows up](bug-exact-gives-up.md)
 - [A quiet partition whose events had expired made windows unbillable](bug-expired-idle-partition.md)
+- [An export repeated a shard after partitions were added to its topic](bug-export-added-partitions.md)
 - [A restarted export turned to another query, or refused its own](bug-export-changes-query.md)
 - [An export kept a short recount after stragglers](bug-export-corrections.md)
+- [An export left rows out or repeated them, if a power cut came with a damaged batch](bug-export-damage-and-power-cut.md)
 - [A restarted export gave a damaged window as whole](bug-export-damage-forgotten.md)
 - [A restarted export repeated rows if its own last batch was damaged](bug-export-damaged-output.md)
+- [A row that a second correction dropped stayed in the table (EXPORT-1)](bug-export-dropped-row.md)
+- [A new export without `--query` took over another query's](bug-export-fences-another.md)
 - [One long name stopped `weir export` for good](bug-export-long-emoji.md)
 - [An export gave a window as whole when retention had taken most of its rows](bug-export-trimmed-window.md)
 - [A badly written time made every event invalid](bug-failing-constant.md)
 - [By arrival, far from the brokers, no window was ever cut again](bug-far-cuts.md)
+- [A topic's first abort was counted as events if it was all skipped (KNOWN-22)](bug-first-abort.md)
 - [A producer lost its first batch to a new topic (KNOWN-1)](bug-first-batch.md)
 - [The first windows of a new or changed query were never recounted (COMPOSE-6, COMPOSE-8, AUDIT-9, KNOWN-16)](bug-first-windows-never-recounted.md)
 - [Functions that differed from Flink's (QUERY-7, QUERY-8)](bug-flink-functions.md)
+- [Recounting a flood of names ended a small node, and ignored `--cpus`](bug-flood-ends-a-small-node.md)
+- [A flush of strays to a hot partition is never learned (BOUNDS-14)](bug-flush-beside-a-hot-partition.md)
 - [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
+- [A gateway lost a result that was damaged on one replica](bug-gateway-damaged-batch.md)
 - [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](bug-gateway-heap.md)
 - [What had no row was not allowed for (QUERY-3, COMPOSE-10)](bug-groups-without-a-row.md)
 - [A job with a very long CASE no longer ran after an upgrade](bug-guards-outgrow-a-method.md)
+- [One gzip batch of 160 kB ended a node](bug-gzip-members.md)
 - [Two nodes could disagree on when a partition is handed over](bug-handover-race.md)
 - [The shares of the heap added up to more than the heap (KNOWN-13)](bug-heap-budget.md)
 - [A reader thread without partitions stopped its node's recounts (PACING-2)](bug-idle-thread-stops-recounts.md)
@@ -166,12 +181,15 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The job file was misread without a word (QUERY-11, KNOWN-23)](bug-job-file-misread.md)
 - [Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)](bug-job-outgrows-heap.md)
 - [The dashboard showed an exact 0 for a 64-bit id (GATEWAY-12)](bug-large-group-id.md)
+- [With `--exact` on mergers only, a version's last windows could wait for ever](bug-last-windows-wait.md)
 - [An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)](bug-late-events-without-a-bound.md)
 - [A result was late, and nothing said so](bug-late-mark.md)
 - [Late marks beside damaged batches and power cuts](bug-late-marks-beside-damage.md)
 - [A window that took events by two latenesses (KNOWN-18)](bug-lateness-shortened.md)
 - [A ledger that is lost, or behind](bug-ledger-behind.md)
+- [Two things about the input that Weir cannot know in time](bug-limits-of-watching.md)
 - [A long hopping window held only a few hundred groups (COMPOSE-13)](bug-long-hop.md)
+- [Runs of strays that outnumber their group were missed (BOUNDS-11)](bug-long-runs-of-strays.md)
 - [By arrival, a stop that lost both the cuts and the input was billed as zero](bug-lost-cuts-and-input.md)
 - [By arrival, lost cuts were made afresh, and bills changed](bug-lost-cuts.md)
 - [Windows were never recounted once their panes were deleted](bug-lost-panes-never-recounted.md)
@@ -180,8 +198,12 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A nested member placed a sampled event (QUERY-5)](bug-nested-time.md)
 - [With the documented ACLs, a new broker opened every bound (OPERATIONS-2)](bug-new-broker-under-acls.md)
 - [By arrival, time that was lost with the input topic passed for empty](bug-new-topic-by-arrival.md)
+- [A node exited when Kafka had fenced all its brokers for a moment](bug-no-brokers.md)
 - [Keys that contradict their values, or are padded](bug-odd-keys.md)
+- [A merger of an older build published into the next job of its namespace](bug-older-merger-outlives-job.md)
+- [Tumbling windows overlapped at a change of their offset (CHANGE-2)](bug-overlap-at-a-change.md)
 - [A partition that was added during a split was overlooked](bug-overlooked-partition.md)
+- [Recounts that were owed were never made once recounts were turned off](bug-owed-recounts.md)
 - [The bot spent its budget again, or overspent (GATEWAY-5, GATEWAY-16)](bug-pace-after-change.md)
 - [`pace` was below what was spent, just after a change of a query in event time (GATEWAY-5)](bug-pace-beside-a-change.md)
 - [`pace` missed a lost burst that arrived within a window's lateness](bug-pace-in-a-late-burst.md)
@@ -198,6 +220,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The PostgreSQL recipe lacked a column](bug-recipe-column.md)
 - [One batch stopped every node (INPUT-1, PACING-5)](bug-record-length.md)
 - [One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)](bug-recount-too-large.md)
+- [Composed recounts are not made again if their topic and the composers' ledger are both deleted (open)](bug-recounts-and-ledger-deleted.md)
 - [Recounts and bills that never came (KNOWN-27)](bug-recounts-that-never-come.md)
 - [Turning recounts on gave open windows up as too large](bug-recounts-turned-on.md)
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
@@ -205,9 +228,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Replay held every decision](bug-replay-memory.md)
 - [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
 - [A restarted bot bid in full on a budget that was nearly gone](bug-restarted-bot.md)
+- [A resting thread was called stuck after steps of the clock](bug-resting-thread-stuck.md)
 - [After a restore from before a change of job, every window came twice](bug-restore-before-a-change.md)
+- [After a restore from a backup, the time since the backup was an exact zero](bug-restore-passes-for-quiet.md)
 - [Cuts restored from an earlier build's decisions got whole windows refused](bug-restored-cuts-of-earlier-build.md)
+- [Each closed connection made writers read the results again](bug-results-read-again.md)
 - [A bill was 0 after a registry gave a lost schema's id to another](bug-reused-schema-id.md)
+- [`ROUND` wrapped round near 2⁶³](bug-round-wraps.md)
 - [Strays that come in runs were missed (BOUNDS-1)](bug-runs-of-strays.md)
 - [A field's type was not checked against the job's own schema](bug-schema-type-unchecked.md)
 - [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
@@ -216,7 +243,9 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Two forms of a total never said that they were stale (GATEWAY-17)](bug-silent-staleness.md)
 - [A false offset moved the end of a window that was skipped (INPUT-5)](bug-skipped-end.md)
 - [Bounds over skipped ranges missed too often (BOUNDS-1 and 6 to 9, KNOWN-9, KNOWN-22)](bug-skipped-range-coverage.md)
+- [One small batch stalled a reader for minutes, and then ended its node](bug-slow-batch.md)
 - [A slow fetch was repeated for ever (INPUT-8), and slow links stop results (AUDIT-10, KNOWN-19)](bug-slow-fetch.md)
+- [A standby could not tell a slow composer from a dead one (COMPOSE-19)](bug-slow-or-dead-composer.md)
 - [A URL hung a reader (QUERY-2, KNOWN-2)](bug-slow-patterns.md)
 - [Very small nodes left input unread where they should have skipped (AUDIT-11)](bug-small-nodes-never-skipped.md)
 - [One stale job file undid a change (COMPOSE-11)](bug-stale-file-wins.md)
@@ -226,10 +255,13 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A stream and a total beside a change of the job (P44, P47)](bug-stream-past-a-replacement.md)
 - [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](bug-stuck-threads.md)
 - [A sum stopped at 2⁶³ units (PUBLISH-1)](bug-sum-stops-at-largest-long.md)
+- [After a suspension, old totals were not `stale`](bug-suspended-machine.md)
+- [A node that merges many shards far from Kafka stops publishing (PUBLISH-21, PUBLISH-22; open)](bug-swamped-admin-client.md)
 - [`weir tail --where` missed decimals](bug-tail-where-decimal.md)
 - [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](bug-times-and-decimals-as-text.md)
 - [Own topics that were made or placed badly](bug-topics-made-by-others.md)
 - [Two mergers fenced each other for a minute over a torn commit](bug-torn-commit-duel.md)
+- [A power cut in a version's last commit stopped the shard for good](bug-torn-last-commit.md)
 - [A TRIM with no character crashed the parser, and escapes in a string were ignored](bug-trim-and-escapes.md)
 - [A stored job with `TRY_CAST(... AS INT)` stopped every upgraded node](bug-try-cast-refused.md)
 - [One pause left an `--exact` node late for good on a slow link](bug-turns-under-exact.md)
@@ -239,8 +271,11 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Fixes that had no test (KNOWN-31)](bug-untested-fixes.md)
 - [An upgraded node refused the file that its job already had](bug-upgrade-with-own-file.md)
 - [Accepted SQL made valid events invalid (QUERY-4)](bug-valid-events-invalid.md)
+- [`weir verify` failed right runs while the registry was away, and after a `HOP` was changed](bug-verify-fails-right-runs.md)
 - [`weir verify` took a record over 16 MiB for valid (INPUT-1)](bug-verify-long-record.md)
 - [`verify` failed right results over schemas that nodes could read (KNOWN-26)](bug-verify-schemas.md)
+- [A version whose ledger was lost after its last commit never finished](bug-version-never-finished.md)
+- [A job with a very long CASE again no longer ran after an upgrade](bug-widening-outgrows-a-method.md)
 - [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](bug-window-cut-by-change.md)
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
 

@@ -1,4 +1,4 @@
-# Composed recounts are not made again if their topic and the composers' ledger are both deleted (COMPOSE-21; open)
+# Composed recounts are not made again if their topic and the composers' ledger are both deleted (open)
 
 **How it showed.** A tester of the core deleted both during a stop. None of 13 earlier composed windows was recounted again, in two runs. With only the recounts deleted, all were.
 

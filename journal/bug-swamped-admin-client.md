@@ -13,3 +13,5 @@ an answer counts only for the window in which it was asked. The surveys of trans
 took the shard from each other for 48 s, and with TLS for 87 s. It is not in, since it has not been run beside a frozen broker, on which a new client can hang for 8 s.
 
 **Left to try.** That, with one watcher for each node, whose retries follow the time that answers take; and no claim if a rival has claimed while this one waited.
+
+**Tests,** both expected to fail: `PartitionCountWatcherTest` and `RivalMergersTest`.
