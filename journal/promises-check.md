@@ -10,6 +10,11 @@
 | `23967024` | 2703 | 41,393,641 | 264 | 1,025 | 8: P5, P9, P10, P21, P28, P35, P45, and P44 by the judge's error |
 | `fe9b4cf1` | 2704 | 30,804,854 | 232 | 1,437 | 11, on a machine that was suspended four times: P9, P10, P15, P18, P21, P23, P25, P26, P28, P45, P47. `change` and `power` could not judge |
 
+## One scenario at `b54c493d`
+
+Only `change` was run (seed 2705; 1,459,539 events, 12 faults, 106 windows), beside the whole suite on a starved machine. No answer was wrong, lost or repeated. It broke P29:
+after the outage, results were 45 s late or more, while mergers took a shard from each other. That looks like [PUBLISH-22](bug-swamped-admin-client.md), and must be run again on quiet cores.
+
 ## The run at `fe9b4cf1`
 
 The machine was crowded, and stood still for up to 168 s at a time. A tester who wrote none of the fixes read the objections.
