@@ -36,6 +36,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -234,7 +235,9 @@ class GatewayIT {
     }
   }
 
+  /** It runs alone: on crowded cores, a twentieth of one reads nothing by the deadline. */
   @Test
+  @Tag("real-deadline")
   void twoGatewaysAgreeOnTotalsThatHoldTheTruthOfAnOverloadedLog() throws Exception {
     try (Site site = new Site(folder, "2s")) {
       site.createInput(4, "LogAppendTime");
