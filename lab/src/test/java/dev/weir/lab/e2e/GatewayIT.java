@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.Job;
@@ -28,7 +29,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
@@ -36,7 +39,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -235,13 +237,11 @@ class GatewayIT {
     }
   }
 
-  /** It runs alone: on crowded cores, a twentieth of one reads nothing by the deadline. */
   @Test
-  @Tag("real-deadline")
   void twoGatewaysAgreeOnTotalsThatHoldTheTruthOfAnOverloadedLog() throws Exception {
     try (Site site = new Site(folder, "2s")) {
       site.createInput(4, "LogAppendTime");
-      site.startNode("--cpus", 0.05, "--roles", "reader,merger");
+      ChildProcess starved = site.startNode("--cpus", 0.05, "--roles", "reader,merger");
       site.awaitWindows(windows -> !windows.isEmpty());
       Site.succeed(
           site.start(
@@ -265,17 +265,46 @@ class GatewayIT {
         assertThat(awaitAnswer(other.port(), question, answer -> answer.has("rows")))
             .isEqualTo(totals);
         Map<String, Long> truth = spendByCampaign(site);
+        // A twentieth of a core may read nothing by the deadline. The total must then say so.
+        assertThat(totals.findValuesAsText("campaign_id"))
+            .containsExactlyInAnyOrderElementsOf(campaignsWithRowsBefore(site, endMs));
+        if (totals.get("rows").size() != truth.size()) {
+          assertThat(totals.get("open_windows").asInt()).as("%s", totals).isPositive();
+        }
         assertThat(totals.get("rows"))
             .as("%s over %s", totals, windows)
-            .hasSize(truth.size())
             .allSatisfy(
                 row -> {
                   JsonNode spend = row.at("/measures/spend");
                   assertThat((double) truth.get(row.at("/group/campaign_id").asText()))
                       .isBetween(spend.get("low").asDouble(), spend.get("high").asDouble(1e300));
                 });
+
+        starved.kill();
+        site.startNode("--roles", "reader,merger");
+        for (Gateway gateway : List.of(one, other)) {
+          awaitAnswer(gateway.port(), question, answer -> exactSpends(answer).equals(truth));
+        }
       }
     }
+  }
+
+  private static Set<String> campaignsWithRowsBefore(Site site, long endMs) {
+    return site.results(site.topics().results()).stream()
+        .filter(row -> row.isRow() && row.windowEnd() <= endMs)
+        .map(row -> row.json().at("/group/campaign_id").asText())
+        .collect(Collectors.toSet());
+  }
+
+  private static Map<String, Long> exactSpends(JsonNode totals) {
+    Map<String, Long> exact = new HashMap<>();
+    for (JsonNode row : totals.path("rows")) {
+      JsonNode spend = row.at("/measures/spend");
+      if (spend.get("low").equals(spend.get("high"))) {
+        exact.put(row.at("/group/campaign_id").asText(), spend.get("low").asLong());
+      }
+    }
+    return exact;
   }
 
   @Test

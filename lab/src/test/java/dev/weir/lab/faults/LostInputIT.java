@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.core.recount.StragglerNotice;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
@@ -31,7 +32,6 @@ import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Future;
-import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
@@ -173,7 +173,8 @@ class LostInputIT {
     long fromMs = windowOf(send(0, 400));
     awaitExactWindowAfter(fromMs + 3 * WINDOW_MS);
 
-    long lastMs = openTotalWithStragglers(fromMs, fromMs, any -> true);
+    long lastMs = sendStampedAbout(fromMs);
+    awaitNotice(lastMs, 100);
     awaitExactTotal(fromMs, lastMs);
     awaitExactTotal(fromMs, awaitExactWindowAfter(System.currentTimeMillis()));
   }
@@ -188,8 +189,9 @@ class LostInputIT {
     await().atMost(PATIENCE).until(() -> recounts.containsKey(firstMs));
     awaitExactTotal(fromMs, firstMs);
 
-    // On a slow machine these fall in another window, which its first recount mends at once.
-    awaitExactTotal(fromMs, openTotalWithStragglers(fromMs, firstMs, ms -> ms == firstMs));
+    long lastMs = Math.max(firstMs, sendStampedAbout(fromMs));
+    awaitNotice(lastMs, 200);
+    awaitExactTotal(fromMs, lastMs);
     assertThat(repeats).isEmpty();
     assertThat(billed()).isEqualTo(acknowledged);
   }
@@ -215,27 +217,23 @@ class LostInputIT {
   }
 
   /**
-   * Sends stragglers, and waits for the total to open. An open transaction hides the corrections
-   * until then. Gives the last window of that total.
+   * Waits for the notice that opens totals over a window, with the number of stragglers up to its
+   * end. With recounts on, a total can be mended before anybody has seen it open.
    */
-  private long openTotalWithStragglers(
-      long fromMs, long atLeastToMs, LongPredicate needsCorrection) {
-    try (var blocker =
-        cluster
-            .kafka()
-            .producer(Map.of("transactional.id", "blocker", "transaction.timeout.ms", 300_000))) {
-      blocker.initTransactions();
-      blocker.beginTransaction();
-      var hiding = new ProducerRecord<byte[], byte[]>(TOPICS.corrections(), 0, null, new byte[0]);
-      KafkaFutures.await(blocker.send(hiding));
-      long stampedMs = sendStampedAbout(fromMs);
-      long lastMs = Math.max(atLeastToMs, stampedMs);
-      if (needsCorrection.test(stampedMs)) {
-        awaitOpenTotal(fromMs, lastMs);
-      }
-      blocker.abortTransaction();
-      return lastMs;
-    }
+  private void awaitNotice(long windowMs, int stragglers) {
+    List<StragglerNotice> notices = new CopyOnWriteArrayList<>();
+    subscriptions.add(
+        new TopicSubscription(
+            cluster.kafka(),
+            TOPICS.inputEnds(),
+            TopicNames.INPUT_LOSSES + 1,
+            record -> {
+              if (record.partition() == TopicNames.INPUT_LOSSES) {
+                StragglerNotice.parse(record.value()).ifPresent(notices::add);
+              }
+            }));
+    var expected = new StragglerNotice(windowMs + WINDOW_MS, stragglers);
+    await().atMost(PATIENCE).untilAsserted(() -> assertThat(notices).contains(expected));
   }
 
   /** Puts the leader's clock back to a time for one batch, and gives the window of its stamp. */
