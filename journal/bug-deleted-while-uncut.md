@@ -30,4 +30,6 @@ never met the loss. After a cut by timestamps it now fetches once.
 **Tests.** `WindowsByArrivalIT.inputThatIsDeletedWhileNoNodeRunsIsNotBilledAsNothing`, `CutInputLogTest.cutsBeforeTheLogsStart…`, and `DeletedStretchTest`, where one is expected to fail.
 
 **A slow start passed for a start in the past,** as a tester of that last rule found: a new job with three old events on a quiet partition had six windows refused.
-The first window is now compared with the node's launch, and not with the time of the cut. Only the tester's script shows this; the suite has no test of it.
+The first window is now compared with the node's launch, and not with the time of the cut.
+That missed every job with a composed query, whose first window is a lead-in before the launch: a tester of the operator's tools saw 11 windows refused. The lead-in is now allowed for.
+`WindowsByArrivalIT.aFewOldEventsCostANewJobWithALeadInNothing` failed without that.

@@ -6,6 +6,7 @@ import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.DeletedStretch;
 import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.engine.CommittedCheckpointText;
@@ -92,14 +93,18 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       placed = at.offset();
       deleted =
           isFirstCut
-              ? DeletedStretch.ofNewJob(
-                  start, !fromLogStart && schedule.boundaryAfter(nextMs) <= launchedMs())
+              ? DeletedStretch.ofNewJob(start, !fromLogStart && startsInThePast())
               : DeletedStretch.after(accepted.of(end.partition()), start);
     }
 
-    /** A new job's first window dates from its node's launch, however slowly that starts. */
-    private long launchedMs() {
-      return clock.nowMs() - ManagementFactory.getRuntimeMXBean().getUptime();
+    /**
+     * Unless told otherwise, a job begins a lead-in before its node's launch, however slowly that
+     * starts.
+     */
+    private boolean startsInThePast() {
+      long launchedMs = clock.nowMs() - ManagementFactory.getRuntimeMXBean().getUptime();
+      long leadInMs = ComposedQuery.leadInMs(history.get().job(history.get().first()));
+      return schedule.boundaryAfter(nextMs) + leadInMs <= launchedMs;
     }
 
     /**

@@ -250,6 +250,30 @@ class WindowsByArrivalIT {
     }
   }
 
+  @Test
+  void aFewOldEventsCostANewJobWithALeadInNothing() throws Exception {
+    String hop = "HOP(INTERVAL '2' SECOND, INTERVAL '20' SECOND)";
+    String query =
+        "\n  recent:\n    deadline: 30s\n    sql: SELECT COUNT(*) AS n FROM impressions GROUP BY "
+            + hop;
+    try (Site site = new Site(folder, "30s", JobFile.defaultText() + query);
+        var producer = Impressions.producer(Map.of());
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "CreateTime");
+      for (int i = 0; i < 5; i++) {
+        send(producer, site, System.currentTimeMillis() - WILD_MS);
+      }
+      producer.flush();
+      var input = new TopicPartition(site.input(), 0);
+      admin.deleteRecords(Map.of(input, RecordsToDelete.beforeOffset(2))).all().get();
+
+      site.startNode();
+
+      assertThat(site.awaitWindowsPast(System.currentTimeMillis()))
+          .noneMatch(window -> window.reasons().contains("missing_input"));
+    }
+  }
+
   private static void decide(Site site, long windowMs, String inputId, long reached) {
     var used =
         new MergeDecision.Used(0, false, new PartitionWindowOffsets(0, reached, false), false);
