@@ -1,7 +1,14 @@
-# Composed recounts are not made again if their topic and the composers' ledger are both deleted (open)
+# Composed recounts were not written again if the composers' ledger was deleted with them
 
-**How it showed.** A tester of the core deleted both during a stop. None of 13 earlier composed windows was recounted again, in two runs. With only the recounts deleted, all were.
+Found by a tester of lost topics.
 
-**Cause.** The ledger is recovered from the decisions, which describe the deleted topic, and has no topic id by which to tell the new one from it.
+**How it showed.** The recounts topic and the composers' ledger were deleted during a stop. None of 13 earlier composed windows was recounted again.
 
-**Left to do.** Start again if the topic begins at offset 0 and lacks the recovered ledger's header. A trial of that passed the tester's script.
+**Cause.** The ledger names the recounts topic by its id, which is how a new one is noticed. The copy of the ledger in the decisions does not, so the new topic was taken to hold all that the copy lists.
+
+**Fix.** If the ledger names no topic, the composer starts again when the topic has lost nothing, began after the last published window closed, and holds no composed window. A record of a build that does
+not label its commits might be one, so the composer then goes on as before.
+
+**Cost.** A few requests in the first claim after such a loss or an upgrade, and a read of the topic if it is that young.
+
+**Test.** `ComposedWindowsIT.recountsAreWrittenAgainIfTheirTopicIsDeleted`, with the ledger.

@@ -21,6 +21,7 @@ import dev.weir.engine.recount.LeadInReader;
 import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.recount.WrittenPaneRecounts;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
@@ -209,22 +210,26 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     isLedgerChecked = false;
     holdsClaim = true;
     consumer.readLedgerToClaim(offset, listener);
+    long closedMs = consumer.latestClosedMs();
     if (producer != null && consumer.ledgerIsInDoubt()) {
       ComposerLedger recovered = recoverLedger();
+      closedMs = recovered.closedMs();
       listener.published(recovered);
       restore(recovered);
     }
     if (producer != null && topics.ofRecounts()) {
-      recordOutput(outputWatch.start(), listener);
+      recordOutput(outputWatch.start(), closedMs, listener);
     }
   }
 
-  /** Has the ledger name the output topic, and starts it again if it named another. */
-  private void recordOutput(String topicId, Listener listener) {
+  /**
+   * Has the ledger name the output topic, and starts it again if it named, or describes, another.
+   */
+  private void recordOutput(String topicId, long closedMs, Listener listener) {
     if (consumer.outputId().equals(Optional.of(topicId))) {
       return;
     }
-    boolean isReplaced = consumer.outputId().isPresent();
+    boolean isReplaced = consumer.outputId().isPresent() || outputNeverHad(closedMs);
     if (isReplaced) {
       save(NO_SNAPSHOT); // First, so that whoever hears of the restart finds no older one.
     }
@@ -237,6 +242,28 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     var last = send(topics.ledger(), ComposerConsumer.OUTPUT_KEY, topicId.getBytes(UTF_8));
     Transactions.commit(producer);
     consumer.readLedgerTo(KafkaFutures.await(last).offset() + 1, listener);
+  }
+
+  /**
+   * Whether the windows that a ledger says were published last went to an earlier topic of the
+   * output's name. An older build's records have no labels, and any might be one of those windows.
+   */
+  private boolean outputNeverHad(long closedMs) {
+    if (closedMs <= context.history().get().first().firstWindowMs()
+        || outputWatch.mayHaveBegunBefore(closedMs)) {
+      return false;
+    }
+    boolean[] mayHaveThem = {false};
+    new PartitionTail(PartitionTail.consumersOf(context.kafka()), topics.output(), 0)
+        .read(
+            IsolationLevel.READ_UNCOMMITTED,
+            record -> {
+              mayHaveThem[0] |=
+                  record.headers().lastHeader(LEDGER_HEADER) != null
+                      || CommitLabel.of(record).isEmpty();
+              return mayHaveThem[0];
+            });
+    return !mayHaveThem[0];
   }
 
   private void restore(ComposerLedger ledger) {

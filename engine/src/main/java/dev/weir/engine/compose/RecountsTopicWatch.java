@@ -4,8 +4,10 @@ import dev.weir.engine.NodeContext;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TimeSearch;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.KafkaException;
 
 /**
@@ -55,6 +57,16 @@ final class RecountsTopicWatch {
     String name = topics.output().topic();
     var described = context.admin().describeTopics(List.of(name)).topicNameValues().get(name);
     return KafkaFutures.await(described).topicId().toString();
+  }
+
+  /** Whether the topic has a record from before a time, or has lost its oldest. */
+  boolean mayHaveBegunBefore(long timeMs) {
+    var starts = context.admin().listOffsets(Map.of(topics.output(), OffsetSpec.earliest()));
+    return KafkaFutures.await(starts.partitionResult(topics.output())).offset() > 0
+        || new TimeSearch(context.admin())
+            .first(topics.output(), 0)
+            .filter(oldest -> oldest.stampMs() < timeMs)
+            .isPresent();
   }
 
   /** The windows that closed by this time cannot be composed again, since their panes are gone. */

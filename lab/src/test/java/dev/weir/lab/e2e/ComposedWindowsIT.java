@@ -25,6 +25,8 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hopping and event-time windows on real Kafka, against the sums of what was sent. */
 class ComposedWindowsIT {
@@ -150,8 +152,9 @@ class ComposedWindowsIT {
     }
   }
 
-  @Test
-  void recountsAreWrittenAgainIfTheirTopicIsDeleted() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void recountsAreWrittenAgainIfTheirTopicIsDeleted(boolean withTheLedger) throws Exception {
     try (Site site = new Site(folder, "2s", JOB);
         Admin admin = site.kafka().admin();
         var producer =
@@ -165,6 +168,9 @@ class ComposedWindowsIT {
 
       node.stop(Duration.ofSeconds(30));
       admin.deleteTopics(List.of(site.topics().recounts())).all().get();
+      if (withTheLedger) {
+        admin.deleteTopics(List.of(site.topics().composerLedger())).all().get();
+      }
       site.startNode();
       long restartedMs = System.currentTimeMillis();
       site.awaitWindows(
