@@ -1,17 +1,21 @@
-# A node that merges many shards far from Kafka stops publishing (PUBLISH-21, PUBLISH-22; open)
+# A node that merged many shards far from Kafka stopped publishing (PUBLISH-21)
 
-**How it showed.** A tester of mergers ran 8 shards on one node, 35 ms from a lone broker, at 100 events a second. One window was published, and then nothing. It sets in when shards
-times round trip reach about 250 ms. `b3d01f95` stalled there only after a change of the job.
+Found by a tester of mergers. The surveys that [mend torn commits](bug-torn-last-commit.md) made it worse: `b3d01f95` stalled only after a change of the job.
 
-A tester of operations killed the publisher with Kafka 70 ms away. Results stopped for 22 to 29 s, against 2.3 s at `b3d01f95`. Two nodes that started together took the shard from each other,
-and results came up to 104 s late. No result was wrong or repeated. Both testers' cores were crowded.
+**How it showed.** With 8 shards on one node, 35 ms from a lone broker, at 100 events a second, one window was published and then nothing.
 
-**Cause.** A node has one admin client, which has one request in flight for each broker. Each shard's `PartitionCountWatcher` asks again while its earlier questions are still queued, and
-an answer counts only for the window in which it was asked. The surveys of transactional ids, which [mend torn commits](bug-torn-last-commit.md), share that queue, and a claim waits for one.
+**Cause.** A node has one admin client, which has one request in flight for each broker. Each shard's `PartitionCountWatcher` asked again while its earlier questions were still queued, and
+an answer counts only for the window in which it was asked. Each shard's survey of its transactional id, eight requests every 4 s, shared that queue.
 
-**Tried.** An admin client for each merger and composer, and one check of torn commits for all callers, took the claim after a kill from 14.8 to 2.8 s. Nodes that started together still
-took the shard from each other for 48 s, and with TLS for 87 s. It is not in, since it has not been run beside a frozen broker, on which a new client can hang for 8 s.
+**Fix.** All of a node's shards and versions share one question (`SharedTopicDescription`), which is not repeated sooner than twice the quickest answer so far. A node also times a few
+answers as it starts. If Kafka is far, each merger and composer surveys on an admin client of its own. Far is a round trip of 20 ms for a job of one shard, and of 7 ms for eight.
 
-**Left to try.** That, with one watcher for each node, whose retries follow the time that answers take; and no claim if a rival has claimed while this one waited.
+**Why not always.** A client of its own connects only to the shard's broker. If that freezes, or if the first broker that it tries is frozen, it can wait 5 s or more on a new connection,
+while the node's client has others open.
 
-**Tests,** both expected to fail: `PartitionCountWatcherTest` and `RivalMergersTest`.
+**Afterwards,** in the same run, every window but the node's first two came within 0.5 s, through a change of the job. At 70 ms, through two changes, all but the first three came within 1.3 s.
+
+**Cost.** A node's start takes two more round trips, or up to twelve far from Kafka. There, each merger and composer has one more thread and connection, and may be that much slower beside a frozen broker.
+A node judges by its quickest answer, so if its link gets slower later, it shares its client until it is restarted.
+
+**Tests.** `PartitionCountWatcherTest` and `SharedTopicDescriptionTest`.

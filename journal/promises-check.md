@@ -13,7 +13,7 @@
 ## One scenario at `b54c493d`
 
 Only `change` was run (seed 2705; 1,459,539 events, 12 faults, 106 windows), beside the whole suite on a starved machine. No answer was wrong, lost or repeated. It broke P29:
-after the outage, results were 45 s late or more, while mergers took a shard from each other. That looks like [PUBLISH-22](bug-swamped-admin-client.md), and must be run again on quiet cores.
+after the outage, results were 45 s late or more, while mergers took a shard from each other. That looks like [PUBLISH-22](bug-slow-claims.md), and must be run again on quiet cores.
 
 ## The run at `fe9b4cf1`
 

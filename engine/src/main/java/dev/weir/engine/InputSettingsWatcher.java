@@ -35,6 +35,7 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
 
   private final KafkaSettings kafka;
   private final Admin admin;
+  private final SharedTopicDescription description;
   private final String topic;
   private final JobManifest manifest;
   private final LogClock clock;
@@ -51,10 +52,16 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
       KafkaSettings kafka, Admin admin, String topic, JobManifest manifest, LogClock clock) {
     this.kafka = kafka;
     this.admin = admin;
+    description = new SharedTopicDescription(admin, topic, clock);
     this.topic = topic;
     this.clock = clock;
     this.manifest = manifest;
     lookedMs = clock.nowMs();
+  }
+
+  /** The input's id and partitions, for all of the node's shards. */
+  public SharedTopicDescription description() {
+    return description;
   }
 
   /** A topic's settings, or empty if this principal may not see them. */

@@ -6,6 +6,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -103,6 +104,16 @@ public record NodeContext(
   /** What a use may take of the heap, beside all that the job's latest version needs. */
   public long heapFor(HeapShare share) {
     return heap.bytes(share, history.get().outline(history.get().latest()));
+  }
+
+  /**
+   * A new admin client for one writer's surveys of its transactional id, if they would swamp the
+   * node's. Near Kafka the node's is better, since it has other connections if a broker freezes.
+   */
+  public Optional<Admin> ownAdminIfFar() {
+    return input.description().isTooFarToShare(manifest.shards())
+        ? Optional.of(kafka.admin())
+        : Optional.empty();
   }
 
   /** Where the next version begins, as far as this node has heard. */

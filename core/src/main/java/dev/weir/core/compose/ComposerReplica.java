@@ -55,6 +55,7 @@ public final class ComposerReplica {
   private static final long BACKOFF_MS = 2000;
 
   private static final long LONGEST_BACKOFF_MS = 128_000;
+  private static final long LONGEST_CLAIM_MS = 15_000;
 
   /**
    * What a replica is given.
@@ -104,6 +105,9 @@ public final class ComposerReplica {
    */
   private long backoffMs = BACKOFF_MS;
 
+  /** When the claim that it is making began; negative if it is making none. */
+  private long claimBeganMs = -1;
+
   private boolean inHandWasClaimed;
   private boolean hasRestarted;
   private long leaderWatchedUntilMs;
@@ -146,7 +150,10 @@ public final class ComposerReplica {
   /** Tells it that the log threw during a step. */
   public void failed() {
     resign();
-    waitingSinceMs = log.nowMs();
+    // A claim most often fails because a rival is making one, which will take about as long.
+    long claimTookMs = claimBeganMs < 0 ? 0 : log.nowMs() - claimBeganMs;
+    claimBeganMs = -1;
+    waitingSinceMs = log.nowMs() + Math.min(LONGEST_CLAIM_MS, claimTookMs);
   }
 
   /** False while all is published and the job's latest version has no composed query. */
@@ -329,7 +336,9 @@ public final class ComposerReplica {
 
   private void claim() {
     leads = true; // Until it hears of a later claim, which it may do before this call returns.
+    claimBeganMs = log.nowMs();
     log.claim(records);
+    claimBeganMs = -1;
     if (leads) {
       noteClaim();
       observer.claimed();

@@ -10,9 +10,11 @@ final class ElectionBackoff {
 
   private static final long BASE_MS = 1000;
   private static final int MOST_DOUBLINGS = 3;
+  private static final long LONGEST_YIELD_MS = 30_000;
 
   private final SplittableRandom random;
   private long untilMs;
+  private long yieldsUntilMs;
   private int doublings;
 
   ElectionBackoff(long seed) {
@@ -32,8 +34,19 @@ final class ElectionBackoff {
     extend(nowMs, BASE_MS / 4 + random.nextLong(BASE_MS / 2));
   }
 
+  /** A rival needs about as long to claim as this replica last did, and then has to publish. */
+  void lostLead(long nowMs, long claimTookMs) {
+    yieldsUntilMs = nowMs + Math.min(LONGEST_YIELD_MS, 2 * claimTookMs);
+  }
+
+  /** Whether a rival that is alive, and says that it leads, should still be left alone. */
+  boolean yields(long nowMs) {
+    return nowMs < yieldsUntilMs;
+  }
+
   void resultPublished() {
     doublings = 0;
+    yieldsUntilMs = 0;
   }
 
   boolean isOver(long nowMs) {

@@ -14,9 +14,13 @@ public final class FailureDetector {
 
   private static final long RIVAL_LASTS_MS = 600;
 
+  /** Once a result is late, heartbeats are half a second apart, and may take as long to come. */
+  private static final long SLOW_RIVAL_LASTS_MS = 1500;
+
   private final String node;
   private int unanswered;
   private long rivalUntilMs;
+  private long slowRivalUntilMs;
   private long readToMs;
 
   public FailureDetector(String node) {
@@ -35,6 +39,9 @@ public final class FailureDetector {
     } else if (heartbeat.leading()) {
       unanswered = 0;
       rivalUntilMs = Math.min(heartbeat.sentMs(), nowMs) + RIVAL_LASTS_MS;
+      slowRivalUntilMs = Math.min(heartbeat.sentMs(), nowMs) + SLOW_RIVAL_LASTS_MS;
+    } else {
+      slowRivalUntilMs = 0;
     }
   }
 
@@ -50,6 +57,11 @@ public final class FailureDetector {
   /** Whether another replica has just said that it leads. Its claim may not be saved yet. */
   public boolean hasRival(long nowMs) {
     return nowMs < rivalUntilMs;
+  }
+
+  /** The same with allowance for a slow log, unless that replica has since said otherwise. */
+  public boolean mayHaveRival(long nowMs) {
+    return nowMs < slowRivalUntilMs;
   }
 
   /** Every partial that was saved before this time has been read. */

@@ -125,6 +125,8 @@ public final class MergerReplica {
 
   private String claimant = "";
   private long ownClaimOffset = -1;
+  private long claimBeganMs;
+  private long claimTookMs;
   private long steppedMs;
   private long abortedWindowMs;
   private Optional<Long> rewrite = Optional.empty();
@@ -224,8 +226,8 @@ public final class MergerReplica {
       claim();
       return;
     }
-    if (state == STANDBY
-        && (detector.leaderIsSilent() || (inherits() && !detector.hasRival(nowMs)))) {
+    boolean mayClaim = state == STANDBY && !(backoff.yields(nowMs) && detector.mayHaveRival(nowMs));
+    if (mayClaim && (detector.leaderIsSilent() || (inherits() && !detector.hasRival(nowMs)))) {
       claim();
       return;
     }
@@ -270,7 +272,7 @@ public final class MergerReplica {
     render(draft);
     if (state == LEADER) {
       write(draft);
-    } else if (state == STANDBY && merger.standbyShouldPublish(due.get(), nowMs)) {
+    } else if (mayClaim && merger.standbyShouldPublish(due.get(), nowMs)) {
       claim();
     } else {
       log.poll(WATCH_MS, records);
@@ -345,6 +347,7 @@ public final class MergerReplica {
   }
 
   private void claim() {
+    claimBeganMs = log.nowMs();
     become(CLAIMING);
     reply = log.claim(setup.node());
   }
@@ -456,6 +459,12 @@ public final class MergerReplica {
     ReplicaState last = state;
     if (!last.mayBecome(next)) {
       throw new IllegalStateException("A replica cannot go from " + last + " to " + next);
+    }
+    if (last == CLAIMING) {
+      claimTookMs = log.nowMs() - claimBeganMs;
+    }
+    if (last.leads() && !next.leads()) {
+      backoff.lostLead(log.nowMs(), claimTookMs);
     }
     state = next;
     observer.changed(last, next);

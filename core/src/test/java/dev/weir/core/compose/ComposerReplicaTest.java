@@ -439,6 +439,28 @@ class ComposerReplicaTest {
   }
 
   @Test
+  void aStandbyWhoseSlowClaimFailedLeavesTheLeaderAsLongForItsOwn() {
+    begin(SHARDS, 1);
+    Node standby = new Node(false);
+    topics.meanwhile =
+        () -> {
+          topics.nowMs += 7000;
+          topics.failureRate = 1;
+        };
+    runPanes(0, 6, standby);
+    run(3000, standby);
+    assertThat(topics.epoch).isOne();
+    topics.meanwhile = () -> {};
+    topics.failureRate = 0;
+
+    run(7000, standby);
+    assertThat(topics.epoch).isOne();
+
+    run(3000, standby);
+    assertThat(topics.published).hasSize(1);
+  }
+
+  @Test
   void aStandbyDoesNotMakeTheWindowOfASlowComposerLate() {
     assertThat(publishSlowlyBeside(1)).singleElement().matches(each -> !each.late(), "on time");
   }

@@ -20,7 +20,6 @@ import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A shard's two replicas start together, in the middle of a window. Neither has a fault. */
 class RivalMergersTest {
@@ -47,9 +46,6 @@ class RivalMergersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: PUBLISH-22, with slow claims two mergers take a shard from each other",
-      withExceptions = AssertionError.class)
   void theShardChangesHandsAtMostOnceIfAClaimIsSlow() {
     claimMs = 7000;
     runForAMinute();

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -64,6 +65,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private final WrittenPaneRecounts recounted;
   private final ComposerTopics topics;
   private final ComposerConsumer consumer;
+  private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
   private final RecountsTopicWatch outputWatch;
   private final ReceiptWriter receipts;
@@ -93,10 +95,12 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
     consumer = new ComposerConsumer(context.kafka(), topics, context.history());
     receipts = new ReceiptWriter(context.kafka(), topics.output(), this::nowMs);
+    ownAdmin = context.ownAdminIfFar();
+    Admin admin = ownAdmin.orElse(context.admin());
     id =
         new TransactionalId(
             context.kafka(),
-            context.admin(),
+            admin,
             topics.transactionalId(),
             List.of(topics.ledger(), topics.decisions(), topics.output(), topics.snapshots()));
     outputWatch = new RecountsTopicWatch(context, topics);
@@ -307,6 +311,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private long commitClaim(KafkaSettings kafka) {
     prepareProducer(kafka);
+    id.prepareToFence();
     producer.initTransactions();
     id.requireCurrent(producerId);
     producer.beginTransaction();
@@ -432,6 +437,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       receipts.settleBeforeStopping(producer);
     }
     resign();
+    ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();
   }
 }

@@ -24,6 +24,7 @@ import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.log.PartitionCountProbe;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -63,6 +65,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final DecisionLookups decisionLookups;
   private final InputLossWatcher losses;
   private final InputTransactionWatcher transactions;
+  private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
   private final ReceiptWriter receipts;
 
@@ -108,16 +111,14 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     var results = new TopicPartition(context.topics().results(), shard);
     receipts = new ReceiptWriter(context.kafka(), results, this::nowMs);
     decisionLookups = new DecisionLookups(context, shard);
+    ownAdmin = context.ownAdminIfFar();
+    Admin admin = ownAdmin.orElse(context.admin());
     changersId =
         TransactionalId.ofChangers(
-            context.kafka(), context.admin(), context.topics(), context.manifest().shards());
+            context.kafka(), admin, context.topics(), context.manifest().shards());
     id =
         TransactionalId.ofMergers(
-                context.kafka(),
-                context.admin(),
-                context.topics(),
-                context.history().get().versions(),
-                shard)
+                context.kafka(), admin, context.topics(), context.history().get().versions(), shard)
             .after(changersId);
   }
 
@@ -314,6 +315,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         openPublisher(context.kafka());
       }
       try {
+        id.prepareToFence();
         publisher.fence();
         id.requireCurrent(publisherId);
         long offset =
@@ -489,6 +491,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     spool.clear();
     countProbe.close();
     plans.close();
+    ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();
   }
 }

@@ -4,7 +4,6 @@ import dev.weir.engine.NodeContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -25,7 +24,6 @@ public final class PartitionCountWatcher {
 
   private static final long FIRST_RETRY_MS = 100;
   private static final long LAST_RETRY_MS = 1000;
-  private static final int ANSWER_MS = 5000;
 
   private final NodeContext context;
   private final String topic;
@@ -57,10 +55,9 @@ public final class PartitionCountWatcher {
   @SuppressWarnings("FutureReturnValueIgnored") // Without an answer it asks again.
   private void ask(long windowMs) {
     context
-        .admin()
-        .describeTopics(List.of(topic), new DescribeTopicsOptions().timeoutMs(ANSWER_MS))
-        .topicNameValues()
-        .get(topic)
+        .input()
+        .description()
+        .askedSince(windowMs)
         .whenComplete((found, error) -> hear(windowMs, found, error));
   }
 

@@ -180,6 +180,7 @@ public final class Node implements AutoCloseable {
     JobManifest latest = history.get().latest();
     Job job = history.get().job(latest);
     InputSettingsWatcher input = new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
+    input.description().measure(latest.shards());
     closers.push(new WorkerThread("input", input, failure)::abandon);
     var setup =
         new InputSourceContext(

@@ -13,6 +13,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
@@ -41,6 +43,9 @@ final class TornCommits {
 
   /** The most patient writer's timeout of eight minutes, and the skew between brokers. */
   private static final long LONGEST_TRANSACTION_MS = 600_000;
+
+  /** To read a partition's end takes some thirty round trips, most of them to connect. */
+  private static final int READ_AT_ONCE = 3;
 
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(3);
 
@@ -125,9 +130,24 @@ final class TornCommits {
     Tail ledger = partitions.get(0).tail(0, MOST_OFFSETS_IN_LEDGER);
     List<Tail> tails = new ArrayList<>(List.of(ledger));
     if (!ledger.outcomes().isEmpty()) {
-      partitions.stream().skip(1).forEach(each -> tails.add(besideLedger.apply(each, ledger)));
+      ExecutorService readers = Executors.newFixedThreadPool(READ_AT_ONCE, TornCommits::reader);
+      try {
+        partitions.stream()
+            .skip(1)
+            .map(each -> readers.submit(() -> besideLedger.apply(each, ledger)))
+            .toList()
+            .forEach(tail -> tails.add(await(tail)));
+      } finally {
+        readers.shutdownNow();
+      }
     }
     return tails;
+  }
+
+  private static Thread reader(Runnable task) {
+    Thread thread = new Thread(task, "weir-torn-commits");
+    thread.setDaemon(true);
+    return thread;
   }
 
   private static Set<CommitLabel> differing(List<Tail> tails) {

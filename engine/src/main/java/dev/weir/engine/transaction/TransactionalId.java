@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.AbortTransactionOptions;
@@ -86,6 +87,9 @@ public final class TransactionalId {
   private final List<String> generations;
   private final String probe;
   private final List<TopicPartition> partitions;
+
+  /** Held while the last commit is checked, so that all who need that share one check. */
+  private final Object checking = new Object();
 
   private volatile Runnable afterDisconnect = () -> {};
   private volatile List<TransactionalId> predecessors = List.of();
@@ -265,6 +269,16 @@ public final class TransactionalId {
   }
 
   /**
+   * Does the slow part of {@link #requireCurrent}, if that is owed. A writer calls it before it
+   * fences, since a rival who hears of no claim for long fences it in return.
+   */
+  public void prepareToFence() {
+    if (answerWithin(FRESH_NS).isEmpty() && disconnects() > wholeAfterDisconnects) {
+      ask();
+    }
+  }
+
+  /**
    * Throws if an id has been replaced. A writer calls it once its producer has fenced all others,
    * and before it writes. That producer may have been made before a power cut, and would then
    * commit a forgotten transaction as part of its own.
@@ -283,18 +297,52 @@ public final class TransactionalId {
     long askedNs = System.nanoTime();
     TransactionSurvey survey = survey(partitions);
     String id = survey.isSound() ? survey.latestId() : repair();
-    // No connection outlives a power cut.
-    double disconnects = KafkaSettings.connectionsClosed(admin.metrics());
-    if (disconnects != wholeAfterDisconnects) {
+    double disconnects = disconnects();
+    if (disconnects > wholeAfterDisconnects) {
+      synchronized (checking) {
+        if (disconnects > wholeAfterDisconnects) {
+          completeLastCommit(survey, id);
+          wholeAfterDisconnects = disconnects;
+        }
+      }
+    }
+    answer = new Answer(id, askedNs);
+    return id;
+  }
+
+  /** No connection outlives a power cut. */
+  private double disconnects() {
+    return KafkaSettings.connectionsClosed(admin.metrics());
+  }
+
+  private void completeLastCommit(TransactionSurvey survey, String id) {
+    var isOver = new AtomicBoolean();
+    keepConnectedUntil(isOver);
+    try {
       afterDisconnect.run();
       if (survey.showsAnothersTransaction()) {
         predecessors.forEach(TransactionalId::askIfUnsound);
       }
       new TornCommits(survey.partitions()).complete(() -> producer(id));
-      wholeAfterDisconnects = disconnects;
+    } finally {
+      isOver.set(true);
     }
-    answer = new Answer(id, askedNs);
-    return id;
+  }
+
+  /** A connection that was closed as idle during a slow check would call for the next, for ever. */
+  @SuppressWarnings("FutureReturnValueIgnored") // A failure costs only another check.
+  private void keepConnectedUntil(AtomicBoolean isOver) {
+    CompletableFuture.runAsync(
+        () -> {
+          if (!isOver.get()) {
+            try {
+              survey(partitions);
+            } finally {
+              keepConnectedUntil(isOver);
+            }
+          }
+        },
+        CompletableFuture.delayedExecutor(ASK_EVERY_NS, TimeUnit.NANOSECONDS, BACKGROUND));
   }
 
   private void askIfUnsound() {

@@ -24,7 +24,6 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.internals.KafkaFutureImpl;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A node's shards share an admin client, which sends one request at a time, in the order in which
@@ -50,9 +49,6 @@ class PartitionCountWatcherTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: PUBLISH-21, far from Kafka, repeated questions swamp the admin client",
-      withExceptions = AssertionError.class)
   void soDoesEachFarFromKafkaIfAWindowHasTimeForOneQuestionFromEach() {
     assertThat(currentShardsByWindow(90)).containsOnly((long) SHARDS);
   }
