@@ -18,6 +18,7 @@ import dev.weir.engine.transaction.TransactionalId;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,9 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
 
   private final Map<Total, Long> retiredTotals = new EnumMap<>(Total.class);
   private long lookedMs;
+
+  /** Far from Kafka each takes seconds for every shard, and the next version may be due. */
+  private final Map<JobVersionPipeline, BackgroundCheck> lastCommitChecks = new HashMap<>();
 
   /** A count that each pipeline keeps, and that the node adds up over all that it has run. */
   enum Total {
@@ -223,7 +227,12 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
   private void announceFinished(JobVersionPipeline pipeline) {
     JobManifest version = pipeline.context().manifest();
     if (offer.merges()) {
-      completeLastCommits(pipeline.context());
+      BackgroundCheck lastCommits =
+          lastCommitChecks.computeIfAbsent(
+              pipeline, ended -> new BackgroundCheck(() -> completeLastCommits(ended.context())));
+      if (!lastCommits.hasPassed()) {
+        return;
+      }
       node.producer().send(JobHistory.finishedRecord(node.topics(), version.jobVersion()));
     }
     seenFinished.add(version.jobVersion());
@@ -253,6 +262,7 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
         retiredTotals.merge(total, total.count.applyAsLong(pipeline), Long::sum);
       }
     }
+    lastCommitChecks.remove(pipeline);
     pipeline.close();
   }
 
