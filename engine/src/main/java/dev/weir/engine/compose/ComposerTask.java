@@ -68,6 +68,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
     if (replica == null) {
       start();
     }
+    log.keepMended(); // Even with no work, since its last transaction could hide all later results.
     if (!replica.hasWork() || (topics.ofRecounts() && isClosing())) {
       WorkerThread.rest(IDLE_MS);
       return;

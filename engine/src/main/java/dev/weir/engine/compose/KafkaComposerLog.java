@@ -165,9 +165,13 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     return leadIns.pane(version, query, paneMs);
   }
 
+  /** Mends what a power cut has left of its transactions, in the background. Call it often. */
+  void keepMended() {
+    id.keepKnown();
+  }
+
   @Override
   public void poll(long timeoutMs, Listener listener) {
-    id.keepKnown();
     outputWatch.checkIfDue();
     if (id.isKnown()) {
       prepareProducer(context.kafka());

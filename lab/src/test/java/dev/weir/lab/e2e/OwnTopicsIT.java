@@ -169,9 +169,35 @@ class OwnTopicsIT {
     assertThat(read(topics.results())).filteredOn(CommitLabel::isCopy).hasSize(1);
   }
 
+  @Test
+  void aForgottenTransactionOfAComposerWithNothingLeftToComposeHidesNoLaterResults()
+      throws Exception {
+    site.startNode("--roles", "reader,merger");
+    awaitBothQueriesPast(0);
+    String plain = site.jobText().replace(" HAVING COUNT(*) > 0", "");
+    Site.succeed(site.start("apply", "--job", site.write("next.yaml", plain)));
+    awaitBothQueriesPast(
+        JobHistory.read(site.kafka(), topics).orElseThrow().latest().firstWindowMs());
+
+    try (var forgotten =
+        site.kafka()
+            .producer(
+                Map.of("transactional.id", site.input(), "transaction.timeout.ms", 600_000))) {
+      forgotten.initTransactions();
+      forgotten.beginTransaction();
+      forgotten.send(inOneCommitOf(topics.composerTransactionalId(false), topics.results())).get();
+
+      awaitBothQueriesPast(System.currentTimeMillis());
+    }
+  }
+
   private ProducerRecord<byte[], byte[]> inOneCommitOfTheFirstVersion(String topic) {
+    return inOneCommitOf(topics.transactionalId(0), topic);
+  }
+
+  private static ProducerRecord<byte[], byte[]> inOneCommitOf(String id, String topic) {
     var record = new ProducerRecord<>(topic, 0, new byte[1], "{}".getBytes(UTF_8));
-    long writer = CommitLabel.writerOf(topics.transactionalId(0));
+    long writer = CommitLabel.writerOf(id);
     record.headers().add("weir.commit", ByteBuffer.allocate(16).putLong(writer).array());
     return record;
   }
