@@ -125,7 +125,8 @@ public final class ChangeBoundary {
     if (!overlapping.isEmpty()) {
       throw new SetupException(
           ("The new windows of the queries %s cannot begin where the old ones end, so some events"
-                  + " would be in two rows. Give the changed query a new name, or accept the overlap"
+                  + " would be in two rows. If lateness changes too, change it in a second step."
+                  + " Or give the changed query a new name, or accept the overlap"
                   + " with 'weir apply --overlap-windows'.")
               .formatted(overlapping));
     }

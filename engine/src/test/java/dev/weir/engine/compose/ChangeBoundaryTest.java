@@ -82,6 +82,32 @@ class ChangeBoundaryTest {
   }
 
   @Test
+  void longerWindowsAndLatenessWouldOverlapInOneStepAndDoNotInTwo() {
+    Job old = aloneInEventTime(10, 10);
+    Job longer = aloneInEventTime(60, 10);
+    Job both = aloneInEventTime(60, 60);
+    var atOnce = new ChangeBoundary(new ChangedJob(old), both);
+
+    assertThatThrownBy(() -> atOnce.firstWithoutOverlapMs(START_MS + 1))
+        .hasMessageContaining("change it in a second step");
+    assertThat(
+            new ChangeBoundary(new ChangedJob(old), longer)
+                .firstWithoutOverlapMs(START_MS + 20_000))
+        .isEqualTo(START_MS + 70_000);
+    assertThat(
+            new ChangeBoundary(new ChangedJob(old).then(70, longer), both)
+                .firstWithoutOverlapMs(START_MS + 80_000))
+        .isEqualTo(START_MS + 120_000);
+  }
+
+  /** With no other query to keep its panes short. */
+  private static Job aloneInEventTime(int seconds, int latenessSeconds) {
+    String limits = "lateness: %ds".formatted(latenessSeconds);
+    return JobFile.parse(
+        ChangedJob.file(tumble(SPEND, "made", seconds), limits, 5).replaceAll("live:.*", ""));
+  }
+
+  @Test
   void aChangeOfOffsetIsMadeIfTheWindowsMeet() {
     Job next = job(tumble(SPEND, "log_time", 45).replace("SECOND", "SECOND, INTERVAL '15' SECOND"));
     var boundary = new ChangeBoundary(new ChangedJob(job(MINUTE)), next);
