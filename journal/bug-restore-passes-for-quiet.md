@@ -23,4 +23,6 @@ A tester of this fix measured that the question waited behind a pending fetch, w
 **A backup that is not of one instant.** A tester of this fix copied the input 15 s before the saved ends, as a copy of a running broker does. The node noticed the restore, and forgot
 all ends, also those in the backup, which proved the earlier loss. A bill exited 0 with 502 of 2,995 events. It now reads the backup's ends again (`RestoreIT.aBackupWhoseInputIsOlder…`).
 
-The same tester showed that a restore goes unnoticed if the input fell quiet within 4 s of the backup, since the node's note moves only with the ends. That is part of INPUT-15.
+**An input that fell quiet.** The same tester showed that a restore went unnoticed if the last event came within 4 s of the backup, however long the merger ran on. A result was an exact 70 of 353, and
+was billed. The node looked for a status record from just before the last saved end, and the backup had one. It now notes when it last saw the topic reach that end, and looks for one from just before then
+(`RestoreIT.aRestoreIsNoticedThough…`). The note has a fourth number, and is written each second on a quiet input too. A merger that itself stopped within 4 s of the backup still takes a restore for a loss of that one topic.

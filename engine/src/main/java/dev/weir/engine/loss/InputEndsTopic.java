@@ -106,7 +106,7 @@ final class InputEndsTopic implements AutoCloseable {
       return OptionalLong.empty();
     } else if (send(ofEnds, "probe", PROBE) >= once.offset()) {
       return OptionalLong.empty(); // That end was a deposed leader's, which cannot acknowledge.
-    } else if (hasStatusFromJustBefore(once.timeMs())) {
+    } else if (hasStatusFromJustBefore(once.heldMs())) {
       reached = ReachedEnd.NONE; // Only this topic has lost records.
       return OptionalLong.empty();
     }
@@ -157,7 +157,7 @@ final class InputEndsTopic implements AutoCloseable {
     for (var record : DamagedBatches.pollPast(consumer, timeout)) {
       if (record.partition() == ofEnds.partition()) {
         if (record.offset() >= reached.offset()) {
-          reached = new ReachedEnd(record.offset() + 1, record.timestamp());
+          reached = new ReachedEnd(record.offset() + 1, record.timestamp(), record.timestamp());
         }
         InputEnds.parse(record.value()).ifPresent(saved -> ends = ends.plus(saved));
         TailChecksums.parse(record.value()).ifPresent(saved -> tails = saved);

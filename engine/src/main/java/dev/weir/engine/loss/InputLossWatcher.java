@@ -134,7 +134,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
    */
   private void checkForRestore() {
     ReachedEnd once = topic.reached().offset() > noted.offset() ? topic.reached() : noted;
-    boolean isNew = !once.equals(noted);
+    long askedMs = context.clock().nowMs();
     noted = once; // Until any loss is saved.
     OptionalLong restoredToMs = once.offset() > 0 ? topic.restoredToMs(once) : OptionalLong.empty();
     if (restoredToMs.isPresent()) {
@@ -151,10 +151,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
       }
       topic.readAgain();
     }
-    if (isNew || !topic.reached().equals(noted)) {
-      noted = topic.reached();
-      noted.writeTo(context.folder(), jobId);
-    }
+    noted = topic.reached().heldAt(askedMs);
+    noted.writeTo(context.folder(), jobId);
   }
 
   private void look() {

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
@@ -37,6 +38,7 @@ class RestoreIT {
   private static boolean wasRefusedBeforeAnyNode;
   private static boolean wasRefusedAfterTheNode;
   private static boolean isOlderInputNoticed;
+  private static boolean isQuietInputNoticed;
 
   @BeforeAll
   static void restore(@TempDir Path folder) throws IOException, InterruptedException {
@@ -66,7 +68,47 @@ class RestoreIT {
       await().atMost(PATIENCE).until(() -> notedMs(note) > startedMs);
       wasRefusedAfterTheNode = isRefused(cluster, sentMs);
       restoreAnOlderInput(cluster, note);
+      restoreAQuietInput(cluster, note);
     }
+  }
+
+  /** One event comes just after the backup, and the node then runs on with nothing to read. */
+  private static void restoreAQuietInput(TestCluster cluster, Path note) {
+    FaultableHost node = cluster.nodes().get(0);
+    FaultableHost broker = cluster.brokers().get(0);
+    var topics =
+        List.of(new TopicPartition(TOPICS.status(), 0), new TopicPartition(TOPICS.inputEnds(), 0));
+    Map<TopicPartition, Long> backup;
+    try (var consumer = cluster.kafka().consumer(Map.of())) {
+      backup = consumer.endOffsets(topics);
+    }
+    RecordMetadata last = write(cluster);
+    await().atMost(PATIENCE).until(() -> notedMs(note) >= last.timestamp());
+    long quietMs = System.currentTimeMillis() + WINDOW_MS + 500;
+    await().atMost(PATIENCE).until(() -> hasLookedSince(note, quietMs));
+    node.kill();
+    broker.kill();
+    backup.forEach(broker::cutLog);
+    broker.cutLog(new TopicPartition(INPUT, last.partition()), last.offset());
+    cluster.startBrokers();
+
+    long startedMs = System.currentTimeMillis();
+    node.start();
+    await().atMost(PATIENCE).until(() -> hasLookedSince(note, startedMs));
+    var job = JobHistory.read(cluster.kafka(), TOPICS).orElseThrow().jobAt(startedMs);
+    isQuietInputNoticed =
+        InputLossWatcher.lookOnce(cluster.kafka(), job, System::currentTimeMillis).stream()
+            .anyMatch(loss -> loss.fromMs() <= last.timestamp() && loss.toMs() > quietMs);
+  }
+
+  private static boolean hasLookedSince(Path note, long timeMs) throws IOException {
+    String[] words = Files.readString(note).trim().split(" ", -1);
+    return words.length > 3 && Long.parseLong(words[3]) > timeMs;
+  }
+
+  @Test
+  void aRestoreIsNoticedThoughTheInputFellQuietJustAfterTheBackup() {
+    assertThat(isQuietInputNoticed).isTrue();
   }
 
   /** As after a copy of a running broker, the backup's input lacks an event that its ends show. */
