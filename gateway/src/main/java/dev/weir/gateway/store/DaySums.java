@@ -40,11 +40,14 @@ final class DaySums {
     this.horizonMs = RetentionHorizons.ofTotalsMs(job);
   }
 
-  /** Adds a result, unless it is here already. */
+  /** Adds a result, unless it is here already. It may still have counts that its entry lacks. */
   void add(ShardResult result) {
     ShardQuarterHourSums sums = sums(result);
-    if (sums.entry(result.positionMs()).isEmpty()) {
+    Optional<WindowIndexEntry> entry = sums.entry(result.positionMs());
+    if (entry.isEmpty()) {
       put(sums.plus(result));
+    } else if (!entry.get().events().isKnown()) {
+      put(sums.withEventsOf(result));
     }
   }
 

@@ -121,6 +121,19 @@ public final class ShardQuarterHourSums {
     return new ShardQuarterHourSums(totalling, key, more, sums);
   }
 
+  /** Fills in what an older build did not save of a window, from its result. */
+  ShardQuarterHourSums withEventsOf(ShardResult result) {
+    int index = indexOf(result.positionMs());
+    WindowIndexEntry old = entries.get(index);
+    WindowEvents events = totalling.eventsOf(result.summary());
+    if (old.isRecounted()) { // Its result's count may be too low.
+      events = events.countsMissing() ? new WindowEvents(events.all(), 0) : old.events();
+    }
+    List<WindowIndexEntry> changed = new ArrayList<>(entries);
+    changed.set(index, old.with(events));
+    return new ShardQuarterHourSums(totalling, key, changed, rollups);
+  }
+
   boolean canUse(ShardResult recount) {
     return entry(recount.positionMs()).filter(entry -> entry.isImprovedBy(recount)).isPresent()
         && !recount.summary().hasUnseen();

@@ -12,6 +12,7 @@ import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardQuarterHourSums;
+import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.UnanswerableException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,6 +25,7 @@ import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The records of the sums topic, damaged. */
 class SavedSumsTest {
@@ -32,6 +34,7 @@ class SavedSumsTest {
 
   private final Random random = new Random(1);
   private final Log log = new Log(1);
+  private List<ShardResult> results;
   private DaySumsSnapshot snapshot;
   private ShardQuarterHourSums sums;
   private SnapshotIndex snapshotIndex;
@@ -39,9 +42,12 @@ class SavedSumsTest {
   @BeforeEach
   void takeASnapshot() {
     ResultStore store = log.store(Long.MAX_VALUE);
-    store.add(log.window(0, 0).row("c1", "east", bound(9.5, 8, 11), 3, 1).commit());
-    store.add(log.window(1, 0).row("c1", "east", 7).row("c2", "west", 8).commit());
-    store.add(log.window(2, 0).missingInput().row("c1", "east", bound(1, 1, null), 3, 1).commit());
+    results =
+        List.of(
+            log.window(0, 0).row("c1", "east", bound(9.5, 8, 11), 3, 1).commit(),
+            log.window(1, 0).row("c1", "east", 7).row("c2", "west", 8).commit(),
+            log.window(2, 0).missingInput().row("c1", "east", bound(1, 1, null), 3, 1).commit());
+    results.forEach(store::add);
     store.addRecount(log.window(0, 0).row("c1", "east", 9).recount());
     snapshot = store.snapshot();
     sums = snapshot.sums().get(0);
@@ -65,6 +71,37 @@ class SavedSumsTest {
     assertThat(parse(current).orElseThrow().toBytes()).isEqualTo(current);
     assertThat(sums.toBytes()).isEqualTo(current);
     assertThat(SnapshotIndex.parse(stored("snapshot-v1.bin"), "here", 1)).contains(snapshotIndex);
+  }
+
+  @Test
+  void anOlderBuildsOpenWindowIsCountedOnceItsResultHasBeenReadAgain() throws IOException {
+    ResultStore store = startedFromOlderSums();
+    results.forEach(store::add);
+
+    assertThat(uncounted(store)).isZero();
+    assertThat(store.snapshot().sums().get(0).toBytes()).isEqualTo(sums.toBytes());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: GATEWAY-23, an older build's open windows from over an hour ago",
+      withExceptions = AssertionError.class)
+  void itIsCountedThoughItsResultIsTooOldToBeReadAgain() throws IOException {
+    assertThat(uncounted(startedFromOlderSums())).isZero();
+  }
+
+  private ResultStore startedFromOlderSums() throws IOException {
+    ResultStore store = new ResultStore(Log.JOB, 1, Log.START, Long.MAX_VALUE);
+    var old =
+        ShardQuarterHourSums.parse(stored("sums-v3.bin"), store::rulesOfSaved, group -> group);
+    store.restore(
+        new DaySumsSnapshot(snapshot.results(), snapshot.recounts(), List.of(old.orElseThrow())));
+    store.loaded(snapshot.results(), 0);
+    return store;
+  }
+
+  private static int uncounted(ResultStore store) {
+    return store.totals().counts(Log.PACING, Log.START, Log.START + 3 * Log.WINDOW).uncounted();
   }
 
   private static byte[] stored(String name) throws IOException {
