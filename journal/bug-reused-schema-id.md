@@ -16,18 +16,24 @@ it as invalid, and is flagged for that. So do results, where a restarted node on
 since a producer that is not restarted goes on with its old id.
 
 **A second find.** A tester of the fixes restarted a node while the registry was away. It took the old copy and never asked again, and gave 30 for 1,000. Now every
-node asks again about 16 ids every 5 s, which also tells running nodes. Asking before each batch would close the gap, but stop results whenever the registry does.
+node asks again about 16 ids every 5 s, which also tells running nodes.
 
 **A third.** The same tester showed that nearly any bytes parse as any Protobuf message, so every event of such an id was invalid. A schema now fits only if it gives
 the job's required fields (`aSchemaThatLacksARequiredFieldIsNoSecondReading`). The price is that an event which is invalid by its own schema can pass by the other.
+
+**The 5 s until a node asked again.** In them, new events were read by the old schema, exactly and with no flag. A producer can use an id only after the registry has given it out, so an answer that
+is asked for after a reading settles it. A reader now asks about the ids in each partial while its sampling record is being saved (`SchemaRecheck`). If one has changed, it leaves the partial out. The window is then
+`missing_input` and recounted, or under `--exact` is read again. A recount asks before it begins. Asking before each batch lost: it would put a round trip into every fetch.
+
+That costs a request for each id in each partial, so one every 1 to 4 s for each reader thread and id, and only for the 16 highest. A partial waits for the answers, but for no more than a tenth of the deadline, or a fortieth
+if it is due. So a registry that hangs delays results by that much, and flags none. A partial is also left out if the old schema happened to read all its events rightly. Its recount is then exact.
 
 **Why the rest stays open** (QUERY-6). An event is an id and some bytes. Take bytes that both schemas accept, with different values. They may come from a producer that still runs with
 the old schema, or from one with the new. The log, the registry and the copies are the same in both cases, and the right values differ, so no reader can be right in both. The most that it can do is
 to flag the event, as Weir does once it knows of both schemas. The same holds for bytes that are invalid by their own schema and valid by the other.
 
 Nor can it always know in time. While a registry is silent, one that has been restored and is giving ids to producers looks the same as one that is down. A node that waited for its word before each result
-would flag or delay every result in every outage, all of which are right today. While the registry does answer, that wait would close the gap of 5 s, at the price of a round trip to it before each partial.
-That part is a choice, and has not been tried: it would put a second service into every result's deadline, to turn an unflagged wrong value into a flagged absent one.
+would flag or delay every result in every outage, all of which are right today.
 
 **Test.** `SchemaCacheTest.anEventOfAReusedIdIsReadByTheSchemaThatItFits` and `anEventThatTheSchemasOfAReusedIdReadDifferentlyIsNotGuessedAt`,
-`aCopyThatWasTakenInAnOutageIsCheckedOnceTheRegistryIsBack` and `everyIdIsCheckedAgainInItsTurn`.
+`aCopyThatWasTakenInAnOutageIsCheckedOnceTheRegistryIsBack`, `everyIdIsCheckedAgainInItsTurn` and `aPartialThatWasReadByAReusedIdsOldSchemaIsFoundOutAndTheNextIsReadByBoth`.

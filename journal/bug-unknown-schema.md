@@ -22,7 +22,7 @@ and by its own results.
 Never believing the registry would be simpler, but one junk record would then keep a window's totals open for good.
 
 **Cost.** A new junk id flags `missing_input` for 30 s, where it flagged `invalid_input`, and delays that recount as long. A
-bill needs a flag for junk ids in a window that was sampled and not yet recounted, or never will be. A schema that is more than 30 s late still leaves a short total, flagged `invalid_input`.
+bill needs a flag for junk ids in a window that was sampled and not yet recounted, or never will be. A schema that is more than 30 s late still leaves a short result, flagged `invalid_input`.
 
 ## What was left, and what became of it
 
@@ -42,12 +42,11 @@ schema is now settled before the turn, and an event without one takes none. Sche
 registry one more decompression of each recounted batch. The wait still grows with the flood. Listing the registry's schemas would end it, but a list can be cut short by paging, contexts
 and permissions, and an id that it lacked would be taken for junk.
 
-**Totals still lack the events of a schema that is over 30 s late.** Until it comes it is junk, by every question that can be asked. So any limit leaves
-some total short, and no limit lets one junk record keep a total open for ever. Reopening the window when the schema comes would
-take asking about every junk id for as long as the input is kept. The result is flagged, and the bill is right.
+**Totals lacked the events of a schema that was over 30 s late.** Until it comes it is junk, by every question that can be asked. So any limit leaves
+some total short, and no limit lets one junk record keep a total open for ever. Such totals are now [corrected when it comes](bug-late-schema-totals.md).
 
 For results no fix is possible. A result is final by its deadline, and until then the late schema and junk give the same log and the same answers from the registry. It must either call the event invalid, or
 call it unread. The second is wrong for junk, which the contract says is invalid, and would let one junk record in each window keep all results inexact, and stop a job under `--exact`. Totals given before the schema
-comes are in the same position. Only totals given afterwards could be mended, by a correction, and that has not been built.
+comes are in the same position. Only totals given afterwards can be mended.
 
 **Tests.** `SchemaCacheTest`, `JunkSchemaIdsTest`, `SchemaRegistryIT`, `AvroTest.aReferenceThatIsNotFoundIsAskedForAgain`.

@@ -24,6 +24,7 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
 
   private static final int BACKLOG_WINDOWS_AHEAD = 30;
 
+  private static final long LONGEST_REGISTRY_WAIT_MS = 1000;
   private static final long SETTLING_IN_MS = 4000;
   private static final long ASSIGNMENT_SKEW_MS = 500;
   private static final long SHORTEST_ROUND_MS = 100;
@@ -56,6 +57,13 @@ public record DeadlineSchedule(long windowLengthMs, long deadlineMs) {
   /** When a reader sends what it has of a window, finished or not. */
   public long sendByMs(long window) {
     return endMs(window) + deadlineMs / 2;
+  }
+
+  /** How long a finished partial may wait for a schema registry's word, and still be in time. */
+  public long registryPatienceMs(long window, long nowMs) {
+    long spareMs = nowMs < cutoffMs(window) ? sendByMs(window) - nowMs : deadlineMs;
+    long wantedMs = Math.max(deadlineMs / 40, Math.min(deadlineMs / 10, spareMs));
+    return Math.min(LONGEST_REGISTRY_WAIT_MS, wantedMs);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.weir.core.job;
 
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -49,6 +50,12 @@ public interface Decoder {
    * to have none. The registry may learn an id at any moment, and replay must not know better.
    */
   default void holdUnknownSchemasIn(Set<Integer> ids) {}
+
+  /**
+   * From now on, adds each id that it reads an event by to a map, unless that has it. The value
+   * says how much was then known of the registry, which may since have given the id out again.
+   */
+  default void noteSchemasIn(Map<Integer, Integer> editions) {}
 
   /** False if every peek is a decode, so that a reader which is behind can only skip. */
   default boolean gainsByShedding() {

@@ -6,35 +6,49 @@ import java.util.Optional;
 
 /**
  * Tells gateways of stragglers that a recount met. Its own records cannot always do that: a pane
- * has none, and neither has a window that was recounted before.
+ * has none, and neither has a window that was recounted before. Events whose schema came late leave
+ * a window short in the same way, and each time that happens counts as one more straggler.
  *
  * @param boundaryMs the start of the window that was being recounted
- * @param offsets how many lie between the previous result's end and that start
+ * @param offsets how many lie between the previous result's end and that start, with {@code
+ *     lateSchemas}
  * @param isAnswered whether the window before has been read again since
  * @param isCorrected whether the composed windows that hold it have been composed again too
+ * @param lateSchemas how often a schema has come that the window before had been read without
  */
 public record StragglerNotice(
-    long boundaryMs, long offsets, boolean isAnswered, boolean isCorrected) {
+    long boundaryMs, long offsets, boolean isAnswered, boolean isCorrected, long lateSchemas) {
 
   /** It shares a partition with {@link InputLoss}, whose versions must stay below this. */
   private static final int VERSION = 100;
 
   /** One of stragglers that have just been found. */
   public StragglerNotice(long boundaryMs, long offsets) {
-    this(boundaryMs, offsets, false, false);
+    this(boundaryMs, offsets, false, false, 0);
+  }
+
+  /** The same, unanswered, once so many offsets have been found before the boundary. */
+  public StragglerNotice found(long stragglers) {
+    long most = Math.max(offsets, stragglers + lateSchemas);
+    return new StragglerNotice(boundaryMs, most, false, false, lateSchemas);
+  }
+
+  public StragglerNotice withLateSchema() {
+    return new StragglerNotice(boundaryMs, offsets + 1, false, false, lateSchemas + 1);
   }
 
   public StragglerNotice answered() {
-    return new StragglerNotice(boundaryMs, offsets, true, isCorrected);
+    return new StragglerNotice(boundaryMs, offsets, true, isCorrected, lateSchemas);
   }
 
   public StragglerNotice corrected() {
-    return new StragglerNotice(boundaryMs, offsets, isAnswered, true);
+    return new StragglerNotice(boundaryMs, offsets, isAnswered, true, lateSchemas);
   }
 
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).number(boundaryMs).number(offsets);
-    return out.flag(isAnswered).flag(isCorrected).seal();
+    out.flag(isAnswered).flag(isCorrected);
+    return (lateSchemas > 0 ? out.number(lateSchemas) : out).seal();
   }
 
   public static Optional<StragglerNotice> parse(byte[] bytes) {
@@ -42,10 +56,15 @@ public record StragglerNotice(
   }
 
   private static StragglerNotice read(WireReader in) {
-    return new StragglerNotice(in.number(), in.number(), flagIfAny(in), flagIfAny(in));
+    return new StragglerNotice(
+        in.number(), in.number(), flagIfAny(in), flagIfAny(in), hasMore(in) ? in.number() : 0);
   }
 
   private static boolean flagIfAny(WireReader in) {
-    return in.remaining() > Integer.BYTES && in.flag();
+    return hasMore(in) && in.flag();
+  }
+
+  private static boolean hasMore(WireReader in) {
+    return in.remaining() > Integer.BYTES;
   }
 }

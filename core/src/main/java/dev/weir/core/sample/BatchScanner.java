@@ -30,8 +30,13 @@ public final class BatchScanner {
   public record Setup(
       CompiledJob compiled, Decoder decoder, long seed, int shards, Rejects rejects) {}
 
-  /** A partial for each shard, and how to make them again. */
-  public record Output(SamplingRecord samplingRecord, List<Partial> partials) {}
+  /**
+   * A partial for each shard, and how to make them again.
+   *
+   * @param schemas see {@link Decoder#noteSchemasIn}
+   */
+  public record Output(
+      SamplingRecord samplingRecord, List<Partial> partials, Map<Integer, Integer> schemas) {}
 
   /** How long one batch may keep a live reader from its other work. */
   private static final long LONGEST_READ_MS = 1000;
@@ -49,6 +54,7 @@ public final class BatchScanner {
   private final List<SamplingRecord.Step> steps = new ArrayList<>();
   private final List<SampledRange> ranges = new ArrayList<>();
   private final Set<Integer> unknownSchemas = new TreeSet<>();
+  private final Map<Integer, Integer> schemas = new HashMap<>();
   private long windowMs = -1;
   private int room;
   private long eventsRead;
@@ -136,6 +142,7 @@ public final class BatchScanner {
     steps.clear();
     ranges.clear();
     unknownSchemas.clear();
+    schemas.clear();
     rows.reset();
     eventsRead = blockBytes = sampler.decoded = sampler.invalid = 0;
     block = 0;
@@ -187,6 +194,7 @@ public final class BatchScanner {
       events.limitTimeTo(LONGEST_READ_MS);
     }
     decoder.holdUnknownSchemasIn(unknownSchemas);
+    decoder.noteSchemasIn(schemas);
     decoder.beginBatch(windowMs, events);
     sampler.scan(partition, events, decodesAll, range);
     EventBatch part = BatchSlice.of(batch, batch.baseOffset(), events.stoppedAt());
@@ -300,6 +308,7 @@ public final class BatchScanner {
             reservoirs,
             Partial.checksum(partials),
             List.copyOf(unknownSchemas)),
-        partials);
+        partials,
+        Map.copyOf(schemas));
   }
 }

@@ -1,11 +1,19 @@
 package dev.weir.engine.read;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
+import dev.weir.core.recount.SchemaMiss;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.SamplingRecord;
 import dev.weir.engine.NodeContext;
+import dev.weir.kafka.BestEffortSender;
 import dev.weir.kafka.TopicNames;
+import dev.weir.query.binary.SchemaRecheck;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +51,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
   private final Consumer<Map<Integer, Checkpoint>> onSaved;
   private final Runnable wakeReaderThread;
   private final long maxBytes;
+  private final BestEffortSender misses;
   private final ArrayDeque<PendingOutput> savingSamplingRecord = new ArrayDeque<>();
   private final ArrayDeque<PendingOutput> savingPartials = new ArrayDeque<>();
   private long bytes;
@@ -56,6 +65,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     this.onSaved = onSaved;
     this.wakeReaderThread = wakeReaderThread;
     this.maxBytes = maxBytes;
+    misses = new BestEffortSender(context.bulkProducer(), "schema-misses");
   }
 
   @Override
@@ -66,12 +76,51 @@ final class KafkaReaderOutbox implements Reader.Outbox {
     int partition =
         Math.floorMod(output.samplingRecord().header().source(), context.manifest().shards());
     pending.unacknowledged.set(1);
+    context.compiled().job().encoding().registry().ifPresent(at -> checkSchemas(pending, at));
     write(
         pending,
         context.topics().decisions(),
         partition,
         TopicNames.samplingRecordKey(),
         output.samplingRecord().toBytes());
+  }
+
+  /**
+   * Has a partial wait for the registry's word too. If it was read by a schema whose id has since
+   * been given to another, it is left out. The merger will see a gap, and say so.
+   */
+  @SuppressWarnings("FutureReturnValueIgnored") // It cannot fail.
+  private void checkSchemas(PendingOutput pending, String registry) {
+    SamplingRecord read = pending.output.samplingRecord();
+    long windowMs = read.header().windowMs();
+    SchemaMiss.of(windowMs, read.unknownSchemas()).forEach(this::note);
+    var schedule = new DeadlineSchedule(context.compiled().job());
+    long patienceMs = schedule.registryPatienceMs(windowMs, context.clock().nowMs());
+    pending.unacknowledged.incrementAndGet();
+    SchemaRecheck.at(registry)
+        .findsChange(pending.output.schemas(), patienceMs)
+        .thenAccept(
+            hasChanged -> {
+              if (hasChanged) {
+                pending.refused = true;
+                LOG.warn(
+                    "The registry has given a schema's id to another, so some input of the window at {} must be read again",
+                    Instant.ofEpochMilli(windowMs));
+              }
+              acknowledge(pending);
+            });
+  }
+
+  private void acknowledge(PendingOutput pending) {
+    if (pending.unacknowledged.decrementAndGet() == 0) {
+      wakeReaderThread.run();
+    }
+  }
+
+  /** No partial waits for it, since results must not depend on the recount ledger. */
+  private void note(SchemaMiss miss) {
+    byte[] key = miss.key().getBytes(UTF_8);
+    misses.offer(context.record(context.topics().recountLedger(), 0, key, miss.toBytes()));
   }
 
   /** Advances each unsaved output to its next step. */
@@ -126,9 +175,7 @@ final class KafkaReaderOutbox implements Reader.Outbox {
                 pending.refused = true;
                 LOG.warn("Kafka refused a record for {}: {}", topic, error.toString());
               }
-              if (pending.unacknowledged.decrementAndGet() == 0) {
-                wakeReaderThread.run();
-              }
+              acknowledge(pending);
             });
   }
 

@@ -1,11 +1,13 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.job.Job;
 import dev.weir.core.recount.LaterEdgeFinder;
 import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
 import dev.weir.engine.HeapShare;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import io.micrometer.core.instrument.Counter;
@@ -72,6 +74,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   private RecountBacklog backlog;
   private LaterEdgeFinder laterEdges;
   private ComposedCorrections corrections;
+  private LateSchemaWatcher lateSchemas;
 
   private List<Long> requested = List.of();
   private long notBeforeMs;
@@ -137,11 +140,15 @@ final class RecountCoordinator implements WorkerThread.Task {
     backlog = log.claim(reader);
     laterEdges = new LaterEdgeFinder(ms -> reader.extents(context.history().get(), ms));
     corrections = new ComposedCorrections(context, throttle, log, backlog);
+    lateSchemas = new LateSchemaWatcher(log.awaitedSchemas(), this::outlineAt, backlog::hasSeen);
     savedMs = nowMs();
   }
 
   /** Does at most one slow thing, so that it soon looks again at whether a window is closing. */
   private void serve() {
+    if (lateSchemas.look(nowMs(), this::reopenForSchema)) {
+      log.save(); // Or else the next coordinator would reopen them too.
+    }
     List<Long> next = backlog.next(WINDOWS_IN_HAND);
     inHand.keySet().retainAll(next);
     inHand.keySet().removeIf(windowMs -> held.containsKey(windowMs) && !isDue(held.get(windowMs)));
@@ -181,17 +188,33 @@ final class RecountCoordinator implements WorkerThread.Task {
     }
   }
 
+  private void reopenForSchema(long windowMs) {
+    LOG.info("A schema has come for the window at {}", Instant.ofEpochMilli(windowMs));
+    log.notices().announceLateSchema(endOf(windowMs));
+    backlog.reopen(windowMs);
+    inHand.remove(windowMs); // What has been read of it may be without that schema.
+  }
+
+  private Job outlineAt(long windowMs) {
+    JobHistory history = context.history().get();
+    return history.outline(history.at(windowMs));
+  }
+
+  private long endOf(long windowMs) {
+    return windowMs + context.history().get().jobAt(windowMs).windowLengthMs();
+  }
+
   private void begin(long windowMs) {
+    long schemas = log.notices().lateSchemas(endOf(windowMs));
     WindowRecountState window =
-        new WindowRecountState(context, throttle, live, reader, laterEdges, windowMs);
+        new WindowRecountState(context, throttle, live, reader, laterEdges, windowMs, schemas);
     inHand.put(windowMs, window);
     window.awaitedMs().stream().filter(this::isDue).forEach(ms -> held.put(windowMs, ms));
   }
 
   /** Whether a window's result is still to come. */
   private boolean isDue(long windowMs) {
-    long endMs = windowMs + context.history().get().jobAt(windowMs).windowLengthMs();
-    return !backlog.hasSeen(windowMs) && nowMs() < endMs + RESULT_PATIENCE_MS;
+    return !backlog.hasSeen(windowMs) && nowMs() < endOf(windowMs) + RESULT_PATIENCE_MS;
   }
 
   private void request(List<Long> next) {

@@ -6,11 +6,12 @@ import dev.weir.core.compose.ComposedWindow;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.Job;
+import dev.weir.core.recount.AwaitedSchemas;
 import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountBacklog;
 import dev.weir.core.recount.RecountBacklog.Need;
 import dev.weir.core.recount.RecountRequest;
-import dev.weir.core.recount.StragglerNotice;
+import dev.weir.core.recount.SchemaMiss;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
@@ -84,6 +85,8 @@ final class RecountPublisher implements AutoCloseable {
   private final boolean[] hasEstimatedRows;
   private final Need[] needs;
 
+  private final AwaitedSchemas awaitedSchemas = new AwaitedSchemas();
+
   private RecountBacklog backlog;
   private StragglerNotices notices;
   private String recountsId;
@@ -150,6 +153,7 @@ final class RecountPublisher implements AutoCloseable {
     backlog =
         new RecountBacklog(
             this::jobAt, shards, context.history().get().first().firstWindowMs(), recountsId);
+    Map<String, SchemaMiss> misses = new HashMap<>();
     reader.read(
         ledger,
         0,
@@ -159,9 +163,13 @@ final class RecountPublisher implements AutoCloseable {
             backlog =
                 RecountBacklog.parse(this::jobAt, shards, recountsId, record.value())
                     .orElse(backlog);
+          } else if (isOfMiss(record)) {
+            misses.compute(
+                new String(record.key(), UTF_8), (key, old) -> miss(record).orElse(null));
           }
           return true;
         });
+    misses.values().forEach(awaitedSchemas::add);
     settleWhatIsPublished(reader);
     notices = new StragglerNotices(context, reader);
     notices.unansweredMs().forEach(this::reopenWindowBefore);
@@ -170,6 +178,17 @@ final class RecountPublisher implements AutoCloseable {
     follower.seek(ledger, claim);
     results.forEach(each -> follower.seek(each, backlog.resultOffset(each.partition())));
     return backlog;
+  }
+
+  private static boolean isOfMiss(ConsumerRecord<byte[], byte[]> record) {
+    return record.key() != null && SchemaMiss.isKey(new String(record.key(), UTF_8));
+  }
+
+  /** Empty for the tombstone of one. */
+  private Optional<SchemaMiss> miss(ConsumerRecord<byte[], byte[]> record) {
+    return Optional.ofNullable(record.value())
+        .flatMap(SchemaMiss::parse)
+        .filter(any -> !context.history().covering(record).isForeign(record));
   }
 
   private List<TopicPartition> followedAndLedger() {
@@ -241,6 +260,8 @@ final class RecountPublisher implements AutoCloseable {
         takeResult(record);
       } else if (record.topic().equals(topics.panes())) {
         takePane(record);
+      } else if (isOfMiss(record)) {
+        miss(record).ifPresent(awaitedSchemas::add);
       } else if (Arrays.equals(record.key(), key(REPORT))
           && !context.history().covering(record).isForeign(record)) {
         PartitionRecountOutcome.parse(record.value()).ifPresent(reports::add);
@@ -315,6 +336,7 @@ final class RecountPublisher implements AutoCloseable {
   void save() {
     producer.beginTransaction();
     send(BACKLOG, backlog.toBytes());
+    awaitedSchemas.takeSpentKeys().forEach(key -> send(key, null));
     Transactions.commit(producer);
   }
 
@@ -329,7 +351,7 @@ final class RecountPublisher implements AutoCloseable {
     producer.beginTransaction();
     int version = context.history().get().at(windowMs).jobVersion();
     if (ofShards.get(0).stragglersBefore() > 0) {
-      notices.announce(new StragglerNotice(windowMs, ofShards.get(0).stragglersBefore()));
+      notices.announce(windowMs, ofShards.get(0).stragglersBefore());
       reopenWindowBefore(windowMs);
     }
     Future<RecordMetadata> first = null;
@@ -348,6 +370,10 @@ final class RecountPublisher implements AutoCloseable {
     send(BACKLOG, backlog.toBytes());
     Transactions.commit(producer);
     notices.answer(windowMs + jobAt(windowMs).windowLengthMs());
+  }
+
+  AwaitedSchemas awaitedSchemas() {
+    return awaitedSchemas;
   }
 
   StragglerNotices notices() {

@@ -7,6 +7,7 @@ import dev.weir.core.recount.ExactPartitionScan;
 import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.recount.PartitionRecountOutcome;
 import dev.weir.core.recount.RecountResultBuilder;
+import dev.weir.core.recount.SchemaMiss;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.Partial;
@@ -15,12 +16,15 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.query.Decoders;
+import dev.weir.query.binary.SavedSchema;
 import io.micrometer.core.instrument.Counter;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
@@ -55,12 +59,13 @@ final class RecountScanWorker implements WorkerThread.Task {
   private BatchScanner.Setup scanning;
   private RecountInputReader input;
   private Producer<byte[], byte[]> producer;
+  private long schemasCheckedMs;
 
   // The task in hand; null if there is none.
   private NodeRecountQueue.Task task;
   private ExactPartitionScan scan;
   private long spanId;
-  private boolean lacksSchema;
+  private final NavigableSet<Integer> lackedSchemas = new TreeSet<>();
   private long schemasSettledMs;
   private long begunMs;
 
@@ -101,7 +106,7 @@ final class RecountScanWorker implements WorkerThread.Task {
     try {
       if (scan == null) {
         begin();
-      } else if (lacksSchema && begunMs < schemasSettledMs) {
+      } else if (!lackedSchemas.isEmpty() && begunMs < schemasSettledMs) {
         awaitSchemas();
       } else if (!scan.read().isDone()) {
         input.step();
@@ -139,18 +144,31 @@ final class RecountScanWorker implements WorkerThread.Task {
               Decoders.of(compiled.job()),
               version.seed(),
               version.shards(),
-              (p, offset, why) -> lacksSchema |= why.startsWith(Decoder.NO_SCHEMA));
+              (p, offset, why) -> noteInvalid(why));
     }
     if (input == null) {
       producer = context.kafka().producer(RecountPublisher.PRODUCER);
       input = new RecountInputReader(context.source(), job, PATIENCE_MS);
     }
-    lacksSchema = false;
+    lackedSchemas.clear();
     begunMs = context.clock().nowMs();
+    if (schemasCheckedMs <= task.windowMs() + job.windowLengthMs()) {
+      schemasCheckedMs = begunMs; // An id may have been given out again while the window was open.
+      job.encoding().registry().ifPresent(SavedSchema::checkAgainAt);
+    }
     schemasSettledMs = task.windowMs() + job.windowLengthMs() + Decoder.SCHEMA_LAG_MS;
     spanId = random.nextLong();
     scan = new ExactPartitionScan(scanning, task, spanId, scanBytes, this::send);
     input.begin(scan.read());
+  }
+
+  private void noteInvalid(String why) {
+    if (why.startsWith(Decoder.NO_SCHEMA)) {
+      lackedSchemas.add(Integer.valueOf(why.substring(Decoder.NO_SCHEMA.length())));
+      if (lackedSchemas.size() > SchemaMiss.MOST_IN_A_WINDOW) {
+        lackedSchemas.pollLast();
+      }
+    }
   }
 
   private void send(List<Partial> partials) {
@@ -165,6 +183,11 @@ final class RecountScanWorker implements WorkerThread.Task {
 
   private void report() {
     Optional<UnrecountableReason> obstacle = scan.obstacle();
+    for (SchemaMiss miss : SchemaMiss.of(task.windowMs(), lackedSchemas)) {
+      byte[] key = RecountPublisher.key(miss.key());
+      unacknowledged.add(
+          producer.send(context.record(context.topics().recountLedger(), 0, key, miss.toBytes())));
+    }
     try {
       unacknowledged.forEach(KafkaFutures::await);
     } catch (RecordTooLargeException e) {

@@ -37,10 +37,21 @@ final class StragglerNotices {
     return known.keySet().stream().filter(ms -> !known.get(ms).isAnswered()).toList();
   }
 
-  void announce(StragglerNotice notice) {
-    long most =
-        Math.max(notice.offsets(), known.getOrDefault(notice.boundaryMs(), notice).offsets());
-    write(new StragglerNotice(notice.boundaryMs(), most));
+  void announce(long boundaryMs, long stragglers) {
+    write(at(boundaryMs).found(stragglers));
+  }
+
+  void announceLateSchema(long boundaryMs) {
+    write(at(boundaryMs).withLateSchema());
+  }
+
+  /** What the next reading of the window that ends at a time counts beside its stragglers. */
+  long lateSchemas(long boundaryMs) {
+    return at(boundaryMs).lateSchemas();
+  }
+
+  private StragglerNotice at(long boundaryMs) {
+    return known.getOrDefault(boundaryMs, new StragglerNotice(boundaryMs, 0));
   }
 
   /** Notes that the window which ends at a time has been read again. */

@@ -53,6 +53,7 @@ final class WindowRecountState {
   private final CompiledJob compiled;
   private final JobTopicRangeReader reader;
   private final long windowMs;
+  private final long lateSchemas;
   private final PublishedOffsetRanges known;
   private final long requestId = ThreadLocalRandom.current().nextLong();
   private final Map<Integer, PartitionWindowOffsets> wanted = new TreeMap<>();
@@ -82,8 +83,10 @@ final class WindowRecountState {
       Supplier<LivePipelineState> live,
       JobTopicRangeReader reader,
       LaterEdgeFinder laterEdges,
-      long windowMs) {
+      long windowMs,
+      long lateSchemas) {
     this.context = context;
+    this.lateSchemas = lateSchemas;
     this.throttle = throttle;
     this.live = live;
     version = context.history().get().at(windowMs);
@@ -207,7 +210,8 @@ final class WindowRecountState {
         recount
             .result()
             .withCutByTimestamps(context.source().isCutByTimestamps(windowMs, endMs))
-            .withStragglers(stragglers);
+            .withStragglers(
+                new Stragglers(stragglers.before(), stragglers.included() + lateSchemas));
     tellMergers(result.shard(), recount.largest());
     List<Records> records = new ArrayList<>();
     for (int query = 0; query < result.answers().size(); query++) {

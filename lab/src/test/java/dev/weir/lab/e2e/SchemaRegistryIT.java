@@ -1,21 +1,26 @@
 package dev.weir.lab.e2e;
 
 import static dev.weir.lab.formats.LocalRegistry.framed;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.core.job.Decoder;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.lab.formats.Events;
 import dev.weir.lab.formats.LocalRegistry;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -66,10 +71,13 @@ class SchemaRegistryIT {
       // One id reaches the registry late, and the other never does.
       send(site, producer, framed(3, Events.avro(SECOND, "{\"shop\":\"b\",\"price\":0.2}")));
       send(site, producer, framed(99, new byte[] {4}));
+      byte[] tooLate = framed(98, Events.avro(SECOND, "{\"shop\":\"z\",\"price\":0.3}"));
+      send(site, producer, tooLate);
       assertThat(any(site.awaitWindowsPast(System.currentTimeMillis()), "invalid_input")).isFalse();
       registry.register(3, "AVRO", SECOND);
       site.awaitWindowsPast(System.currentTimeMillis() + Decoder.SCHEMA_LAG_MS);
       send(site, producer, framed(99, new byte[] {4}));
+      send(site, producer, tooLate);
       site.awaitWindows(windows -> any(windows, "invalid_input"));
       site.awaitWindowsPast(System.currentTimeMillis());
 
@@ -97,6 +105,12 @@ class SchemaRegistryIT {
       assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
       assertThat(site.run("recount", "--from", fromMs, "--to", healedMs))
           .contains(",,500\n", ",\"a\",10\n", ",\"b\",20\n");
+
+      // A recount took the first of its events for invalid, and a result the others.
+      registry.register(98, "AVRO", SECOND);
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(() -> assertThat(totalOf(site, "z")).isEqualTo(60));
 
       node.stop(Duration.ofSeconds(30));
       registry.forget(1);
@@ -174,6 +188,21 @@ class SchemaRegistryIT {
           .asString()
           .containsPattern(cameInTime ? "\"low\":1000," : "\"low\":1000?,");
     }
+  }
+
+  /** A shop's total by each window's last recount or correction. */
+  private static long totalOf(Site site, String shop) {
+    Map<Long, Long> byWindow = new HashMap<>();
+    Stream.of(site.topics().recounts(), site.topics().corrections())
+        .flatMap(topic -> site.results(topic).stream())
+        .flatMap(
+            record -> JsonRecords.parse(record.text().getBytes(UTF_8), JsonNode.class).stream())
+        .filter(row -> row.at("/group/shop").asText().equals(shop))
+        .forEach(
+            row ->
+                byWindow.put(
+                    row.get("window_start").asLong(), row.at("/measures/total/low").asLong()));
+    return byWindow.values().stream().mapToLong(total -> total).sum();
   }
 
   /** The rows, oldest first. */

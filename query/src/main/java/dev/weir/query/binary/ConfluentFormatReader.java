@@ -29,7 +29,7 @@ final class ConfluentFormatReader implements RecordReader {
   private final SchemaCache registry;
   private final FieldPathNode top;
   private final Map<Integer, RecordReader> byId = new HashMap<>();
-  private int copiesSeen;
+  private int editionSeen;
 
   ConfluentFormatReader(Encoding.Kind kind, SchemaCache registry, FieldPathNode top) {
     this.kind = kind;
@@ -50,8 +50,8 @@ final class ConfluentFormatReader implements RecordReader {
     if (id < 0) {
       return "no schema id at the start";
     }
-    if (copiesSeen != registry.copies()) {
-      copiesSeen = registry.copies();
+    if (editionSeen != registry.edition()) {
+      editionSeen = registry.edition();
       byId.clear();
     }
     RecordReader reader = byId.get(id);

@@ -2,7 +2,7 @@ package dev.weir.query.binary;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
-import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -16,10 +16,12 @@ public final class RegistryDecoder implements Decoder {
 
   private final SchemaCache schemas;
   private final Decoder values;
-  private final Set<Integer> known = new HashSet<>();
 
   /** Null if no verdicts are held. */
   private Set<Integer> unknown;
+
+  /** Null if none are noted. */
+  private Map<Integer, Integer> editions;
 
   /** Most batches have a single id. */
   private int lastKnownId = ConfluentFormatReader.NO_ID;
@@ -34,6 +36,12 @@ public final class RegistryDecoder implements Decoder {
     unknown = ids;
   }
 
+  @Override
+  public void noteSchemasIn(Map<Integer, Integer> editions) {
+    this.editions = editions;
+    lastKnownId = ConfluentFormatReader.NO_ID;
+  }
+
   /** An event with no schema is passed on with no bytes, which makes it invalid. */
   private int readableLength(byte[] buffer, int start, int length) {
     int id = ConfluentFormatReader.idOf(buffer, start, length);
@@ -44,17 +52,17 @@ public final class RegistryDecoder implements Decoder {
     if (unknown != null && !unknown.isEmpty() && unknown.contains(id)) {
       return false;
     }
-    if (id == lastKnownId || known.contains(id)) {
+    if (id == lastKnownId) {
       return true;
     }
-    if (schemas.find(id).isEmpty()) {
+    if (!schemas.hasSchema(id) && schemas.find(id).isEmpty()) {
       if (unknown != null && unknown.size() < MOST_IDS) {
         unknown.add(id);
       }
       return false;
     }
-    if (known.size() < MOST_IDS) {
-      known.add(id);
+    if (editions != null) {
+      editions.putIfAbsent(id, schemas.edition());
     }
     lastKnownId = id;
     return true;

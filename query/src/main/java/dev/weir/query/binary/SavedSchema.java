@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 
 /**
@@ -37,6 +38,15 @@ public final class SavedSchema {
   /** Looks for ids that a registry has given to another schema, which then count as unsaved. */
   public static void checkAgainAt(String address) {
     SchemaCache.at(address).checkAgain();
+  }
+
+  /** Asks in the background about ids that had no schema. One that has come counts as unsaved. */
+  public static void lookFor(String address, Set<Integer> ids) {
+    SchemaCache.at(address).lookFor(ids);
+  }
+
+  public static boolean isSaved(String address, int id) {
+    return SchemaCache.at(address).saved(id).isPresent();
   }
 
   /** If a registry stays silent, this process takes its schemas with no copy for unreadable. */

@@ -20,6 +20,7 @@ import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -82,7 +83,12 @@ final class SchemaCache {
   /** An id has several copies if a registry that had lost its schema gave the id to another. */
   private final Map<Integer, Set<Registered>> saved = new ConcurrentHashMap<>();
 
-  private final AtomicInteger copies = new AtomicInteger();
+  private final AtomicInteger edition = new AtomicInteger();
+
+  /** By id, the edition in which it last got a further schema. */
+  private final Map<Integer, Integer> changedIn = new ConcurrentHashMap<>();
+
+  private final SchemaRecheck recheck;
   private final Map<Integer, CompletableFuture<Boolean>> pending = new ConcurrentHashMap<>();
   private final ExecutorService asker = Executors.newSingleThreadExecutor(SchemaCache::daemon);
 
@@ -91,6 +97,8 @@ final class SchemaCache {
 
   private final ExecutorService askersAhead = Executors.newCachedThreadPool(SchemaCache::daemon);
 
+  private final AtomicBoolean isLooking = new AtomicBoolean();
+  private volatile int lastSoughtId = -1;
   private volatile int lastCheckedId = -1;
   private volatile boolean mayGiveUp;
   private volatile boolean givenUp;
@@ -102,6 +110,7 @@ final class SchemaCache {
     this.nanos = nanos;
     waitsFromNanos = nanos.getAsLong();
     registry = new SchemaRegistry(address);
+    recheck = new SchemaRecheck(this);
   }
 
   static SchemaCache at(String address) {
@@ -109,7 +118,7 @@ final class SchemaCache {
         address, unused -> new SchemaCache(address, System::nanoTime));
   }
 
-  private static Thread daemon(Runnable work) {
+  static Thread daemon(Runnable work) {
     Thread thread = new Thread(work, "weir-schema-registry");
     thread.setDaemon(true);
     return thread;
@@ -121,13 +130,26 @@ final class SchemaCache {
   }
 
   /** Takes note of a copy that is kept elsewhere, for when the registry has lost the schema. */
-  void noteSaved(int id, Registered schema) {
+  synchronized void noteSaved(int id, Registered schema) {
+    boolean isFurther = isFurther(id, schema);
     if (saved.computeIfAbsent(id, any -> new CopyOnWriteArraySet<>()).add(schema)) {
-      copies.incrementAndGet();
+      nextEdition(id, isFurther);
     }
     if (denials.containsKey(id)) {
       known.putIfAbsent(id, schema);
     }
+  }
+
+  /** Whether an id's events may have been read, and not by this schema. */
+  private boolean isFurther(int id, Registered schema) {
+    return hasSchema(id) && !schema.equals(known.get(id)) && !copiesOf(id).contains(schema);
+  }
+
+  private void nextEdition(int id, boolean hasChanged) {
+    if (hasChanged) {
+      changedIn.put(id, edition.get() + 1);
+    }
+    edition.incrementAndGet();
   }
 
   Optional<Registered> saved(int id) {
@@ -138,9 +160,17 @@ final class SchemaCache {
     return saved.getOrDefault(id, Set.of());
   }
 
-  /** How many copies there are of all ids. It only grows. */
-  int copies() {
-    return copies.get();
+  /** Grows whenever the schemas that an id is read by may have changed. */
+  int edition() {
+    return edition.get();
+  }
+
+  synchronized boolean hasChangedSince(int id, int readIn) {
+    return changedIn.getOrDefault(id, 0) > readIn;
+  }
+
+  SchemaRecheck recheck() {
+    return recheck;
   }
 
   Map<Integer, Registered> unsaved() {
@@ -151,25 +181,60 @@ final class SchemaCache {
 
   /**
    * Asks again about the next few ids that have a schema, since a registry that was restored may
-   * have given one to another. Such a schema becomes {@link #unsaved}, and events are read by both
-   * once it is saved.
+   * have given one to another. Such a schema becomes {@link #unsaved}, and events are read by both.
    */
   void checkAgain() {
-    int after = lastCheckedId;
-    List<Integer> ids =
-        known.keySet().stream()
-            .sorted(Comparator.comparing((Integer id) -> id <= after).thenComparing(id -> id))
-            .limit(MOST_PENDING)
-            .toList();
-    try {
-      for (int id : ids) {
-        lastCheckedId = id;
-        if (copiesOf(id).contains(known.get(id))) {
-          registry.schema(id).ifPresent(schema -> known.put(id, schema));
-        }
+    for (int id : nextFew(known.keySet(), lastCheckedId)) {
+      lastCheckedId = id;
+      if (!refresh(id)) {
+        return;
       }
+    }
+  }
+
+  /** The same in the background for ids that had no schema, unless it is still at the last few. */
+  void lookFor(Set<Integer> ids) {
+    if (isLooking.compareAndSet(false, true)) {
+      askersAhead.execute(
+          () -> {
+            try {
+              for (int id : nextFew(ids, lastSoughtId)) {
+                lastSoughtId = id;
+                refresh(id);
+              }
+            } finally {
+              isLooking.set(false);
+            }
+          });
+    }
+  }
+
+  private static List<Integer> nextFew(Set<Integer> ids, int after) {
+    return ids.stream()
+        .sorted(Comparator.comparing((Integer id) -> id <= after).thenComparing(id -> id))
+        .limit(MOST_PENDING)
+        .toList();
+  }
+
+  /** False if the registry does not answer. */
+  boolean refresh(int id) {
+    try {
+      registry.schema(id).ifPresent(schema -> replace(id, schema));
+      return true;
     } catch (IOException e) {
       LOG.debug("The schema registry at {} does not answer", registry.address(), e);
+      return false;
+    }
+  }
+
+  /** A schema is not replaced before it is saved. */
+  private synchronized void replace(int id, Registered schema) {
+    if (!hasSchema(id) || copiesOf(id).contains(known.get(id))) {
+      boolean isFurther = isFurther(id, schema);
+      known.put(id, schema);
+      if (isFurther) {
+        nextEdition(id, true);
+      }
     }
   }
 

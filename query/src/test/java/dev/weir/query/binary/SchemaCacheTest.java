@@ -22,6 +22,7 @@ import dev.weir.query.format.LargeEvents;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Arrays;
@@ -98,7 +99,8 @@ class SchemaCacheTest {
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: KNOWN-26, results lack the events of a schema that is over 30 s late",
+      value =
+          "Known issue: KNOWN-26, a final result lacks the events of a schema that is over 30 s late",
       withExceptions = AssertionError.class)
   void aReaderNeverCallsInvalidWhatABillWillRead() {
     isSettledAt(0);
@@ -250,15 +252,73 @@ class SchemaCacheTest {
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: QUERY-6, nodes do not notice at once that an id was given out again",
+      value = "Known issue: QUERY-6, an id may be given out again while a node gets no answer",
       withExceptions = AssertionError.class)
-  void aRunningNodeNoticesThatAnIdHasAnotherSchema() {
+  void aNodeNoticesThatAnIdHasAnotherSchemaWhileTheRegistryIsSilentToIt() {
+    answer = EMPTY_RECORD;
+    BatchScanner.Output partial = savedAndScanned(scanner(address));
+    answer = "{\"error\":\"There is no registry here\"}";
+
+    assertThat(findsChange(partial)).isTrue();
+  }
+
+  @Test
+  void aPartialThatWasReadByAReusedIdsOldSchemaIsFoundOutAndTheNextIsReadByBoth() {
     answer = served(record("n", "long"));
+    BatchScanner scanner = scanner(address);
     Decoder decoder = Decoders.of(job(address));
-    read(decoder, 14);
+    assertThat(findsChange(savedAndScanned(scanner))).isFalse();
     answer = served(record("m", "long", "n", "long"));
+    assertThat(read(decoder, 2, 14)).isEqualTo("more after the Avro record");
+    BatchScanner.Output stale = savedAndScanned(scanner);
+
+    assertThat(findsChange(stale)).isTrue();
 
     assertThat(read(decoder, 2, 14)).isEqualTo("7");
+    assertThat(findsChange(savedAndScanned(scanner))).isFalse();
+    assertThat(findsChange(stale)).as("whoever was the first to notice").isTrue();
+  }
+
+  @Test
+  void aPartialIsFoundOutByTheCopyOfANodeThatNoticedFirst() {
+    answer = served(record("n", "long"));
+    BatchScanner.Output stale = savedAndScanned(scanner(address));
+    save(record("m", "long", "n", "long"));
+
+    assertThat(findsChange(stale)).isTrue();
+  }
+
+  @Test
+  void aPartialStandsIfItsSchemaIsLostOrAnotherIdChanges() {
+    answer = EMPTY_RECORD;
+    SchemaCache shared = SchemaCache.at(address);
+    shared.noteSaved(2, shared.find(2).orElseThrow());
+    BatchScanner.Output partial = savedAndScanned(scanner(address));
+    shared.noteSaved(2, new SchemaRegistry.Registered("AVRO", "\"int\"", Map.of()));
+    answer = NONE;
+
+    assertThat(findsChange(partial)).isFalse();
+  }
+
+  @Test
+  void aPartialDoesNotWaitForARegistryThatHangs() throws IOException {
+    try (var deaf = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      var recheck = SchemaRecheck.at("http://127.0.0.1:" + deaf.getLocalPort() + "/deaf");
+
+      assertThat(recheck.findsChange(Map.of(1, 0), 10).join()).isFalse();
+    }
+  }
+
+  /** A partial of one event of schema 1, which the node has saved meanwhile. */
+  private BatchScanner.Output savedAndScanned(BatchScanner scanner) {
+    scanner.begin(0, 10, new LatestSamplePlans(new CompiledJob(job(address)), 1));
+    scanner.read(0, BatchOfValues.ofSchemaIds(1, 2), true);
+    SavedSchema.unsavedAt(address).forEach(SavedSchema::restore);
+    return scanner.finish(new Partial.Header(1, 1, 0, List.of()));
+  }
+
+  private boolean findsChange(BatchScanner.Output partial) {
+    return SchemaRecheck.at(address).findsChange(partial.schemas(), 60_000).join();
   }
 
   private void save(String schema) {

@@ -1,0 +1,71 @@
+package dev.weir.engine.recount;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.recount.AwaitedSchemas;
+import dev.weir.core.recount.SchemaMiss;
+import dev.weir.query.binary.SavedSchema;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
+
+/**
+ * Looks out for schemas that results and recounts did without, and names the windows to read again
+ * when one comes. It never waits for the registry. One thread owns an instance.
+ */
+final class LateSchemaWatcher {
+
+  private static final long EVERY_MS = 1000;
+
+  /** Each costs a flushed write. */
+  private static final int MOST_WINDOWS_AT_ONCE = 100;
+
+  private final AwaitedSchemas awaited;
+  private final LongFunction<Job> jobAt;
+  private final LongPredicate hasResult;
+  private long lookedMs;
+
+  LateSchemaWatcher(AwaitedSchemas awaited, LongFunction<Job> jobAt, LongPredicate hasResult) {
+    this.awaited = awaited;
+    this.jobAt = jobAt;
+    this.hasResult = hasResult;
+  }
+
+  /** Says whether it named any. A miss is kept until {@code reopen} has returned for its window. */
+  boolean look(long nowMs, LongConsumer reopen) {
+    if (Math.abs(nowMs - lookedMs) < EVERY_MS) {
+      return false;
+    }
+    lookedMs = nowMs;
+    List<SchemaMiss> misses = awaited.at(nowMs);
+    misses.stream()
+        .collect(groupingBy(this::registryOf, mapping(SchemaMiss::id, toSet())))
+        .forEach((registry, ids) -> registry.ifPresent(at -> SavedSchema.lookFor(at, ids)));
+    List<Long> due =
+        misses.stream()
+            .filter(miss -> hasCome(miss) && hasResult.test(miss.windowMs()))
+            .map(SchemaMiss::windowMs)
+            .distinct()
+            .limit(MOST_WINDOWS_AT_ONCE)
+            .toList();
+    for (long windowMs : due) {
+      reopen.accept(windowMs);
+      awaited.settle(windowMs, this::hasCome);
+    }
+    return !due.isEmpty();
+  }
+
+  /** Only once it is saved, since any node may be the one to read the window again. */
+  private boolean hasCome(SchemaMiss miss) {
+    return registryOf(miss).filter(at -> SavedSchema.isSaved(at, miss.id())).isPresent();
+  }
+
+  private Optional<String> registryOf(SchemaMiss miss) {
+    return jobAt.apply(miss.windowMs()).encoding().registry();
+  }
+}

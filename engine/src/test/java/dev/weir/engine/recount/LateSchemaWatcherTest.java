@@ -1,0 +1,109 @@
+package dev.weir.engine.recount;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.recount.AwaitedSchemas;
+import dev.weir.core.recount.SchemaMiss;
+import dev.weir.core.recount.StragglerNotice;
+import dev.weir.core.wire.WireWriter;
+import dev.weir.query.JobFile;
+import dev.weir.query.binary.SavedSchema;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LateSchemaWatcherTest {
+
+  private static final long DAY_MS = 86_400_000;
+
+  /** A process remembers schemas by address. Nothing listens here. */
+  private final String address = "http://127.0.0.1:1/" + UUID.randomUUID();
+
+  private final Job job =
+      JobFile.parse(
+          """
+          topic: t
+          format: avro
+          registry: %s
+          fields: {n: {type: integer}}
+          queries: {q: {sql: "SELECT COUNT(*) FROM t GROUP BY TUMBLE(INTERVAL '1' SECOND)"}}
+          """
+              .formatted(address));
+
+  private final AwaitedSchemas awaited = new AwaitedSchemas();
+  private long publishedToMs = DAY_MS;
+  private long nowMs = DAY_MS;
+  private final LateSchemaWatcher watcher =
+      new LateSchemaWatcher(awaited, ms -> job, ms -> ms < publishedToMs);
+
+  private void save(int id) {
+    var copy = new WireWriter().number(1).text(address).number(id).text("AVRO").text("\"int\"");
+    SavedSchema.parse(copy.number(0).seal()).orElseThrow().restore();
+  }
+
+  private List<Long> reopened() {
+    List<Long> windows = new ArrayList<>();
+    nowMs += 1000;
+    watcher.look(nowMs, windows::add);
+    return windows;
+  }
+
+  @Test
+  void aWindowIsReopenedOnceForEachSchemaThatComesAndNeverForJunk() {
+    SchemaMiss.of(1000, List.of(7, 8, 99)).forEach(awaited::add);
+    awaited.add(new SchemaMiss(2000, 99));
+    assertThat(reopened()).isEmpty();
+
+    save(7);
+    assertThat(reopened()).containsExactly(1000L);
+    assertThat(reopened()).isEmpty();
+    assertThat(awaited.takeSpentKeys()).containsExactly(new SchemaMiss(1000, 7).key());
+
+    save(8);
+    assertThat(reopened()).containsExactly(1000L);
+  }
+
+  @Test
+  void itIsReopenedAgainIfItsSecondReadingLackedTheSchemaToo() {
+    save(7);
+    awaited.add(new SchemaMiss(1000, 7));
+    reopened();
+    awaited.add(new SchemaMiss(1000, 7));
+
+    assertThat(awaited.takeSpentKeys()).isEmpty();
+    assertThat(reopened()).containsExactly(1000L);
+  }
+
+  @Test
+  void itIsNotReopenedBeforeItHasAResult() {
+    save(7);
+    awaited.add(new SchemaMiss(DAY_MS, 7));
+    assertThat(reopened()).isEmpty();
+
+    publishedToMs += 1000;
+    assertThat(reopened()).containsExactly(DAY_MS);
+  }
+
+  @Test
+  void aFloodOfJunkIdsLeavesTheLowestAndAllAreForgottenInTheEnd() {
+    IntStream.range(1000, 2000).forEach(id -> awaited.add(new SchemaMiss(1000, id)));
+    awaited.add(new SchemaMiss(1000, 7));
+
+    assertThat(awaited.at(nowMs)).hasSize(16).contains(new SchemaMiss(1000, 7));
+    assertThat(awaited.at(7 * DAY_MS)).isEmpty();
+    assertThat(awaited.takeSpentKeys()).hasSize(1001);
+  }
+
+  @Test
+  void aLateSchemaAndStragglersEachAskForMoreThanTheLastReadingHad() {
+    StragglerNotice late = new StragglerNotice(1000, 0).withLateSchema().answered().corrected();
+    StragglerNotice both = StragglerNotice.parse(late.toBytes()).orElseThrow().found(1);
+
+    assertThat(late.offsets()).isOne();
+    assertThat(both).isEqualTo(new StragglerNotice(1000, 2, false, false, 1));
+    assertThat(both.withLateSchema().offsets()).isEqualTo(3);
+  }
+}
