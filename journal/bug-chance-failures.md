@@ -35,6 +35,9 @@ Both failed in CI, on a slow machine, on an answer that was right.
 
 - **`GatewayIT.twoGatewaysAgree…`** wanted a row for every campaign from a node with a twentieth of a core. That barely pays for polling: on a slow machine
   `b3d01f95` read something in one of five windows, and at half that CPU neither it nor a later build read anything. The total then had no rows, and five open windows. The load, the limit and the deadline
-  are unchanged. The total must now have just the campaigns that the results have, and be open if any is lacking. A node with no limit then takes over, and both gateways must give the exact spend of every campaign.
+  are unchanged. The total must now have just the campaigns that the results have, and each campaign's own total must hold its truth, whether it was read or not. A node with no limit then takes over, and both gateways must give the exact spend of every campaign.
+  So a node that reads nothing on a twentieth of a core now passes, which is no promise. The test still runs alone, so that it mostly reads something.
 - **Two tests of stragglers in `LostInputIT`** had to see a total open before its correction came. They held a transaction open to hide the correction, which hides nothing from a gateway, so they raced it.
   They now wait for the notice that opens such a total, with its boundary and its count, which stays in the log. That a notice opens a total is shown with recounts off, where it stays open.
+
+Someone who wrote neither change found both old tests wrong, and the second new one as strict. They asked for the total of each campaign, and for the first to run alone.

@@ -92,8 +92,9 @@ final class InputTopicProbe {
   /** Sends a round's questions, and waits for nothing. */
   void ask(List<PartitionInfo> partitions) {
     askForSettings();
-    // Producers' stamps may be wrong, so they are consulted only once the log has not grown.
-    boolean mayAsk = !byArrival || rounds++ >= 2;
+    // Stamps are consulted only once the log has not grown. Producers' may be wrong, and a broker
+    // finds none while its newest record is not yet flushed or replicated.
+    boolean mayAsk = rounds++ >= 2;
     if (lastEventMs.get() == 0 && !partitions.isEmpty() && mayAsk) {
       askForLastStamp(partitions);
     }

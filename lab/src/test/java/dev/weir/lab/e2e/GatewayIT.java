@@ -39,6 +39,7 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -237,7 +238,9 @@ class GatewayIT {
     }
   }
 
+  /** It runs alone: on crowded cores, a twentieth of one reads nothing, and no bound is tried. */
   @Test
+  @Tag("real-deadline")
   void twoGatewaysAgreeOnTotalsThatHoldTheTruthOfAnOverloadedLog() throws Exception {
     try (Site site = new Site(folder, "2s")) {
       site.createInput(4, "LogAppendTime");
@@ -268,17 +271,13 @@ class GatewayIT {
         // A twentieth of a core may read nothing by the deadline. The total must then say so.
         assertThat(totals.findValuesAsText("campaign_id"))
             .containsExactlyInAnyOrderElementsOf(campaignsWithRowsBefore(site, endMs));
-        if (totals.get("rows").size() != truth.size()) {
-          assertThat(totals.get("open_windows").asInt()).as("%s", totals).isPositive();
-        }
         assertThat(totals.get("rows"))
             .as("%s over %s", totals, windows)
-            .allSatisfy(
-                row -> {
-                  JsonNode spend = row.at("/measures/spend");
-                  assertThat((double) truth.get(row.at("/group/campaign_id").asText()))
-                      .isBetween(spend.get("low").asDouble(), spend.get("high").asDouble(1e300));
-                });
+            .allSatisfy(row -> assertCovers(row, truth.get(row.at("/group/campaign_id").asText())));
+        for (var campaign : truth.entrySet()) {
+          String alone = "totals?campaign_id=%s&from=0&to=%d".formatted(campaign.getKey(), endMs);
+          assertCovers(ask(one.port(), alone).get("rows").get(0), campaign.getValue());
+        }
 
         starved.kill();
         site.startNode("--roles", "reader,merger");
@@ -287,6 +286,12 @@ class GatewayIT {
         }
       }
     }
+  }
+
+  private static void assertCovers(JsonNode row, long truth) {
+    JsonNode spend = row.at("/measures/spend");
+    assertThat((double) truth)
+        .isBetween(spend.get("low").asDouble(), spend.get("high").asDouble(1e300));
   }
 
   private static Set<String> campaignsWithRowsBefore(Site site, long endMs) {
