@@ -1,22 +1,34 @@
-# A flush of strays to a hot partition is never learned (BOUNDS-14)
-
-**Open.** Found by a tester of bounds. No fault is needed.
+# A flush of strays to a hot partition was never learned (BOUNDS-14)
 
 **How it showed.** Keys are hashed. One campaign fills partition 0, and 30 small ones live in three others. Every 4.7 s a second producer sends 1,200 of the small
 campaigns' events to partition 0. After eight exact windows came a burst, of which 85% was skipped. On a real node 310 of 434 rows held, at a stated 95%. In four windows none
-did: `high` was 5% above the estimate, and the truth about double. With the same flush sent to the campaigns' own partitions, 464 of 465 held.
+did: `high` was 5% above the estimate, and the truth about double. No fault is needed.
+
+**Who found it.** A tester of bounds. Writing its test showed that a flush of 60 events does it too, if it comes just as a reader begins a partial.
 
 **Cause.** Beside a hot partition, `KeyPartitioningDetector` takes keys for spread once strays are over a tenth of the other partitions' events, and then gives their share as 0.
-So no window that reads the batch teaches anything. `StratumHomeHistory` does not learn it either, since it needs a window at home on each side. A window that skips the batch
-seems perfectly hashed, and the small groups get no room. The misses end once a sampled window happens to read a batch.
+So no window that read the flush taught anything, and one that skipped it seemed perfectly hashed. A small flush looks large because a partial counts a stratum's events in the partition of its first one.
 
-**A small flush can do it too,** as writing the test showed, in the simulator only. One of 60 events, a twentieth of the other partitions' events, held in over 99% of rows at five places in the window.
-At the window's start or middle, where a reader begins a new partial, 24 to 43% held. The likely cause, by reading: a partial counts a stratum's events in the partition of its first one,
-so if that is a stray, the rest seem to be strays too, and keys again seem spread.
+**Fix.** A shard remembers that strays have lately left over a quarter of its strata without a home (`StrayFlushHistory`). Steady strays show in any sample, and a flush does not. So
+the memory is used only by a window that skips and shows fewer such strata. Their share and length then count as those of any other strays.
 
-**The fix left to try.** Remember the share of strays of a window whose keys seemed spread. In a window that skips soon after, either do not take keys for hashed, or allow for the
-missing share as for [a batch of many campaigns](bug-runs-of-strays.md). Either changes how bounds are computed, and must not flag every row after one campaign was sent round all partitions.
-It was found too late to be tried.
+- It takes two sightings, so adding partitions teaches nothing. Nor does one campaign that is sent round all partitions, or a topic whose keys are plainly spread.
+- It is forgotten once the windows since would have shown a flush with a chance of 99%: after 10 that are read in full, or 21 of which a fifth is read.
 
-**Tests.** In `SkippedRangeCoverageTest`, `aLargeFlushOfStraysToAHotPartitionIsCovered` (74% of rows hold) and `aSmallFlushOfStraysAsEachWindowBeginsIsCovered` (35%) are expected to fail.
-`aSmallFlushOfStraysToAHotPartitionIsCovered` is their control, and passes.
+| Simulated, a half to a twentieth read | Rows that held before | Only if keys seem hashed, or strata are where they were | Also if they seem spread (kept) |
+|---|---|---|---|
+| A mixed flush of 60 to 1,500 events, 40 cells | 24 to 100% | 94% or more | 96% or more |
+| A flush that is sorted by campaign, and read in part | 65 to 70% | 87 to 91% | 100% |
+| Each of 30 campaigns has a run of its own in every window | 75 to 79% | 75 to 82% | 98% or more |
+
+**Cost.**
+
+- Where there is such a flush, the rows of a window that skips it are flagged, with arms of 40% to several times a small group. If the flush has stopped, so are those of a burst in the next minute or two.
+- Jobs with hashed keys and no strays are the same to the digit, and so were the simulated ones with evenly spread keys. Of 90 cells with two or three partitions, uneven or in runs, or with partly keyed
+  input, 13 changed. Their median arms were already over 100%. Twelve grew by under 3% of that, and one by a quarter.
+- The ledger has four more figures, which older builds pass over. A decision records the history as it was used, so replay needs nothing new. One whose keys only seem spread has method 19.
+
+**Not covered.** A flush that has been seen only once, or that is most of a quarter of the strata or fewer. Those strata pass for spread, and their own rows can miss.
+
+**Tests.** In `SkippedRangeCoverageTest`: `aLargeFlushOfStraysToAHotPartitionIsCovered`, `aSmallFlushOfStraysAsEachWindowBeginsIsCovered`, `aRunOfEveryGroupsStraysInEveryWindowIsCovered`, and for the cost
+`campaignsThatAllMoveOnceAreNotFlagged` and `aFlushThatHasStoppedIsForgotten`. `LearnedBoundsTest.aFlushIsRememberedByAMergerThatStartsFromTheLedger`.

@@ -30,7 +30,7 @@ simulated cases hold in every row. So did one run on a real node, but every row 
 **Cost.** None without strays. With single ones, bounds are wider in windows that show a smaller share of them than earlier ones: 0.36% became 0.54% in one case. With runs, all rows are far wider while ranges are skipped, and
 rows that were right and unflagged are flagged.
 
-Runs that outnumber their group's own events were [fixed later](bug-long-runs-of-strays.md). A batch that makes keys seem spread is [still missed](bug-flush-beside-a-hot-partition.md).
+Runs that outnumber their group's own events were [fixed later](bug-long-runs-of-strays.md). A batch that makes keys seem spread was [fixed later still](bug-flush-beside-a-hot-partition.md).
 
 **Still open:** BOUNDS-12. One run is remembered as if it came every few windows: five minutes after one of 1,000 events, simulated bounds were 74% where they had been 0.11%. A campaign with steady strays, under
 40% of its events, still looks like a run too. These bounds hold and are flagged, while without the fix bounds missed, so the fix stays.

@@ -26,6 +26,7 @@ final class KeyPartitioningDetector {
   /** A stratum that is sent round two partitions or more has over this share of strays. */
   private static final double STRAYS_IF_SPREAD = 0.4;
 
+  private final Collection<StratumSums> strata;
   private final OffsetCoverage coverage;
   private final boolean hasOnePartition;
 
@@ -35,8 +36,11 @@ final class KeyPartitioningDetector {
   private final boolean areKeysHashed;
   private final double strayShare;
   private final double strayRun;
+  private final double shareOfAllStrays;
+  private final double homelessShare;
 
   KeyPartitioningDetector(Collection<StratumSums> strata, OffsetCoverage coverage) {
+    this.strata = strata;
     this.coverage = coverage;
     long[] offsets = coverage.offsets();
     int[] busy = IntStream.range(0, offsets.length).filter(p -> offsets[p] > 0).toArray();
@@ -47,6 +51,8 @@ final class KeyPartitioningDetector {
     double events = 0;
     double strays = 0;
     double ofKeyed = 0;
+    double shown = 0;
+    double homeless = 0;
     for (StratumSums stratum : strata) {
       if (stratum.events() > 1) {
         events += stratum.estimatedEvents();
@@ -54,11 +60,17 @@ final class KeyPartitioningDetector {
         // A tiny stratum may only seem spread, and its strays may be the only ones to learn from.
         ofKeyed += isKeyed(stratum) || stratum.events() < TELLING_STRAYS ? strays(stratum) : 0;
       }
+      if (canTell && stratum.events() >= StratumHomeHistory.SEVERAL_EVENTS) {
+        shown++;
+        homeless += strays(stratum) > MOST_STRAYS * stratum.estimatedEvents() ? 1 : 0;
+      }
     }
     double ifSpread = hasOnePartition ? 1 : 1 - (double) mostCovered / (double) coverage.covered();
     areKeysHashed = strays < MOST_STRAYS * ifSpread * events;
     strayShare = areKeysHashed ? ofKeyed / events : 0;
     strayRun = strayShare == 0 ? 0 : dispersion(strata.stream().filter(this::isKeyed).toList());
+    shareOfAllStrays = strays / Math.max(1, events);
+    homelessShare = homeless / Math.max(1, shown);
   }
 
   /** False if a stratum is spread. Its strays then say nothing of those of the others. */
@@ -101,6 +113,21 @@ final class KeyPartitioningDetector {
   /** How many strays come together, by their dispersion. It is under 1 if they come one by one. */
   double strayRun() {
     return strayRun;
+  }
+
+  /** The share of the events that are strays, whether or not keys and strata seem spread. */
+  double shareOfAllStrays() {
+    return shareOfAllStrays;
+  }
+
+  /** How many of those come together. */
+  double runOfAllStrays() {
+    return dispersion(strata);
+  }
+
+  /** Of the strata that have several events, the share that are shown to have no home. */
+  double homelessShare() {
+    return homelessShare;
   }
 
   /** The strays of those of a group's strata that add to a source. */

@@ -89,10 +89,8 @@ public record OutlierMemory(
         now.rates(query, output.sources().size()),
         emptyShare,
         windowsSkipped,
-        rareSoFar.of(query),
-        rareSoFar.strayRun() >= StrayRuns.LONG
-            && !sums.homes().areKeysHashed()
-            && StratumHomeHistory.areManyAtHome(sums));
+        rareSoFar.in(sums).of(query),
+        rareSoFar.runsHideHashing(sums));
   }
 
   private SortedMap<Long, Float> recallBlocks(int query, List<GroupSums> groups) {

@@ -17,14 +17,20 @@ import java.util.TreeMap;
  * @param strayRun the most strays that came together in a recent window
  * @param strayWorths what a stray may be worth, by {@link LargestEventsReport#sum}; or by source,
  *     in the history {@link #of} one query
+ * @param flush strays that are in none of the first figures, unless a window {@linkplain #in lacks
+ *     them}
  */
 public record RareEventHistory(
-    float offsetsRead, float strayShare, float strayRun, SortedMap<Integer, Float> strayWorths) {
+    float offsetsRead,
+    float strayShare,
+    float strayRun,
+    SortedMap<Integer, Float> strayWorths,
+    StrayFlushHistory flush) {
 
   static final RareEventHistory EMPTY = new RareEventHistory(0, 0, 0, new TreeMap<>());
 
   /** The weight that the share of strays keeps after each window. It halves in 23 windows. */
-  private static final double SHARE_KEPT = 0.97;
+  static final double SHARE_KEPT = 0.97;
 
   /** Dear strays, or runs, may be far rarer than others, so these halve in only 120 windows. */
   private static final double WORTH_KEPT = 0.9942;
@@ -40,6 +46,16 @@ public record RareEventHistory(
   private static final int OFFSETS_READ = -2;
   private static final int STRAY_SHARE = -3;
   private static final int STRAY_RUN = -4;
+  private static final int FLUSH_STRATA = -5;
+  private static final int FLUSH_SHARE = -6;
+  private static final int FLUSH_RUN = -7;
+  private static final int FLUSH_CHANCE = -8;
+
+  /** What bounds use, and so what a decision records. */
+  RareEventHistory(
+      float offsetsRead, float strayShare, float strayRun, SortedMap<Integer, Float> strayWorths) {
+    this(offsetsRead, strayShare, strayRun, strayWorths, StrayFlushHistory.NONE);
+  }
 
   /** The history with one more window. */
   RareEventHistory after(CompiledJob compiled, WindowSums sums) {
@@ -54,7 +70,8 @@ public record RareEventHistory(
     double run = Math.max(sums.homes().strayRun(), before.length());
     SortedMap<Integer, Float> worths = new TreeMap<>();
     strayWorths.forEach((sum, worth) -> worths.put(sum, (float) (WORTH_KEPT * worth)));
-    for (int query = 0; share > 0 && query < compiled.outputs().size(); query++) {
+    boolean hasStrays = share > 0 || StrayFlushHistory.showsIn(sums);
+    for (int query = 0; hasStrays && query < compiled.outputs().size(); query++) {
       CompiledJob.Output output = compiled.outputs().get(query);
       for (int source = 0; source < output.sources().size(); source++) {
         float worth = (float) strayWorth(sums, sums.groups(output), source);
@@ -66,7 +83,28 @@ public record RareEventHistory(
         (float) (offsetsRead + read),
         (float) Math.max(share, SHARE_KEPT * strayShare),
         (float) Math.max(run, WORTH_KEPT * strayRun),
-        worths);
+        worths,
+        flush.after(sums));
+  }
+
+  /** The history as a window that skips must take it, with any flush that its sample lacks. */
+  RareEventHistory in(WindowSums sums) {
+    return flush.isMissedBy(sums)
+        ? new RareEventHistory(
+            offsetsRead,
+            Math.max(strayShare, flush.share()),
+            Math.max(strayRun, flush.run()),
+            strayWorths)
+        : this;
+  }
+
+  /**
+   * Whether a window's keys are hashed, and only runs of strays or a flush make them seem spread.
+   */
+  boolean runsHideHashing(WindowSums sums) {
+    return !sums.homes().areKeysHashed()
+        && (flush.isMissedBy(sums)
+            || (strayRun >= StrayRuns.LONG && StratumHomeHistory.areManyAtHome(sums)));
   }
 
   /** Partials do not say what a stray was worth, so it is taken to be its group's largest event. */
@@ -102,7 +140,7 @@ public record RareEventHistory(
   double missedRuns(WindowSums sums, ConfidenceConstants confidence) {
     double escaping = confidence.phantoms() * Math.max(1, sums.samples().exposure());
     double inRuns = Math.min(strayShare * (double) sums.counts().events(), strayRun * escaping);
-    return Math.max(inRuns, missedBatch(sums));
+    return Math.max(inRuns, sums.homes().areKeysHashed() ? missedBatch(sums) : 0);
   }
 
   /**
@@ -111,9 +149,7 @@ public record RareEventHistory(
    */
   double missedBatch(WindowSums sums) {
     double lacking = (strayShare - sums.homes().strayShare()) * (double) sums.counts().events();
-    return sums.homes().areKeysHashed()
-        ? Math.max(0, Math.min(lacking, sums.unopened().reach()))
-        : 0;
+    return Math.max(0, Math.min(lacking, sums.unopened().reach()));
   }
 
   /** All of it as positive values, which is how it is saved. */
@@ -122,6 +158,10 @@ public record RareEventHistory(
     entries.put(OFFSETS_READ, offsetsRead);
     entries.put(STRAY_SHARE, strayShare);
     entries.put(STRAY_RUN, strayRun);
+    entries.put(FLUSH_STRATA, flush.strata());
+    entries.put(FLUSH_SHARE, flush.share());
+    entries.put(FLUSH_RUN, flush.run());
+    entries.put(FLUSH_CHANCE, flush.chance());
     entries.values().removeIf(value -> value == 0);
     return entries;
   }
@@ -131,6 +171,11 @@ public record RareEventHistory(
         entries.getOrDefault(OFFSETS_READ, 0f),
         entries.getOrDefault(STRAY_SHARE, 0f),
         entries.getOrDefault(STRAY_RUN, 0f),
-        new TreeMap<>(entries.tailMap(0)));
+        new TreeMap<>(entries.tailMap(0)),
+        new StrayFlushHistory(
+            entries.getOrDefault(FLUSH_STRATA, 0f),
+            entries.getOrDefault(FLUSH_SHARE, 0f),
+            entries.getOrDefault(FLUSH_RUN, 0f),
+            entries.getOrDefault(FLUSH_CHANCE, 0f)));
   }
 }

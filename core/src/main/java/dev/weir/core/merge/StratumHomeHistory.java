@@ -13,7 +13,7 @@ import static dev.weir.core.merge.KeyPartitioningDetector.NONE;
 final class StratumHomeHistory {
 
   /** Fewer events do not show where a stratum lives. */
-  private static final int SEVERAL_EVENTS = 3;
+  static final int SEVERAL_EVENTS = 3;
 
   private static final double SHARE_AT_HOME = 0.9;
 

@@ -181,6 +181,18 @@ class LearnedBoundsTest {
   }
 
   @Test
+  void aFlushIsRememberedByAMergerThatStartsFromTheLedger() {
+    Events plain = ofCampaigns(4, 4);
+    readCalmWindows(block -> block / 40 == 1 ? event(random.nextInt(4), PRICE) : plain.next(block));
+
+    merger = merger(PublicationLedger.parse(merger.ledger().toBytes()).orElseThrow());
+    Merger.Draft after = skipInPartitionOne();
+
+    assertThat(spend(after.result(), 0).isWithin(0.01)).isFalse();
+    assertReplays(after);
+  }
+
+  @Test
   void lightTailsLeaveNothingToRemember() {
     for (int window = 0; window < 5; window++) {
       skipPlainWindow();

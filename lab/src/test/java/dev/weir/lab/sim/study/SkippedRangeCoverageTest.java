@@ -198,9 +198,6 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-14, a large flush of strays to a hot partition is not learned",
-      withExceptions = AssertionError.class)
   void aLargeFlushOfStraysToAHotPartitionIsCovered() {
     runWithAFlushInEveryWindow(600, 20);
 
@@ -208,13 +205,58 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-14, a flush of strays as each window begins is not learned",
-      withExceptions = AssertionError.class)
   void aSmallFlushOfStraysAsEachWindowBeginsIsCovered() {
     runWithAFlushInEveryWindow(60, 0);
 
     assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  void aRunOfEveryGroupsStraysInEveryWindowIsCovered() {
+    AtomicInteger batches = new AtomicInteger();
+    run(
+        new Bursts(4, 4, 3, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) -> {
+          int batch = partition == 0 ? batches.getAndIncrement() % BATCHES : 0;
+          return LongStream.concat(
+              hashed(partition, 2), runOf(batch % 6 == 5 ? 30 : 0, 10 + batch / 6 % 30));
+        });
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  void campaignsThatAllMoveOnceAreNotFlagged() {
+    AtomicInteger batches = new AtomicInteger();
+    run(
+        new Bursts(1, 6, 2, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) -> {
+          int batch = batches.getAndIncrement();
+          boolean halfWay = batch >= 5 * 4 * BATCHES && batch % BATCHES >= BATCHES / 2;
+          boolean moved = partition > 0 && (halfWay || inBurst);
+          return hashed(moved ? partition % 3 + 1 : partition, 100);
+        });
+
+    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 9 / 10);
+  }
+
+  @Test
+  void aFlushThatHasStoppedIsForgotten() {
+    AtomicInteger batches = new AtomicInteger();
+    run(
+        new Bursts(1, 13, 2, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) -> {
+          int batch = partition == 0 ? batches.getAndIncrement() : 0;
+          boolean flushes = batch < 3 * BATCHES && batch % BATCHES == 20;
+          return LongStream.concat(
+              hashed(partition, 100),
+              events(flushes ? 30_000 : 0, () -> event(10 + random.nextInt(30), 1000)));
+        });
+
+    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 9 / 10);
   }
 
   @Test
