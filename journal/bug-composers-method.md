@@ -1,8 +1,18 @@
-# Replay can give other composed bounds after a change of job in mid-upgrade (open)
+# Replay gave other composed bounds after a change of job in mid-upgrade
 
-**How it showed.** A tester of the fix for leaks to limited tokens rolled back and then changed the job. Replay gave one row of four composed windows as exactly 1, where 1 to 777,774
-had been published, and exited 0. It was run once in each direction.
+**How it showed.** After a rollback and then a change of the job, replay gave one row of four composed windows as exactly 1, where 1 to 777,774
+had been published, and exited 0.
 
-**Cause.** That fix changed what a composer carries across a change. Replay judges which way a window was composed by the method of its panes' mergers, and the composer may be of another build.
+**Who found it.** A tester of [the fix for leaks to limited tokens](bug-amounts-in-composed-bounds.md), which caused it.
 
-**Left to do.** Record the composer's method in its ledger. There is no test.
+**Cause.** That fix changed how a composer allows for parts without a row. Replay judged which way a window was composed by the method of its panes' mergers, and the composer may be of another build.
+
+**Fix.** The composer's ledger has a fingerprint of each query's bounds. If a window draws on a pane that builds compose differently, replay gives it only if that fingerprint matches. Otherwise it names
+the window and exits 1. Recording the composer's method would not do, since this build may publish from an older one's snapshot.
+
+**Cost.** About 20 bytes for each query at each close, in the list that older builds pass over. An older composer leaves no fingerprint, so all such windows of its are declined, even those that
+would have come out the same. Those of its own panes already were.
+
+An older build's replay cannot be mended, and may still give other bounds for a window that this build composed across a change. So replay with the newest build that has run the job.
+
+**Test.** `ComposedReplayTest`.

@@ -1,10 +1,12 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.List;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -14,8 +16,9 @@ import java.util.stream.Stream;
  *
  * @param closedMs every window that closes by this time is published
  * @param notes for replay, on the windows that closed at that time: the name of each query whose
- *     window was marked late, and a fingerprint of each window that may have lacked a pane. They
- *     share a list because older builds refuse a longer record, and pass over what names no query.
+ *     window was marked late, a fingerprint of each window that may have lacked a pane, and one of
+ *     each query's bounds. They share a list because older builds refuse a longer record, and pass
+ *     over what names no query.
  */
 public record ComposerLedger(long closedMs, List<String> notes) {
 
@@ -24,14 +27,17 @@ public record ComposerLedger(long closedMs, List<String> notes) {
   /** No query's name has it. */
   private static final String FINGERPRINT = "#";
 
-  static ComposerLedger of(
+  public static ComposerLedger of(
       long closedMs, List<ComposedWindow> windows, Predicate<ComposedWindow> isLate) {
     Stream<String> late = windows.stream().filter(isLate).map(ComposedWindow::query);
     Stream<String> fingerprints =
         windows.stream()
             .filter(window -> window.result().eventsMissing().isEmpty())
             .map(ComposerLedger::fingerprintOf);
-    return new ComposerLedger(closedMs, Stream.concat(late, fingerprints).toList());
+    Stream<String> bounds =
+        windows.stream().map(ComposedWindow::query).distinct().map(q -> boundsOf(q, windows));
+    return new ComposerLedger(
+        closedMs, Stream.of(late, fingerprints, bounds).flatMap(some -> some).toList());
   }
 
   public boolean marksLate(ComposedWindow window) {
@@ -43,6 +49,35 @@ public record ComposerLedger(long closedMs, List<String> notes) {
     return notes.stream()
         .filter(note -> note.startsWith(nameOf(window)))
         .allMatch(fingerprintOf(window)::equals);
+  }
+
+  /**
+   * Whether a query was published with the bounds that it has among the windows that closed at this
+   * time, composed again. False if an older build published it, since that left no fingerprint.
+   */
+  public boolean hasTheBoundsOf(String query, List<ComposedWindow> windows) {
+    return notes.contains(boundsOf(query, windows));
+  }
+
+  private static String boundsOf(String query, List<ComposedWindow> windows) {
+    long hash = 0;
+    for (ComposedWindow window : windows) {
+      if (window.query().equals(query)) {
+        for (Result.Row row : window.answer().rows()) {
+          for (Bound bound : row.measures()) {
+            hash = plus(plus(hash, bound.low()), bound.high());
+          }
+        }
+        for (Result.Unlisted most : new TreeMap<>(window.answer().unlisted()).values()) {
+          hash = plus(plus(plus(hash, most.together()), most.each()), most.likely());
+        }
+      }
+    }
+    return query + FINGERPRINT + FINGERPRINT + Long.toHexString(hash);
+  }
+
+  private static long plus(long hash, double figure) {
+    return 31 * hash + Double.hashCode(figure);
   }
 
   /** One pane closes several windows of a query that is removed, or given a shorter lateness. */

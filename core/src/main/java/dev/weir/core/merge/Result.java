@@ -122,7 +122,8 @@ public record Result(
       this(query, rows, unlisted, reasons, List.of());
     }
 
-    private boolean mayLackComposedParts() {
+    /** The same, for one query. */
+    public boolean mayLackComposedParts() {
       boolean hasSlots = query.composition().flatMap(ComposedQuery::eventTime).isPresent();
       return (hasSlots || !absentParts.isEmpty())
           && unlisted.values().stream().anyMatch(most -> most.together() > 0);

@@ -14,9 +14,12 @@ import dev.weir.engine.merge.ResultJson;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 
 /** Composes replayed panes again, into the published windows that start in a range of time. */
 final class ComposedReplay {
@@ -31,8 +34,20 @@ final class ComposedReplay {
   /** They say which windows were published, and which of those were marked late. */
   private final NavigableMap<Long, ComposerLedger> ledgers = new TreeMap<>();
 
+  /** By query, the start of the latest pane that older builds compose otherwise. */
+  private final Map<String, Long> lackedPartsMs = new HashMap<>();
+
   ComposedReplay(
       KafkaSettings kafka, JobHistory history, long fromMs, long toMs, Replay.Listener listener) {
+    this(() -> readLedgers(kafka, history, fromMs), history, fromMs, toMs, listener);
+  }
+
+  ComposedReplay(
+      Supplier<Map<Long, ComposerLedger>> published,
+      JobHistory history,
+      long fromMs,
+      long toMs,
+      Replay.Listener listener) {
     this.history = history;
     this.fromMs = fromMs;
     this.toMs = toMs;
@@ -45,10 +60,15 @@ final class ComposedReplay {
     composer = new Composer(new CompiledJobVersions(() -> history), history.first().shards());
     if (!compositions.isEmpty()) {
       composer.skipTo(panesFromMs());
-      TopicNames topics = new TopicNames(history.jobAt(fromMs).namespace());
-      try (var decisions = DecisionsTopicReader.ofShard(kafka, topics, 0)) {
-        ledgers.putAll(decisions.composed(false, fromMs));
-      }
+      ledgers.putAll(published.get());
+    }
+  }
+
+  private static Map<Long, ComposerLedger> readLedgers(
+      KafkaSettings kafka, JobHistory history, long fromMs) {
+    TopicNames topics = new TopicNames(history.jobAt(fromMs).namespace());
+    try (var decisions = DecisionsTopicReader.ofShard(kafka, topics, 0)) {
+      return decisions.composed(false, fromMs);
     }
   }
 
@@ -79,6 +99,10 @@ final class ComposedReplay {
     }
     passOver(paneMs);
     if (composer.nextPaneMs() == paneMs) {
+      shards.stream()
+          .flatMap(result -> result.answers().stream())
+          .filter(Result.Answer::mayLackComposedParts)
+          .forEach(answer -> lackedPartsMs.put(answer.query().name(), paneMs));
       add(shards.stream().sorted(Comparator.comparing(Result::shard)).map(PaneResult::of).toList());
     }
   }
@@ -99,7 +123,9 @@ final class ComposedReplay {
   private void add(List<PaneResult> panes) {
     var job = composer.version().compiled().job();
     ComposerLedger ledger = ledgers.get(composer.nextPaneMs() + job.windowLengthMs());
-    for (ComposedWindow window : composer.add(panes, (paneEndMs, wasInexact) -> ledger != null)) {
+    List<ComposedWindow> closed = composer.add(panes, (paneEndMs, wasInexact) -> ledger != null);
+    Map<String, Boolean> haveSameBounds = new HashMap<>();
+    for (ComposedWindow window : closed) {
       long startMs = window.result().windowMs();
       if (!isAskedFor(startMs)) {
         continue;
@@ -110,10 +136,23 @@ final class ComposedReplay {
       } else if (!ledger.agreesWith(window)) {
         listener.impossible(
             startMs, "query '" + window.query() + "' was published without one of its panes");
+      } else if (dependsOnTheBuild(window)
+          && !haveSameBounds.computeIfAbsent(
+              window.query(), q -> ledger.hasTheBoundsOf(q, closed))) {
+        listener.impossible(
+            startMs,
+            "query '" + window.query() + "' may have been composed by another version of Weir");
       } else {
         listener.replayed(startMs, 0, ResultJson.composed(job, window, ledger.marksLate(window)));
       }
     }
+  }
+
+  /** A pane's method says only which build merged it, and another may have composed it. */
+  private boolean dependsOnTheBuild(ComposedWindow window) {
+    long openMs = window.composition().openMs(window.endMs());
+    return lackedPartsMs.getOrDefault(window.query(), Long.MIN_VALUE)
+        >= history.jobAt(openMs).windowOf(openMs);
   }
 
   boolean isAskedFor(long startMs) {

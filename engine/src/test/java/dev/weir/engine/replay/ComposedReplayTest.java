@@ -1,0 +1,114 @@
+package dev.weir.engine.replay;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.compose.Composer;
+import dev.weir.core.compose.ComposerLedger;
+import dev.weir.core.compose.PaneResult;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result;
+import dev.weir.engine.CompiledJobVersions;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+
+/** Builds differ in how they compose a pane that leaves something unlisted, as one here does. */
+class ComposedReplayTest implements Replay.Listener {
+
+  private static final long FIRST_MS = 1_800_000_000_000L;
+  private static final int PANES = 16;
+  private static final JobManifest MANIFEST =
+      new JobManifest(
+          """
+          topic: orders
+          lateness: 2s
+          earliness: 2s
+          fields:
+            shop: {type: text}
+            sold: {type: timestamp}
+          queries:
+            q:
+              sql: SELECT shop, COUNT(*) AS n FROM orders GROUP BY shop, TUMBLE(sold, INTERVAL '2' SECOND)
+          """,
+          FIRST_MS,
+          7,
+          1,
+          "id");
+
+  private final Job job = MANIFEST.job();
+  private final JobHistory history = JobHistory.of(MANIFEST, job);
+  private final List<Long> replayedMs = new ArrayList<>();
+  private final List<Long> declinedMs = new ArrayList<>();
+
+  @Test
+  void whatThisBuildComposedIsReplayed() {
+    replay(publish(5, ledger -> ledger));
+
+    assertThat(replayedMs).contains(8000L, 10_000L, 12_000L);
+    assertThat(declinedMs).isEmpty();
+  }
+
+  @Test
+  void windowsThatAnOlderBuildComposedAreDeclinedOnlyIfTheyDrawOnThatPane() {
+    replay(publish(5, ledger -> new ComposerLedger(ledger.closedMs(), List.of())));
+
+    assertThat(declinedMs).containsExactly(8000L, 10_000L, 12_000L);
+    assertThat(replayedMs).contains(6000L, 14_000L);
+  }
+
+  /** As when this build publishes from an older one's snapshot. */
+  @Test
+  void windowsThatWerePublishedWithOtherBoundsAreDeclined() {
+    replay(publish(10, ledger -> ledger));
+
+    assertThat(declinedMs).containsExactly(8000L, 10_000L, 12_000L);
+  }
+
+  private Map<Long, ComposerLedger> publish(double unlisted, UnaryOperator<ComposerLedger> saved) {
+    Composer composer = new Composer(new CompiledJobVersions(() -> history), 1);
+    Map<Long, ComposerLedger> ledgers = new HashMap<>();
+    for (int pane = 0; pane < PANES; pane++) {
+      List<ComposedWindow> closed = composer.add(List.of(PaneResult.of(pane(pane, unlisted))));
+      long closedMs = composer.nextPaneMs();
+      ledgers.put(closedMs, saved.apply(ComposerLedger.of(closedMs, closed, window -> false)));
+    }
+    return ledgers;
+  }
+
+  private void replay(Map<Long, ComposerLedger> ledgers) {
+    var replay = new ComposedReplay(() -> ledgers, history, FIRST_MS, Long.MAX_VALUE, this);
+    for (int pane = 0; pane < PANES; pane++) {
+      Result result = pane(pane, 5);
+      replay.add(result.windowMs(), List.of(result));
+    }
+  }
+
+  private Result pane(int number, double unlisted) {
+    long paneMs = FIRST_MS + number * job.windowLengthMs();
+    double most = paneMs == FIRST_MS + 10_000 ? unlisted : 0;
+    Query query = job.queries().get(0);
+    Map<String, Result.Unlisted> byMeasure = new HashMap<>();
+    query.measures().forEach(each -> byMeasure.put(each.name(), new Result.Unlisted(most, most)));
+    var answer = new Result.Answer(query, List.of(), byMeasure, Set.of());
+    return new Result(paneMs, 0, 5, 5, 0, OptionalLong.of(0), 0, 0, List.of(answer));
+  }
+
+  @Override
+  public void replayed(long windowMs, int shard, List<byte[]> records) {
+    replayedMs.add(windowMs - FIRST_MS);
+  }
+
+  @Override
+  public void impossible(long windowMs, String why) {
+    declinedMs.add(windowMs - FIRST_MS);
+  }
+}
