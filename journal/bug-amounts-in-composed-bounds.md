@@ -21,8 +21,9 @@ change of the job, another campaign's token read that figure off the `high` of i
 Panes that leave something unlisted, in a breakdown or in event time, have method 19. Replay declines the composed windows that draw on such a pane of method 18.
 Results and open windows that an older build wrote keep the amounts (GATEWAY-20).
 
-**What remains.** A sampled bound's width rests on thresholds and large events that groups share, and a row's `uncertain` on whether any unlisted group could outrank it.
+**What remains** (BOUNDS-16). A sampled bound's width rests on thresholds and large events that groups share, and a row's `uncertain` on whether any unlisted group could outrank it.
 If a token is limited by a field outside the strata, its sampled rows are capped by all that their own stratum shed. None of these is any one other group's total,
-unless that group had all of the few events that were shed.
+unless that group had all of the few events that were shed. No fix was built. A bound over skipped ranges holds only because it borrows from other groups, so one that did not would be
+the worst case. Rounding widths up would flag rows that meet their target, and still tell an order of magnitude.
 
-**Tests.** `OtherGroupsAmountsTest`.
+**Tests.** `OtherGroupsAmountsTest`, in which `norThroughWhatIsAllowedForSkippedRanges` is expected to fail.

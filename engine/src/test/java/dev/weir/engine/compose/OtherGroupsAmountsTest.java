@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What a shop's own token sees of a composed breakdown must not depend on what other shops had
@@ -82,6 +83,15 @@ class OtherGroupsAmountsTest {
 
     assertTellsNothing(run);
     assertThat(rowsOfMine(run.apply(3))).noneMatch(row -> row.measures().get(0).isExact());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-16, a sampled bound's width rests on other groups' events",
+      withExceptions = AssertionError.class)
+  void norThroughWhatIsAllowedForSkippedRanges() {
+    assertTellsNothing(
+        profit -> stream(HOP, true, profit, 10).run(PANES, pane -> Reading.SKIPPING));
   }
 
   @Test
