@@ -10,7 +10,7 @@ did: `high` was 5% above the estimate, and the truth about double. No fault is n
 So no window that read the flush taught anything, and one that skipped it seemed perfectly hashed. A small flush looks large because a partial counts a stratum's events in the partition of its first one.
 
 **Fix.** A shard remembers that strays have lately left over a quarter of its strata without a home (`StrayFlushHistory`). Steady strays show in any sample, and a flush does not. So
-the memory is used only by a window that skips and shows fewer such strata. Their share and length then count as those of any other strays.
+the memory is used only by a window that skips and shows strays in fewer strata than that. Their share and length then count as those of any other strays.
 
 - It takes two sightings, so adding partitions teaches nothing. Nor does one campaign that is sent round all partitions, or a topic whose keys are plainly spread.
 - It is forgotten once the windows since would have shown a flush with a chance of 99%: after 10 that are read in full, or 21 of which a fifth is read.
@@ -21,6 +21,8 @@ the memory is used only by a window that skips and shows fewer such strata. Thei
 | A flush that is sorted by campaign, and read in part | 65 to 70% | 87 to 91% | 100% |
 | Each of 30 campaigns has a run of its own in every window | 75 to 79% | 75 to 82% | 98% or more |
 
+On a real node, all 434 rows of the same run then held. All were flagged, with median arms of 2 to 12 times the group.
+
 **Cost.**
 
 - Where there is such a flush, the rows of a window that skips it are flagged, with arms of 40% to several times a small group. If the flush has stopped, so are those of a burst in the next minute or two.
@@ -28,7 +30,19 @@ the memory is used only by a window that skips and shows fewer such strata. Thei
   input, 13 changed. Their median arms were already over 100%. Twelve grew by under 3% of that, and one by a quarter.
 - The ledger has four more figures, which older builds pass over. A decision records the history as it was used, so replay needs nothing new. One whose keys only seem spread has method 19.
 
-**Not covered.** A flush that has been seen only once, or that is most of a quarter of the strata or fewer. Those strata pass for spread, and their own rows can miss.
+**A wrong turn.** At first a window lacked the flush if it had fewer strata without a home. But steady strays leave a stratum without one by chance, whenever a partial begins with a stray. With 3% of them, the
+median arm went from 0.66% to 7.5%. Now a stratum with over 1% of strays counts as showing them, and 32 such cells are the same to the digit. The price is that a flush beside such steady strays is not allowed for.
+
+**Still open:** BOUNDS-15, a flush of a quarter of the strata or fewer. They pass for campaigns that are sent round all partitions, and a partial does not say when its strays came. Lowering the quarter was tried, with a fifth read:
+
+| Least share of strata | Rows that held, with a flush of 6 or 7 campaigns of 31 | Median arm, just after five campaigns stopped being spread | And after one did |
+|---|---|---|---|
+| A quarter (kept) | 86 to 95% | 0.11% | 0.11% |
+| A tenth | 91 to 100% | 658% | 0.11% |
+| Any | 91 to 100% | 658% | 482% |
+
+So it would flag every row of a job that is right today, and still miss a flush that is ten times its groups. What is left to try is to remember strays stratum by stratum, and widen only their own groups.
+That needs a new field in decisions, and room in the ledger.
 
 **Tests.** In `SkippedRangeCoverageTest`: `aLargeFlushOfStraysToAHotPartitionIsCovered`, `aSmallFlushOfStraysAsEachWindowBeginsIsCovered`, `aRunOfEveryGroupsStraysInEveryWindowIsCovered`, and for the cost
-`campaignsThatAllMoveOnceAreNotFlagged` and `aFlushThatHasStoppedIsForgotten`. `LearnedBoundsTest.aFlushIsRememberedByAMergerThatStartsFromTheLedger`.
+`steadyStraysAreNotTakenForAFlush`, `campaignsThatAllMoveOnceAreNotFlagged` and `aFlushThatHasStoppedIsForgotten`. `aFlushOfAFewGroupsStraysIsCovered` is expected to fail. `LearnedBoundsTest.aFlushIsRememberedByAMergerThatStartsFromTheLedger`.

@@ -17,6 +17,8 @@ final class KeyPartitioningDetector {
    */
   static final double MOST_STRAYS = 0.1;
 
+  private static final double FEW_STRAYS = 0.01;
+
   /**
    * Seeing no strays is evidence of hashed keys only if spread keys would have caused at least this
    * many.
@@ -38,6 +40,7 @@ final class KeyPartitioningDetector {
   private final double strayRun;
   private final double shareOfAllStrays;
   private final double homelessShare;
+  private final double strayingShare;
 
   KeyPartitioningDetector(Collection<StratumSums> strata, OffsetCoverage coverage) {
     this.strata = strata;
@@ -53,6 +56,7 @@ final class KeyPartitioningDetector {
     double ofKeyed = 0;
     double shown = 0;
     double homeless = 0;
+    double straying = 0;
     for (StratumSums stratum : strata) {
       if (stratum.events() > 1) {
         events += stratum.estimatedEvents();
@@ -63,6 +67,7 @@ final class KeyPartitioningDetector {
       if (canTell && stratum.events() >= StratumHomeHistory.SEVERAL_EVENTS) {
         shown++;
         homeless += strays(stratum) > MOST_STRAYS * stratum.estimatedEvents() ? 1 : 0;
+        straying += strays(stratum) > FEW_STRAYS * stratum.estimatedEvents() ? 1 : 0;
       }
     }
     double ifSpread = hasOnePartition ? 1 : 1 - (double) mostCovered / (double) coverage.covered();
@@ -71,6 +76,7 @@ final class KeyPartitioningDetector {
     strayRun = strayShare == 0 ? 0 : dispersion(strata.stream().filter(this::isKeyed).toList());
     shareOfAllStrays = strays / Math.max(1, events);
     homelessShare = homeless / Math.max(1, shown);
+    strayingShare = straying / Math.max(1, shown);
   }
 
   /** False if a stratum is spread. Its strays then say nothing of those of the others. */
@@ -128,6 +134,11 @@ final class KeyPartitioningDetector {
   /** Of the strata that have several events, the share that are shown to have no home. */
   double homelessShare() {
     return homelessShare;
+  }
+
+  /** Of those strata, the share that have more than a few strays, with a home or without. */
+  double strayingShare() {
+    return strayingShare;
   }
 
   /** The strays of those of a group's strata that add to a source. */

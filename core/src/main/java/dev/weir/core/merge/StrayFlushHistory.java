@@ -25,7 +25,10 @@ record StrayFlushHistory(float strata, float share, float run, float chance) {
   /** With fewer than this, they are hashed even in a window that seems spread. */
   private static final double PLAINLY_HASHED = 1 / 3.0;
 
-  /** A sample lacks strays if it shows under this share of the strata that had no home. */
+  /**
+   * A sample lacks strays if it shows them in under this share of the strata that had no home. They
+   * need not be homeless again, since steady strays make a stratum seem so only now and then.
+   */
   private static final double NEARLY_ALL = 0.8;
 
   /** A flush need not come in every window, so even one that is read in full may lack it. */
@@ -65,7 +68,7 @@ record StrayFlushHistory(float strata, float share, float run, float chance) {
 
   /** Whether a window's skipped offsets may hide them. */
   boolean isMissedBy(WindowSums sums) {
-    return sums.homes().homelessShare() < NEARLY_ALL * strata
+    return sums.homes().strayingShare() < NEARLY_ALL * strata
         && (sums.homes().areKeysHashed() || share < PLAINLY_HASHED);
   }
 }

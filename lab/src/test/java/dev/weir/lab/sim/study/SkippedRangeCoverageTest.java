@@ -227,6 +227,37 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-15, a flush of a few groups' strays is not learned",
+      withExceptions = AssertionError.class)
+  void aFlushOfAFewGroupsStraysIsCovered() {
+    AtomicInteger batches = new AtomicInteger();
+    run(
+        new Bursts(4, 8, 3, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) -> {
+          boolean flushes = partition == 0 && batches.getAndIncrement() % BATCHES == 20;
+          return LongStream.concat(
+              hashed(partition, 2),
+              events(flushes ? 280 : 0, () -> event(10 + random.nextInt(7), 1000)));
+        });
+
+    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+  }
+
+  @Test
+  void steadyStraysAreNotTakenForAFlush() {
+    run(
+        new Bursts(3, 6, 4, 4, partition -> partition == 0 ? 0.5 : 1),
+        SPEND,
+        (partition, inBurst) ->
+            LongStream.concat(
+                hashed(partition, 100), events(3, () -> event(10 + random.nextInt(30), 1000))));
+
+    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 8 / 10);
+  }
+
+  @Test
   void campaignsThatAllMoveOnceAreNotFlagged() {
     AtomicInteger batches = new AtomicInteger();
     run(
