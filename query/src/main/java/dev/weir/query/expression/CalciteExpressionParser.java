@@ -34,6 +34,7 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParseException;
@@ -132,16 +133,31 @@ final class CalciteExpressionParser {
 
   /** The expression, in which every field's name is in double quotes. */
   RexNode translate(String expression) throws SqlParseException {
-    RexNode node = translate(expression, new SqlShuttle());
+    return translate(expression, AllowedFunctions.TABLE);
+  }
+
+  /** What to compute for a translated expression, if its text is to be Flink's. */
+  RexNode asComputed(String expression, RexNode translated) throws SqlParseException {
+    return RoundedDecimals.arePrintedIn(translated)
+        ? translate(expression, RoundedDecimals.FUNCTIONS)
+        : translated;
+  }
+
+  private RexNode translate(String expression, SqlOperatorTable functions)
+      throws SqlParseException {
+    RexNode node = translate(expression, functions, new SqlShuttle());
     if (rules == JobFileRules.UP_TO_FORMAT_2) {
       return node;
     }
     AllowedFunctions.checkResolved(node);
     // What may be null cannot be part of a stratum, so it is not made so without need.
-    return mayCutNegativeLength(node) ? translate(expression, new NegativeLengths()) : node;
+    return mayCutNegativeLength(node)
+        ? translate(expression, functions, new NegativeLengths())
+        : node;
   }
 
-  private RexNode translate(String expression, SqlShuttle rewriter) throws SqlParseException {
+  private RexNode translate(String expression, SqlOperatorTable functions, SqlShuttle rewriter)
+      throws SqlParseException {
     // The constant keeps Calcite from dropping the projection when it only repeats the table.
     String sql = "SELECT (" + expression + ") AS \"value\", 0 AS \"constant\" FROM \"event\"";
     var syntax = SqlParser.config().withUnquotedCasing(Casing.TO_UPPER).withConformance(DIALECT);
@@ -153,7 +169,7 @@ final class CalciteExpressionParser {
     CalciteCatalogReader catalog = catalog();
     SqlValidator validator =
         SqlValidatorUtil.newValidator(
-            AllowedFunctions.TABLE,
+            functions,
             catalog,
             types,
             SqlValidator.Config.DEFAULT.withConformance(DIALECT).withIdentifierExpansion(true));

@@ -22,6 +22,7 @@ public final class CastFunctions {
   private static final Pattern WITH_FRACTION = Pattern.compile("([+-]?+)(\\d*+)\\.\\d*+");
   private static final Pattern DATE =
       Pattern.compile("(\\d{1,4})(?:-(\\d{1,2})(?:-(\\d{1,2}))?)?(?: .*+)?");
+  private static final Pattern TIME = Pattern.compile("(\\d{1,9})(?::(\\d{1,9})(?::(\\d{1,9}))?)?");
 
   private CastFunctions() {}
 
@@ -79,6 +80,15 @@ public final class CastFunctions {
     return Integer.parseInt(Objects.requireNonNullElse(date.group(group), "1"));
   }
 
+  /** A time that no clock shows, such as 25:61:00, is made unparsable. */
+  @Strict
+  public static String timeText(String text) {
+    Matcher time = TIME.matcher(text.strip());
+    boolean isOver =
+        time.lookingAt() && (part(time, 1) > 23 || part(time, 2) > 59 || part(time, 3) > 59);
+    return isOver || text.strip().startsWith("-") ? "not a time" : text;
+  }
+
   /** Takes whatever TO_TIMESTAMP does. */
   @Strict
   public static String timestampText(String text) {
@@ -94,9 +104,21 @@ public final class CastFunctions {
     return number.setScale(Math.toIntExact(scale), RoundingMode.HALF_UP).toPlainString();
   }
 
+  /** A date that is rounded to hours, or to anything finer. */
+  @Strict
+  public static int sameDate(int epochDay) {
+    return epochDay;
+  }
+
   /** Drops the digits of a time that a lower precision does not have. */
   @Strict
   public static long floorTime(long epochMs, long unitMs) {
     return epochMs - Math.floorMod(epochMs, unitMs);
+  }
+
+  /** The same for a time of day, which Calcite holds in 32 bits. */
+  @Strict
+  public static int floorTimeOfDay(int dayMs, long unitMs) {
+    return (int) floorTime(dayMs, unitMs);
   }
 }

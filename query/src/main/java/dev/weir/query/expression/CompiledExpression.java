@@ -25,6 +25,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgramBuilder;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.util.Util;
 import org.codehaus.commons.compiler.CompileException;
 import org.codehaus.commons.compiler.InternalCompilerException;
@@ -62,12 +63,28 @@ final class CompiledExpression implements FieldFormula {
   private final Function1<Object, Object> code;
 
   CompiledExpression(
-      CalciteExpressionParser translator, RexNode node, List<Field> fields, int scale)
-      throws CompileException, ReflectiveOperationException {
-    digest = node + ":" + node.getType().getFullTypeString();
+      CalciteExpressionParser translator, String sql, RexNode node, List<Field> fields, int scale)
+      throws CompileException, ReflectiveOperationException, SqlParseException {
+    RexNode computed = translator.asComputed(sql, node);
+    digest = digestOf(node) + (computed.equals(node) ? "" : " as " + digestOf(computed));
     inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
     this.scale = scale;
-    code = compile(translator, node, fields);
+    code = compile(translator, computed, fields);
+  }
+
+  /** Calcite prints the type of a CAST, but not that of a TRY_CAST. */
+  static String digestOf(RexNode node) {
+    return node + ":" + node.getType().getFullTypeString() + typesTried(node).toList();
+  }
+
+  private static Stream<String> typesTried(RexNode node) {
+    if (!(node instanceof RexCall call)) {
+      return Stream.empty();
+    }
+    Stream<String> inner = call.getOperands().stream().flatMap(CompiledExpression::typesTried);
+    return call.isA(SqlKind.SAFE_CAST)
+        ? Stream.concat(Stream.of(call.getType().toString()), inner)
+        : inner;
   }
 
   /**

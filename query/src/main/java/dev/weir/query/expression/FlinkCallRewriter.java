@@ -33,6 +33,15 @@ final class FlinkCallRewriter extends RexShuttle {
   private static final Set<String> NEVER_FAIL =
       Set.of("AND", "OR", "NOT", "IS NULL", "IS NOT NULL", "LIKE", "ILIKE", "LOWER", "UPPER");
 
+  private static final Set<TimeUnitRange> PARTS_OF_A_DAY =
+      Set.of(
+          TimeUnitRange.HOUR,
+          TimeUnitRange.MINUTE,
+          TimeUnitRange.SECOND,
+          TimeUnitRange.MILLISECOND,
+          TimeUnitRange.MICROSECOND,
+          TimeUnitRange.NANOSECOND);
+
   private final RexBuilder builder;
   private final JobFileRules rules;
   private final boolean guards;
@@ -53,6 +62,8 @@ final class FlinkCallRewriter extends RexShuttle {
       boolean needsGuards =
           original.getOperands().stream().skip(1).anyMatch(FlinkCallRewriter::mayFail);
       return guards && needsGuards ? shortCircuited(call) : call;
+    } else if (SqlTypeUtil.isInterval(call.getType()) && mixesDateAndTime(operands)) {
+      return call.clone(call.getType(), operands.stream().map(this::withoutDate).toList());
     }
     return switch (call.getOperator().getName()) {
       case "LIKE", "ILIKE" -> like(call);
@@ -82,6 +93,7 @@ final class FlinkCallRewriter extends RexShuttle {
               "log10",
               builder.makeCast(typeLike(operands.get(0), SqlTypeName.DOUBLE), operands.get(0)));
       case "EXTRACT" -> extract(call);
+      case "FLOOR", "CEIL" -> roundTime(call);
       default -> call;
     };
   }
@@ -169,23 +181,55 @@ final class FlinkCallRewriter extends RexShuttle {
             call.getType(), SqlStdOperatorTable.MOD, List.of(call, number(perSecond)));
   }
 
+  /**
+   * Calcite holds a date in days and the others in milliseconds, and subtracts them as they are.
+   */
+  private static boolean mixesDateAndTime(List<RexNode> operands) {
+    return operands.stream().anyMatch(each -> SqlTypeUtil.isDate(each.getType()))
+        && operands.stream().anyMatch(each -> SqlTypeUtil.isTimestamp(each.getType()));
+  }
+
+  private RexNode withoutDate(RexNode time) {
+    return SqlTypeUtil.isDate(time.getType())
+        ? builder.makeAbstractCast(typeLike(time, SqlTypeName.TIMESTAMP), time, false)
+        : time;
+  }
+
+  /** Calcite rounds a date to a part of a day as if its days were milliseconds. */
+  private RexNode roundTime(RexCall call) {
+    if (!SqlTypeUtil.isDate(call.getType())) {
+      return call;
+    }
+    var unit = ((RexLiteral) call.getOperands().get(1)).getValueAs(TimeUnitRange.class);
+    return PARTS_OF_A_DAY.contains(unit)
+        ? own(call.getType(), CastFunctions.class, "sameDate", call.getOperands().get(0))
+        : call;
+  }
+
   private RexNode cast(RexCall call) {
     RelDataType to = call.getType();
-    RexNode cast = call.clone(to, List.of(castOperand(call.getOperands().get(0), to)));
-    if (to.getSqlTypeName() != SqlTypeName.TIMESTAMP || to.getPrecision() >= MILLISECOND_DIGITS) {
+    RexNode cast = call.clone(to, List.of(castOperand(call)));
+    boolean isTimeOfDay = to.getSqlTypeName() == SqlTypeName.TIME;
+    if ((!isTimeOfDay && to.getSqlTypeName() != SqlTypeName.TIMESTAMP)
+        || to.getPrecision() >= MILLISECOND_DIGITS) {
       return cast;
     }
     long unitMs = (long) Math.pow(10, MILLISECOND_DIGITS - to.getPrecision());
-    return own(to, CastFunctions.class, "floorTime", cast, number(unitMs));
+    String floor = isTimeOfDay ? "floorTimeOfDay" : "floorTime";
+    return own(to, CastFunctions.class, floor, cast, number(unitMs));
   }
 
-  private RexNode castOperand(RexNode operand, RelDataType to) {
+  private RexNode castOperand(RexCall cast) {
+    RexNode operand = cast.getOperands().get(0);
+    RelDataType to = cast.getType();
     RelDataType from = operand.getType();
     if (SqlTypeUtil.isCharacter(from)) {
       String respelling =
           switch (to.getSqlTypeName()) {
             case BOOLEAN -> "booleanText";
             case DATE -> "dateText";
+            // A CAST that failed would take events out of stored jobs' bills.
+            case TIME -> cast.isA(SqlKind.SAFE_CAST) ? "timeText" : null;
             case TIMESTAMP -> "timestampText";
             default -> null;
           };

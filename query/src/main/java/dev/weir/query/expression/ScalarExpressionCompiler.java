@@ -41,18 +41,20 @@ public final class ScalarExpressionCompiler {
       String name, String sql, List<Field> fields, Condition needed, JobFileRules rules) {
     CalciteExpressionParser translator = new CalciteExpressionParser(fields, rules);
     try {
-      RexNode node = translator.translate(sql);
+      String held = sql;
+      RexNode node = translator.translate(held);
       SqlTypeName type = node.getType().getSqlTypeName();
       if (type == SqlTypeName.DATE || type == SqlTypeName.TIME) {
-        node = translator.translate("CAST((" + sql + ") AS VARCHAR)");
+        held = "CAST((" + sql + ") AS VARCHAR)";
+        node = translator.translate(held);
       }
       OptionalInt digits = isExact(node.getType()) ? OptionalInt.empty() : digitsKeptBy(node);
       if (digits.isPresent()) {
-        node =
-            translator.translate("CAST((%s) AS DECIMAL(38, %d))".formatted(sql, digits.getAsInt()));
+        held = "CAST((%s) AS DECIMAL(38, %d))".formatted(sql, digits.getAsInt());
+        node = translator.translate(held);
       }
       Field field = fieldFor(name, node, fields);
-      var formula = new CompiledExpression(translator, node, fields, field.scale());
+      var formula = new CompiledExpression(translator, held, node, fields, field.scale());
       if (rules == JobFileRules.CURRENT) {
         CompiledExpression.checkConstants(translator, node);
       }
