@@ -19,6 +19,11 @@ public interface FieldFormula {
    */
   Object evaluate(Object[] fields);
 
+  /** False only if it is known to have a value for every event. */
+  default boolean mayFail() {
+    return true;
+  }
+
   /** The same without the rows of any lookup table. It must not be evaluated. */
   default FieldFormula withoutRows() {
     return this;

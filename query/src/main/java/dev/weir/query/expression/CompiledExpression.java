@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.DataContext;
@@ -55,11 +56,19 @@ final class CompiledExpression implements FieldFormula {
 
   private static final int FOUR_BRANCHES = 8;
 
+  /** Functions that have a value for any text, though they may be slow. */
+  private static final Set<String> SAFE_ON_TEXT =
+      Set.of(
+          """
+          TRY_CAST SAFE_CAST INTEGER NUMBER CASE CHAR_LENGTH SPLIT_INDEX REGEXP REGEXP_EXTRACT"""
+              .split(" ", -1));
+
   /** The same for all spellings of an expression over the same fields. */
   private final String digest;
 
   private final List<Integer> inputs;
   private final int scale;
+  private final boolean mayFail;
   private final Function1<Object, Object> code;
 
   CompiledExpression(
@@ -69,6 +78,7 @@ final class CompiledExpression implements FieldFormula {
     digest = digestOf(node) + (computed.equals(node) ? "" : " as " + digestOf(computed));
     inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
     this.scale = scale;
+    mayFail = FlinkCallRewriter.mayFail(computed, SAFE_ON_TEXT);
     code = compile(translator, computed, fields);
   }
 
@@ -253,6 +263,11 @@ final class CompiledExpression implements FieldFormula {
   @Override
   public List<Integer> inputs() {
     return inputs;
+  }
+
+  @Override
+  public boolean mayFail() {
+    return mayFail;
   }
 
   @Override

@@ -118,14 +118,20 @@ final class FlinkCallRewriter extends RexShuttle {
 
   /** Guards can double the code, and a long list of comparisons must still fit one method. */
   private static boolean mayFail(RexNode node) {
+    return mayFail(node, Set.of());
+  }
+
+  /** The same, given the names of more functions that never do. */
+  static boolean mayFail(RexNode node, Set<String> alsoSafe) {
     if (!(node instanceof RexCall call) || RexUtil.isLiteral(call, true)) {
       return false;
     }
     boolean isSafe =
         call.isA(SqlKind.COMPARISON)
             || NEVER_FAIL.contains(call.getOperator().getName())
+            || alsoSafe.contains(call.getOperator().getName())
             || RexUtil.isLosslessCast(call);
-    return !isSafe || call.getOperands().stream().anyMatch(FlinkCallRewriter::mayFail);
+    return !isSafe || call.getOperands().stream().anyMatch(each -> mayFail(each, alsoSafe));
   }
 
   private RexNode like(RexCall call) {

@@ -3,9 +3,12 @@ package dev.weir.query.sql;
 import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
+import dev.weir.core.job.FieldFormula;
 import dev.weir.query.message.SpellingSuggestions;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.expression.operators.relational.EqualsTo;
@@ -26,6 +29,9 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
 
   private static final Pattern KEYWORDS = Pattern.compile("(INNER |LEFT (OUTER )?)?JOIN ");
 
+  /** Until {@link #needKeys} is given the query's WHERE. */
+  private static final Condition NOT_YET_NEEDED = new Condition.Any(List.of());
+
   /** A scope that also has the columns of a query's joins, which are null if it has none. */
   static FieldResolver joinAll(FieldResolver events, List<Join> joins) {
     FieldResolver scope = events;
@@ -33,6 +39,40 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
       scope = scope.with(of(join, scope));
     }
     return scope;
+  }
+
+  /**
+   * Says for which events each join's key must be computable: those that pass the earlier joins,
+   * and the parts of WHERE that need no later one. A part that may fail does not count, since it is
+   * needed only after a match, and each failure would then excuse the other.
+   */
+  static void needKeys(FieldResolver scope, Condition where) {
+    List<Field> fields = scope.schema().fields();
+    List<Condition> parts = where instanceof Condition.All all ? all.parts() : List.of(where);
+    Set<Integer> known = new HashSet<>();
+    for (LookupJoin join : scope.joins()) {
+      for (int index = 0; index < fields.size(); index++) {
+        if (fields.get(index).computation().stream().allMatch(how -> follows(how, known))) {
+          known.add(index);
+        }
+      }
+      Condition reached =
+          ConditionTranslator.all(parts.stream().filter(part -> part.readsOnly(known)).toList());
+      for (int input : fields.get(join.rowField).computation().orElseThrow().formula().inputs()) {
+        if (!scope.isColumn(input)) {
+          Field key = fields.get(input);
+          FieldFormula formula = key.computation().orElseThrow().formula();
+          scope.schema().add(key.computedBy(new FieldComputation(formula, reached)));
+        }
+      }
+      known.add(join.rowField);
+    }
+  }
+
+  private static boolean follows(FieldComputation how, Set<Integer> known) {
+    FieldFormula formula = how.formula();
+    return (formula instanceof LookupColumnFormula || !formula.mayFail())
+        && known.containsAll(formula.inputs());
   }
 
   private static LookupJoin of(Join join, FieldResolver scope) {
@@ -94,7 +134,7 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
       int right = ownColumn(equals.getRightExpression(), scope);
       if ((left < 0) != (right < 0)) {
         Expression other = left < 0 ? equals.getLeftExpression() : equals.getRightExpression();
-        int input = scope.fieldOf(other, scope.matched());
+        int input = scope.fieldOf(other, NOT_YET_NEEDED);
         requireComparable(scope.field(input), table.columns().get(Math.max(left, right)));
         columns.add(Math.max(left, right));
         inputs.add(input);

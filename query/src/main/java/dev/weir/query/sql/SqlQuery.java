@@ -54,6 +54,7 @@ public record SqlQuery(
     Condition where =
         new ConditionTranslator(scope)
             .ofWhere(select.where.stream().reduce(AndExpression::new).orElse(null));
+    LookupJoin.needKeys(scope, where);
 
     GroupByFields grouping = new GroupByFields(scope, where, select.items);
     select.items.forEach(item -> window.checkIfEdge(item.getExpression(), scope, where));
