@@ -1,6 +1,8 @@
 package dev.weir.core.job;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
 
 /**
  * Computes a field from other fields of the same event. It is a pure function, which any thread may
@@ -18,6 +20,15 @@ public interface FieldFormula {
    * @throws RuntimeException if it has no value, as after a division by zero
    */
   Object evaluate(Object[] fields);
+
+  /**
+   * What it computes, however it was spelt, for a field whose name depends on the spelling.
+   *
+   * @param ofField says the same of another field
+   */
+  default Optional<String> meaning(IntFunction<String> ofField) {
+    return Optional.empty();
+  }
 
   /** False only if it is known to have a value for every event. */
   default boolean mayFail() {

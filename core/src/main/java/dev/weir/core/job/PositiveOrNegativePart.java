@@ -3,6 +3,7 @@ package dev.weir.core.job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -24,6 +25,11 @@ public record PositiveOrNegativePart(int field, boolean negative) implements Fie
       return null;
     }
     return Math.max(0, negative ? Math.negateExact(value) : value);
+  }
+
+  @Override
+  public Optional<String> meaning(IntFunction<String> ofField) {
+    return Optional.of((negative ? "-(" : "+(") + ofField.apply(field) + ")");
   }
 
   /** The computed field that holds this part of another, for the events that are summed. */

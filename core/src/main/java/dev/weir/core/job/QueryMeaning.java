@@ -121,15 +121,25 @@ public record QueryMeaning(String groups, List<Map.Entry<String, String>> measur
     return new Condition.Present(0, ((Condition.Present) leaf).negated());
   }
 
-  /** A computed field is named by its expression or its table, and depends on its inputs too. */
+  /** An expression's name is the spelling that the job has first, perhaps in another query. */
   private static String describe(Job job, int index) {
     Field field = job.fields().get(index);
+    String what =
+        field
+            .computation()
+            .flatMap(computed -> computed.formula().meaning(input -> describe(job, input)))
+            .orElseGet(() -> byName(job, field));
+    return what + field.type() + field.scale();
+  }
+
+  /** A looked-up field is named by its column or its table, and depends on its inputs too. */
+  private static String byName(Job job, Field field) {
     String inputs =
         field.computation().stream()
             .flatMap(computed -> computed.formula().inputs().stream())
             .map(input -> "(" + describe(job, input) + ")")
             .sorted()
             .collect(joining());
-    return field.name() + field.path() + field.type() + field.scale() + inputs;
+    return field.name() + field.path() + inputs;
   }
 }

@@ -11,7 +11,9 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.DataContext;
@@ -66,6 +68,7 @@ final class CompiledExpression implements FieldFormula {
   /** The same for all spellings of an expression over the same fields. */
   private final String digest;
 
+  private final ExpressionMeaning meaning;
   private final List<Integer> inputs;
   private final int scale;
   private final boolean mayFail;
@@ -76,6 +79,7 @@ final class CompiledExpression implements FieldFormula {
       throws CompileException, ReflectiveOperationException, SqlParseException {
     RexNode computed = translator.asComputed(sql, node);
     digest = digestOf(node) + (computed.equals(node) ? "" : " as " + digestOf(computed));
+    meaning = ExpressionMeaning.of(sql, fields);
     inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
     this.scale = scale;
     mayFail = FlinkCallRewriter.mayFail(computed, SAFE_ON_TEXT);
@@ -263,6 +267,11 @@ final class CompiledExpression implements FieldFormula {
   @Override
   public List<Integer> inputs() {
     return inputs;
+  }
+
+  @Override
+  public Optional<String> meaning(IntFunction<String> ofField) {
+    return Optional.of(meaning.shape() + meaning.fields().stream().map(ofField::apply).toList());
   }
 
   @Override
