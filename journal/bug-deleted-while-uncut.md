@@ -33,3 +33,6 @@ never met the loss. After a cut by timestamps it now fetches once.
 The first window is now compared with the node's launch, and not with the time of the cut.
 That missed every job with a composed query, whose first window is a lead-in before the launch: a tester of the operator's tools saw 11 windows refused. The lead-in is now allowed for.
 `WindowsByArrivalIT.aFewOldEventsCostANewJobWithALeadInNothing` failed without that.
+
+A tester of that found a wrong answer in it: one late event, the oldest that was left, hid a deletion inside the lead-in, and six windows were exact with 1,651 of 4,154 events.
+A few old events are now believed only if no event is stamped in the lead-in (`oneLateEventHidesNoLossInANewJobsLeadIn`). What is left is part of INPUT-14.

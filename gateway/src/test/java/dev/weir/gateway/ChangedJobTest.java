@@ -81,6 +81,33 @@ class ChangedJobTest {
     assertThat(served.get(PACING + "history?format=csv&from=" + START).status()).isEqualTo(400);
   }
 
+  private void addNumberedRegions(String type) {
+    log.change(store, 1, file -> file.replace("region: {type: text}", "region: " + type));
+    Log.Draft draft = log.window(1, 0);
+    List.of("9", "10", "100").forEach(region -> draft.row("c1", region, 1));
+    served.add(draft.commit());
+  }
+
+  @Test
+  void totalsAreSortedByTheValueOfANumber() throws Exception {
+    served.add(window(0, 5).commit());
+    addNumberedRegions("{type: integer, min: 0, max: 1000}");
+
+    assertThat(
+            served.get(PACING + "totals?by=region&sort=region").json().findValuesAsText("region"))
+        .containsExactly("9", "10", "100");
+  }
+
+  @Test
+  void aFilterOnATimeIsRefusedUnlessItIsInMilliseconds() throws Exception {
+    served.add(window(0, 5).commit());
+    addNumberedRegions("{type: timestamp}");
+
+    assertThat(total(PACING + "totals?region=10", "spend")).isEqualTo(json(exact(1)));
+    assertThat(served.get(PACING + "totals?region=1970-01-01T00:00:00.010Z").status())
+        .isEqualTo(400);
+  }
+
   @Test
   void aBoundAtALowerConfidenceIsOfNoUseUntilItIsRecounted() throws Exception {
     served.add(log.window(0, 0).row("c1", "east", bound(5, 4, 6), 1, 0).commit());

@@ -103,8 +103,11 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
      */
     private boolean startsInThePast() {
       long launchedMs = clock.nowMs() - ManagementFactory.getRuntimeMXBean().getUptime();
-      long leadInMs = ComposedQuery.leadInMs(history.get().job(history.get().first()));
-      return schedule.boundaryAfter(nextMs) + leadInMs <= launchedMs;
+      return schedule.boundaryAfter(nextMs) + leadInMs() <= launchedMs;
+    }
+
+    private long leadInMs() {
+      return ComposedQuery.leadInMs(history.get().job(history.get().first()));
     }
 
     /**
@@ -129,6 +132,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
               o -> probe().read(partition, o, end.offset()), end.offset(), clock.nowMs());
       try {
         at = isFirstCut ? search.findFirst(from, nextMs, hint) : search.find(from, nextMs, hint);
+        if (isFirstCut && !fromLogStart && at.timestampMs() < nextMs + leadInMs()) {
+          deleted = DeletedStretch.ofNewJob(start, true); // It was not quiet during the lead-in.
+        }
         if (isFirstCut && found != null && found.offset() == start && at.offset() > start) {
           List<Stamp> first = probe().read(partition, start, end.offset());
           deleted =

@@ -62,6 +62,9 @@ record AuthorizedGroupFilter(
    * does in CSV.
    */
   private static Stream<String> meanings(Field field, String value) {
+    if (field.type() == Field.Type.TIMESTAMP && !value.matches("([-+]?[0-9]+)?")) {
+      throw ApiError.badRequest("Write '" + field.name() + "' in milliseconds since 1970.");
+    }
     return value.isEmpty() ? Stream.of(null, "") : Stream.of(canonical(field, value));
   }
 

@@ -13,6 +13,7 @@ import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.TotalsRules;
 import dev.weir.gateway.store.WindowResult;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -153,7 +154,8 @@ final class ResultsApi {
     List<Measure> measures = totalled(query);
     int[] positions = by.stream().mapToInt(names::indexOf).toArray();
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
-    Comparator<GroupTotal> order = sort.map(key -> order(key, by, measures)).orElse(LARGEST_FIRST);
+    Comparator<GroupTotal> order =
+        sort.map(key -> order(key, by, byFields, measures)).orElse(LARGEST_FIRST);
     RequestedWindowRange range = resolve(asked, query);
     TotalsAdder.Sum sum = new TotalsAdder(store, job, selection, range, alone).add(positions);
     List<GroupTotal> all =
@@ -236,13 +238,18 @@ final class ResultsApi {
   }
 
   /** By a field or a measure's estimate; descending if its name follows a minus sign. */
-  private static Comparator<GroupTotal> order(String key, List<String> by, List<Measure> measures) {
+  private static Comparator<GroupTotal> order(
+      String key, List<String> by, List<Field> byFields, List<Measure> measures) {
     boolean descending = key.startsWith("-");
     String name = key.substring(descending ? 1 : 0);
     List<String> names = measures.stream().map(Measure::name).toList();
     if (by.contains(name)) {
-      Comparator<String> values =
-          descending ? Comparator.reverseOrder() : Comparator.naturalOrder();
+      Field field = byFields.get(by.indexOf(name));
+      Comparator<String> ascending =
+          field.isText() || field.type() == Field.Type.BOOLEAN
+              ? Comparator.naturalOrder()
+              : Comparator.comparing(BigDecimal::new);
+      Comparator<String> values = descending ? ascending.reversed() : ascending;
       return Comparator.comparing(
               (GroupTotal total) -> total.group().value(by.indexOf(name)),
               Comparator.nullsLast(values))

@@ -18,6 +18,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -33,6 +34,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WindowsByArrivalIT {
   private static final String EVENT =
       "{\"region\":\"eu\",\"cost_micros\":1,\"type\":\"impression\",\"campaign_id\":\"c\"}";
+  private static final String HOPPING =
+      """
+        recent:
+          deadline: 30s
+          sql: >
+            SELECT COUNT(*) AS n FROM impressions
+            GROUP BY HOP(INTERVAL '2' SECOND, INTERVAL '20' SECOND)
+      """;
   private static final long WILD_MS = Duration.ofMinutes(50).toMillis();
 
   @TempDir private Path folder;
@@ -252,11 +261,7 @@ class WindowsByArrivalIT {
 
   @Test
   void aFewOldEventsCostANewJobWithALeadInNothing() throws Exception {
-    String hop = "HOP(INTERVAL '2' SECOND, INTERVAL '20' SECOND)";
-    String query =
-        "\n  recent:\n    deadline: 30s\n    sql: SELECT COUNT(*) AS n FROM impressions GROUP BY "
-            + hop;
-    try (Site site = new Site(folder, "30s", JobFile.defaultText() + query);
+    try (Site site = new Site(folder, "30s", JobFile.defaultText() + HOPPING);
         var producer = Impressions.producer(Map.of());
         Admin admin = site.kafka().admin()) {
       site.createInput(1, "CreateTime");
@@ -271,6 +276,34 @@ class WindowsByArrivalIT {
 
       assertThat(site.awaitWindowsPast(System.currentTimeMillis()))
           .noneMatch(window -> window.reasons().contains("missing_input"));
+    }
+  }
+
+  @Test
+  void oneLateEventHidesNoLossInANewJobsLeadIn() throws Exception {
+    try (Site site = new Site(folder, "30s", JobFile.defaultText() + HOPPING);
+        var producer = Impressions.producer(Map.of());
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "CreateTime");
+      send(producer, site, System.currentTimeMillis());
+      producer.flush();
+      var input = new TopicPartition(site.input(), 0);
+      admin.deleteRecords(Map.of(input, RecordsToDelete.beforeOffset(-1))).all().get();
+      long lostMs = System.currentTimeMillis();
+      send(producer, site, lostMs - 14_000);
+      for (int i = 0; i < 10; i++) {
+        send(producer, site, lostMs);
+      }
+      producer.flush();
+
+      site.startNode();
+
+      long afterLateMs = lostMs - 12_000;
+      Predicate<WindowSummary> later =
+          window -> window.query().equals("recent") && window.windowStart() > afterLateMs;
+      assertThat(site.awaitWindows(windows -> windows.stream().anyMatch(later)))
+          .filteredOn(later.and(window -> window.windowStart() < lostMs - Site.WINDOW_MS))
+          .allMatch(window -> window.reasons().contains("missing_input"));
     }
   }
 
