@@ -11,4 +11,4 @@ not label its commits might be one, so the composer then goes on as before.
 
 **Cost.** A few requests in the first claim after such a loss or an upgrade, and a read of the topic if it is that young.
 
-**Test.** `ComposedWindowsIT.recountsAreWrittenAgainIfTheirTopicIsDeleted`, with the ledger.
+**Test.** `ComposedWindowsIT.recountsAreWrittenAgainIfTheirTopicIsDeleted`, in its last part.

@@ -25,8 +25,6 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Hopping and event-time windows on real Kafka, against the sums of what was sent. */
 class ComposedWindowsIT {
@@ -152,9 +150,8 @@ class ComposedWindowsIT {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void recountsAreWrittenAgainIfTheirTopicIsDeleted(boolean withTheLedger) throws Exception {
+  @Test
+  void recountsAreWrittenAgainIfTheirTopicIsDeleted() throws Exception {
     try (Site site = new Site(folder, "2s", JOB);
         Admin admin = site.kafka().admin();
         var producer =
@@ -168,10 +165,7 @@ class ComposedWindowsIT {
 
       node.stop(Duration.ofSeconds(30));
       admin.deleteTopics(List.of(site.topics().recounts())).all().get();
-      if (withTheLedger) {
-        admin.deleteTopics(List.of(site.topics().composerLedger())).all().get();
-      }
-      site.startNode();
+      node = site.startNode();
       long restartedMs = System.currentTimeMillis();
       site.awaitWindows(
           windows -> windows.stream().anyMatch(each -> each.windowEnd() > restartedMs));
@@ -179,6 +173,19 @@ class ComposedWindowsIT {
       await().atMost(Site.PATIENCE).until(() -> isRecounted(site, later)); // They come in order.
 
       assertThat(isRecounted(site, first)).isTrue();
+
+      // Then again, with the ledger that names the topic.
+      node.stop(Duration.ofSeconds(30));
+      var both = List.of(site.topics().recounts(), site.topics().composerLedger());
+      admin.deleteTopics(both).all().get();
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> admin.listTopics().names().get().stream().noneMatch(both::contains));
+      site.startNode();
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> admin.listTopics().names().get().containsAll(both));
+      await().atMost(Site.PATIENCE).until(() -> isRecounted(site, first));
     }
   }
 
