@@ -240,7 +240,8 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
 
   /**
    * A power cut may have left a commit in the ledger alone, and nobody looks at a finished version
-   * again. It throws unless each is whole.
+   * again. Nor would anybody abort the receipt of a publisher that died. It throws unless each is
+   * whole.
    */
   private static void completeLastCommits(NodeContext context) {
     for (int shard = 0; shard < context.manifest().shards(); shard++) {
@@ -250,7 +251,7 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
               context.topics(),
               context.manifest().format(),
               shard)
-          .current();
+          .endLastTransaction();
     }
   }
 

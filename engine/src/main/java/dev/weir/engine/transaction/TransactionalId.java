@@ -3,6 +3,7 @@ package dev.weir.engine.transaction;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.util.Collection;
@@ -22,12 +23,15 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTransactionsOptions;
 import org.apache.kafka.clients.admin.FenceProducersOptions;
 import org.apache.kafka.clients.admin.FenceProducersResult;
+import org.apache.kafka.clients.admin.TransactionDescription;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.errors.TransactionalIdNotFoundException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +61,9 @@ public final class TransactionalId {
 
   private static final long ASK_EVERY_NS = TimeUnit.SECONDS.toNanos(4);
   private static final long TRUSTED_NS = TimeUnit.SECONDS.toNanos(20);
+
+  private static final int LOOKS_AT_LAST_TRANSACTION = 20;
+  private static final long BETWEEN_LOOKS_MS = 100;
 
   /** No cluster comes back from a power cut as soon as this. */
   private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(5);
@@ -248,9 +255,37 @@ public final class TransactionalId {
     }
   }
 
-  private void fenceIfOverdue(String id, long nowMs) {
+  /**
+   * For an id whose writers have nothing more to publish, so that none would fence one that died in
+   * a transaction. It leaves a live writer a moment to end its own.
+   */
+  public void endLastTransaction() {
+    String id = current();
+    for (int looks = 1; isOpen(id); looks++) {
+      if (looks == LOOKS_AT_LAST_TRANSACTION) {
+        fence(id);
+        LOG.warn("Aborted the last transaction of {}, whose writer had left it open", id);
+        return;
+      }
+      WorkerThread.rest(BETWEEN_LOOKS_MS);
+    }
+  }
+
+  private boolean isOpen(String id) {
+    try {
+      return describe(id).state() == TransactionState.ONGOING;
+    } catch (TransactionalIdNotFoundException | TransactionalIdAuthorizationException unused) {
+      return false;
+    }
+  }
+
+  private TransactionDescription describe(String id) {
     var options = new DescribeTransactionsOptions().timeoutMs(TransactionSurvey.ANSWER_MS);
-    var found = await(admin.describeTransactions(List.of(id), options).description(id));
+    return await(admin.describeTransactions(List.of(id), options).description(id));
+  }
+
+  private void fenceIfOverdue(String id, long nowMs) {
+    TransactionDescription found = describe(id);
     if (found.state() == TransactionState.ONGOING
         && nowMs - found.transactionStartTimeMs().orElse(nowMs) > found.transactionTimeoutMs()) {
       fence(id);
