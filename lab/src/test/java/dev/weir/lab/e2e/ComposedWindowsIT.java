@@ -182,9 +182,7 @@ class ComposedWindowsIT {
           .atMost(Site.PATIENCE)
           .until(() -> admin.listTopics().names().get().stream().noneMatch(both::contains));
       site.startNode();
-      await()
-          .atMost(Site.PATIENCE)
-          .until(() -> admin.listTopics().names().get().containsAll(both));
+      await().atMost(Site.PATIENCE).until(() -> admin.listTopics().names().get().containsAll(both));
       await().atMost(Site.PATIENCE).until(() -> isRecounted(site, first));
     }
   }
