@@ -23,6 +23,14 @@ A tester of this fix measured that the question waited behind a pending fetch, w
 **A backup that is not of one instant.** A tester of this fix copied the input 15 s before the saved ends, as a copy of a running broker does. The node noticed the restore, and forgot
 all ends, also those in the backup, which proved the earlier loss. A bill exited 0 with 502 of 2,995 events. It now reads the backup's ends again (`RestoreIT.aBackupWhoseInputIsOlder…`).
 
+**A merger without a shard.** A tester of operations ran three mergers for one shard, which has two seats. The third kept no note, since only a shard started the thread that does. When it was the first to start after
+a restore, it billed 0 of 3,076 events, and had saved so many ends by the time the others started that they noticed nothing either. Every node with the merger role now keeps the note (`RestoreNoteIT`). That costs one without a shard
+a thread, two connections and a request each second. A node with an empty folder that starts first can still hide a restore from the others in that way.
+
+**A backup from before the upgrade.** The same tester restored a backup of a build that had no `input-ends` topic. No end survived to date the loss by, so it passed for a deletion of that topic, and 0 of 2,951 events were billed. The last
+surviving status now dates it, if that is over 12 s before the node last ran. Statuses are kept for an hour, so failing those it is the last decision, if that is five minutes and a window before (`InputEndsTopicIT`). After a mere
+deletion both reach up to that time. The price is a false loss if a job published nothing for five minutes, was stopped, and then lost both its ends and its statuses.
+
 **An input that fell quiet.** The same tester showed that a restore went unnoticed if the last event came within 4 s of the backup, however long the merger ran on. A result was an exact 70 of 353, and
 was billed. The node looked for a status record from just before the last saved end, and the backup had one. It now notes when it last saw the topic reach that end, and looks for one from just before then
 (`RestoreIT.aRestoreIsNoticedThough…`). The note has a fourth number, and is written each second on a quiet input too. A merger that itself stopped within 4 s of the backup still takes a restore for a loss of that one topic.

@@ -37,6 +37,9 @@ final class InputEndsTopic implements AutoCloseable {
   /** A running node writes its status more often than this. */
   private static final long STATUS_GAP_MS = 4000;
 
+  /** Beyond the length of a window, a running job seldom goes so long without a result. */
+  private static final long DECISION_GAP_MS = 300_000;
+
   /** Every reader passes over it. */
   private static final byte[] PROBE = "probe".getBytes(UTF_8);
 
@@ -44,6 +47,7 @@ final class InputEndsTopic implements AutoCloseable {
   private final TopicPartition ofEnds;
   private final TopicPartition ofLosses;
   private final TopicPartition ofStatus;
+  private final TopicPartition ofDecisions;
   private final Consumer<byte[], byte[]> consumer;
   private Producer<byte[], byte[]> producer;
 
@@ -60,6 +64,7 @@ final class InputEndsTopic implements AutoCloseable {
     ofEnds = new TopicPartition(topics.inputEnds(), 0);
     ofLosses = new TopicPartition(topics.inputEnds(), TopicNames.INPUT_LOSSES);
     ofStatus = new TopicPartition(topics.status(), 0);
+    ofDecisions = new TopicPartition(topics.decisions(), 0);
     consumer = kafka.consumer(Map.of("isolation.level", "read_uncommitted"));
   }
 
@@ -96,10 +101,9 @@ final class InputEndsTopic implements AutoCloseable {
 
   /**
    * Finds out whether Kafka has gone back to before an end that the topic once had, and if so gives
-   * the stamp of the last record that survived. A topic that was only created again has none so
-   * old.
+   * the stamp of the last record that survived.
    */
-  OptionalLong restoredToMs(ReachedEnd once) {
+  OptionalLong restoredToMs(ReachedEnd once, long windowMs) {
     asker = asker == null ? kafka.consumer(Map.of("isolation.level", "read_uncommitted")) : asker;
     long end = asker.endOffsets(List.of(ofEnds), PATIENCE).get(ofEnds);
     if (end >= once.offset()) {
@@ -110,19 +114,43 @@ final class InputEndsTopic implements AutoCloseable {
       reached = ReachedEnd.NONE; // Only this topic has lost records.
       return OptionalLong.empty();
     }
+    OptionalLong survivedMs = lastStamp(ofEnds, once.timeMs());
+    survivedMs = survivedMs.isPresent() ? survivedMs : endOfOlderBackupMs(once.heldMs(), windowMs);
+    reached = ReachedEnd.NONE;
+    return survivedMs;
+  }
+
+  /**
+   * The topic is new. Either it was only created again, or the backup is from before the job had
+   * one. In that case other topics have records that stop well before a time at which a node ran.
+   * Statuses tell best, but are soon deleted.
+   */
+  private OptionalLong endOfOlderBackupMs(long ranMs, long windowMs) {
+    OptionalLong statusMs = lastStamp(ofStatus, ranMs);
+    return statusMs.isPresent()
+        ? statusMs.stream().filter(ms -> ms < ranMs - 3 * STATUS_GAP_MS).findAny()
+        : lastStamp(ofDecisions, ranMs).stream()
+            .filter(ms -> ms < ranMs - windowMs - DECISION_GAP_MS)
+            .findAny();
+  }
+
+  /** The latest stamp up to a time, however much has been written since. */
+  private OptionalLong lastStamp(TopicPartition partition, long untilMs) {
+    long last = asker.endOffsets(List.of(partition), PATIENCE).get(partition);
+    var later = asker.offsetsForTimes(Map.of(partition, untilMs + 1), PATIENCE).get(partition);
+    long end = later == null ? last : later.offset();
     LongStream.Builder stamps = LongStream.builder();
     try (var recent = kafka.consumer(Map.of("isolation.level", "read_uncommitted"))) {
-      recent.assign(List.of(ofEnds));
-      recent.seek(ofEnds, Math.max(0, end - RECENT_RECORDS));
+      recent.assign(List.of(partition));
+      recent.seek(partition, Math.max(0, end - RECENT_RECORDS));
       long giveUpNs = System.nanoTime() + PATIENCE.toNanos();
-      while (recent.position(ofEnds, PATIENCE) < end) {
+      while (recent.position(partition, PATIENCE) < end) {
         requireTimeUntil(giveUpNs);
         DamagedBatches.pollPast(recent, Duration.ofMillis(20))
             .forEach(record -> stamps.add(record.timestamp()));
       }
     }
-    reached = ReachedEnd.NONE;
-    return stamps.build().filter(timeMs -> timeMs <= once.timeMs()).max();
+    return stamps.build().filter(timeMs -> timeMs <= untilMs).max();
   }
 
   private boolean hasStatusFromJustBefore(long timeMs) {

@@ -49,10 +49,12 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private final BooleanSupplier savesEnds;
   private final InputEndsTopic topic;
   private final InputLossDetector detector;
-  private final long startedNs = System.nanoTime();
+
+  /** Empty while the node has had no shard, and only keeps the note that shows a restore. */
+  private volatile OptionalLong neededSinceNs = OptionalLong.empty();
 
   private ReachedEnd noted;
-  private long restoreCheckedNs = startedNs - RESTORE_CHECK.toNanos();
+  private long restoreCheckedNs = System.nanoTime() - RESTORE_CHECK.toNanos();
   private boolean hasCaughtUp;
   private long looks;
   private volatile boolean hasLooked;
@@ -95,9 +97,17 @@ public final class InputLossWatcher implements WorkerThread.Task {
     }
   }
 
+  /** Has it look at the input, since the node has its first shard. */
+  public void beginLooking() {
+    if (neededSinceNs.isEmpty()) {
+      neededSinceNs = OptionalLong.of(System.nanoTime());
+    }
+  }
+
   /** Whether mergers may publish. For any thread. */
   public boolean hasLooked() {
-    return hasLooked || System.nanoTime() - startedNs > FIRST_LOOK_PATIENCE.toNanos();
+    long nowNs = System.nanoTime();
+    return hasLooked || nowNs - neededSinceNs.orElse(nowNs) > FIRST_LOOK_PATIENCE.toNanos();
   }
 
   /** Which windows, by their start, any loss may have reached. For any thread. */
@@ -117,10 +127,11 @@ public final class InputLossWatcher implements WorkerThread.Task {
         checkForRestore();
         restoreCheckedNs = System.nanoTime();
       }
-      if (!hasLooked || savesEnds.getAsBoolean()) {
+      boolean isNeeded = neededSinceNs.isPresent();
+      if (isNeeded && (!hasLooked || savesEnds.getAsBoolean())) {
         look();
       }
-      topic.follow(hasLooked ? EVERY : EVERY.dividedBy(10));
+      topic.follow(isNeeded && !hasLooked ? EVERY.dividedBy(10) : EVERY);
     } catch (KafkaException e) {
       LOG.debug("The input's ends cannot be checked or saved", e);
       hasCaughtUp = false;
@@ -136,7 +147,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
     ReachedEnd once = topic.reached().offset() > noted.offset() ? topic.reached() : noted;
     long askedMs = context.clock().nowMs();
     noted = once; // Until any loss is saved.
-    OptionalLong restoredToMs = once.offset() > 0 ? topic.restoredToMs(once) : OptionalLong.empty();
+    long windowMs = context.compiled().job().windowLengthMs();
+    OptionalLong restoredToMs =
+        once.offset() > 0 ? topic.restoredToMs(once, windowMs) : OptionalLong.empty();
     if (restoredToMs.isPresent()) {
       long fromMs = restoredToMs.getAsLong();
       if (topic.losses().stream()

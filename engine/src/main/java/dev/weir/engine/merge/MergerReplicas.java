@@ -91,11 +91,19 @@ public final class MergerReplicas implements AutoCloseable {
     return offsetLookups;
   }
 
-  private InputLossWatcher losses() {
+  /**
+   * Any node that may merge must be able to notice a restore, since it may be the first to start.
+   */
+  public synchronized void watchForRestore() {
     if (lossWatcher == null) {
       lossWatcher = new InputLossWatcher(context, () -> running.containsKey(0));
       lossWorker = context.start("input-ends", lossWatcher);
     }
+  }
+
+  private InputLossWatcher losses() {
+    watchForRestore();
+    lossWatcher.beginLooking();
     return lossWatcher;
   }
 
@@ -143,8 +151,10 @@ public final class MergerReplicas implements AutoCloseable {
     running.values().forEach(each -> each.workers().forEach(WorkerThread::stop));
     running.values().forEach(each -> each.workers().forEach(WorkerThread::close));
     running.clear();
-    if (edgeWorker != null) {
+    if (lossWorker != null) {
       lossWorker.abandon();
+    }
+    if (edgeWorker != null) {
       transactionWorker.abandon();
       edgeWorker.close();
     }

@@ -55,6 +55,9 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     // These close in reverse: reader threads save their work, membership commits it and leaves, and
     // replicas stop last.
     closers.push(replicas::close);
+    if (offer.merges()) {
+      replicas.watchForRestore();
+    }
     closers.push(context.start("group", membership)::close);
     closers.push(readerThreads::close);
 
