@@ -48,11 +48,11 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private final String jobId;
   private final BooleanSupplier savesEnds;
   private final InputEndsTopic topic;
-  private final InputLossDetector detector;
 
   /** Empty while the node has had no shard, and only keeps the note that shows a restore. */
   private volatile OptionalLong neededSinceNs = OptionalLong.empty();
 
+  private InputLossDetector detector;
   private ReachedEnd noted;
   private long restoreCheckedNs = System.nanoTime() - RESTORE_CHECK.toNanos();
   private boolean hasCaughtUp;
@@ -68,10 +68,13 @@ public final class InputLossWatcher implements WorkerThread.Task {
     topic = new InputEndsTopic(context.kafka(), context.topics());
     jobId = context.history().get().first().id();
     noted = ReachedEnd.readFrom(context.folder(), jobId);
+    detector = newDetector(context);
+  }
+
+  private static InputLossDetector newDetector(NodeContext context) {
     String input = context.compiled().job().topic();
-    detector =
-        new InputLossDetector(
-            context.kafka(), input, context.clock()::nowMs, InputLossDetector.ANSWER_MS);
+    return new InputLossDetector(
+        context.kafka(), input, context.clock()::nowMs, InputLossDetector.ANSWER_MS);
   }
 
   /**
@@ -162,6 +165,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
         hear(loss);
         topic.save(loss);
       }
+      // The backup may have lower leader epochs, which a client that knows higher ones ignores.
+      detector.close();
+      detector = newDetector(context);
       topic.readAgain();
     }
     noted = topic.reached().heldAt(askedMs);
