@@ -21,6 +21,7 @@ import dev.weir.engine.recount.LeadInReader;
 import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.recount.WrittenPaneRecounts;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
@@ -35,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -63,6 +65,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private final WrittenPaneRecounts recounted;
   private final ComposerTopics topics;
   private final ComposerConsumer consumer;
+  private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
   private final RecountsTopicWatch outputWatch;
   private final ReceiptWriter receipts;
@@ -92,10 +95,12 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
     consumer = new ComposerConsumer(context.kafka(), topics, context.history());
     receipts = new ReceiptWriter(context.kafka(), topics.output(), this::nowMs);
+    ownAdmin = context.ownAdminIfFar();
+    Admin admin = ownAdmin.orElse(context.admin());
     id =
         new TransactionalId(
             context.kafka(),
-            context.admin(),
+            admin,
             topics.transactionalId(),
             List.of(topics.ledger(), topics.decisions(), topics.output(), topics.snapshots()));
     outputWatch = new RecountsTopicWatch(context, topics);
@@ -160,9 +165,13 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     return leadIns.pane(version, query, paneMs);
   }
 
+  /** Mends what a power cut has left of its transactions, in the background. Call it often. */
+  void keepMended() {
+    id.keepKnown();
+  }
+
   @Override
   public void poll(long timeoutMs, Listener listener) {
-    id.keepKnown();
     outputWatch.checkIfDue();
     if (id.isKnown()) {
       prepareProducer(context.kafka());
@@ -209,22 +218,26 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     isLedgerChecked = false;
     holdsClaim = true;
     consumer.readLedgerToClaim(offset, listener);
+    long closedMs = consumer.latestClosedMs();
     if (producer != null && consumer.ledgerIsInDoubt()) {
       ComposerLedger recovered = recoverLedger();
+      closedMs = recovered.closedMs();
       listener.published(recovered);
       restore(recovered);
     }
     if (producer != null && topics.ofRecounts()) {
-      recordOutput(outputWatch.start(), listener);
+      recordOutput(outputWatch.start(), closedMs, listener);
     }
   }
 
-  /** Has the ledger name the output topic, and starts it again if it named another. */
-  private void recordOutput(String topicId, Listener listener) {
+  /**
+   * Has the ledger name the output topic, and starts it again if it named, or describes, another.
+   */
+  private void recordOutput(String topicId, long closedMs, Listener listener) {
     if (consumer.outputId().equals(Optional.of(topicId))) {
       return;
     }
-    boolean isReplaced = consumer.outputId().isPresent();
+    boolean isReplaced = consumer.outputId().isPresent() || outputNeverHad(closedMs);
     if (isReplaced) {
       save(NO_SNAPSHOT); // First, so that whoever hears of the restart finds no older one.
     }
@@ -237,6 +250,28 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     var last = send(topics.ledger(), ComposerConsumer.OUTPUT_KEY, topicId.getBytes(UTF_8));
     Transactions.commit(producer);
     consumer.readLedgerTo(KafkaFutures.await(last).offset() + 1, listener);
+  }
+
+  /**
+   * Whether the windows that a ledger says were published last went to an earlier topic of the
+   * output's name. An older build's records have no labels, and any might be one of those windows.
+   */
+  private boolean outputNeverHad(long closedMs) {
+    if (closedMs <= context.history().get().first().firstWindowMs()
+        || outputWatch.mayHaveBegunBefore(closedMs)) {
+      return false;
+    }
+    boolean[] mayHaveThem = {false};
+    new PartitionTail(PartitionTail.consumersOf(context.kafka()), topics.output(), 0)
+        .read(
+            IsolationLevel.READ_UNCOMMITTED,
+            record -> {
+              mayHaveThem[0] |=
+                  record.headers().lastHeader(LEDGER_HEADER) != null
+                      || CommitLabel.of(record).isEmpty();
+              return mayHaveThem[0];
+            });
+    return !mayHaveThem[0];
   }
 
   private void restore(ComposerLedger ledger) {
@@ -280,6 +315,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private long commitClaim(KafkaSettings kafka) {
     prepareProducer(kafka);
+    id.prepareToFence();
     producer.initTransactions();
     id.requireCurrent(producerId);
     producer.beginTransaction();
@@ -405,6 +441,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       receipts.settleBeforeStopping(producer);
     }
     resign();
+    ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();
   }
 }

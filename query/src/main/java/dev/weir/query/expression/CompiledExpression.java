@@ -11,6 +11,9 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.calcite.DataContext;
@@ -25,6 +28,7 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexProgramBuilder;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.parser.SqlParseException;
 import org.apache.calcite.util.Util;
 import org.codehaus.commons.compiler.CompileException;
 import org.codehaus.commons.compiler.InternalCompilerException;
@@ -54,20 +58,47 @@ final class CompiledExpression implements FieldFormula {
 
   private static final int FOUR_BRANCHES = 8;
 
+  /** Functions that have a value for any text, though they may be slow. */
+  private static final Set<String> SAFE_ON_TEXT =
+      Set.of(
+          """
+          TRY_CAST SAFE_CAST INTEGER NUMBER CASE CHAR_LENGTH SPLIT_INDEX REGEXP REGEXP_EXTRACT"""
+              .split(" ", -1));
+
   /** The same for all spellings of an expression over the same fields. */
   private final String digest;
 
+  private final ExpressionMeaning meaning;
   private final List<Integer> inputs;
   private final int scale;
+  private final boolean mayFail;
   private final Function1<Object, Object> code;
 
   CompiledExpression(
-      CalciteExpressionParser translator, RexNode node, List<Field> fields, int scale)
-      throws CompileException, ReflectiveOperationException {
-    digest = node + ":" + node.getType().getFullTypeString();
+      CalciteExpressionParser translator, String sql, RexNode node, List<Field> fields, int scale)
+      throws CompileException, ReflectiveOperationException, SqlParseException {
+    RexNode computed = translator.asComputed(sql, node);
+    digest = digestOf(node) + (computed.equals(node) ? "" : " as " + digestOf(computed));
+    meaning = ExpressionMeaning.of(sql, fields);
     inputs = List.copyOf(RelOptUtil.InputFinder.bits(node).toList());
     this.scale = scale;
-    code = compile(translator, node, fields);
+    mayFail = FlinkCallRewriter.mayFail(computed, SAFE_ON_TEXT);
+    code = compile(translator, computed, fields);
+  }
+
+  /** Calcite prints the type of a CAST, but not that of a TRY_CAST. */
+  static String digestOf(RexNode node) {
+    return node + ":" + node.getType().getFullTypeString() + typesTried(node).toList();
+  }
+
+  private static Stream<String> typesTried(RexNode node) {
+    if (!(node instanceof RexCall call)) {
+      return Stream.empty();
+    }
+    Stream<String> inner = call.getOperands().stream().flatMap(CompiledExpression::typesTried);
+    return call.isA(SqlKind.SAFE_CAST)
+        ? Stream.concat(Stream.of(call.getType().toString()), inner)
+        : inner;
   }
 
   /**
@@ -236,6 +267,16 @@ final class CompiledExpression implements FieldFormula {
   @Override
   public List<Integer> inputs() {
     return inputs;
+  }
+
+  @Override
+  public Optional<String> meaning(IntFunction<String> ofField) {
+    return Optional.of(meaning.shape() + meaning.fields().stream().map(ofField::apply).toList());
+  }
+
+  @Override
+  public boolean mayFail() {
+    return mayFail;
   }
 
   @Override
