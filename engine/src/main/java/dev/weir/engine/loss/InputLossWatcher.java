@@ -48,11 +48,13 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private final String jobId;
   private final BooleanSupplier savesEnds;
   private final InputEndsTopic topic;
-  private final InputLossDetector detector;
-  private final long startedNs = System.nanoTime();
 
+  /** Empty while the node has had no shard, and only keeps the note that shows a restore. */
+  private volatile OptionalLong neededSinceNs = OptionalLong.empty();
+
+  private InputLossDetector detector;
   private ReachedEnd noted;
-  private long restoreCheckedNs = startedNs - RESTORE_CHECK.toNanos();
+  private long restoreCheckedNs = System.nanoTime() - RESTORE_CHECK.toNanos();
   private boolean hasCaughtUp;
   private long looks;
   private volatile boolean hasLooked;
@@ -66,10 +68,13 @@ public final class InputLossWatcher implements WorkerThread.Task {
     topic = new InputEndsTopic(context.kafka(), context.topics());
     jobId = context.history().get().first().id();
     noted = ReachedEnd.readFrom(context.folder(), jobId);
+    detector = newDetector(context);
+  }
+
+  private static InputLossDetector newDetector(NodeContext context) {
     String input = context.compiled().job().topic();
-    detector =
-        new InputLossDetector(
-            context.kafka(), input, context.clock()::nowMs, InputLossDetector.ANSWER_MS);
+    return new InputLossDetector(
+        context.kafka(), input, context.clock()::nowMs, InputLossDetector.ANSWER_MS);
   }
 
   /**
@@ -95,9 +100,17 @@ public final class InputLossWatcher implements WorkerThread.Task {
     }
   }
 
+  /** Has it look at the input, since the node has its first shard. */
+  public void beginLooking() {
+    if (neededSinceNs.isEmpty()) {
+      neededSinceNs = OptionalLong.of(System.nanoTime());
+    }
+  }
+
   /** Whether mergers may publish. For any thread. */
   public boolean hasLooked() {
-    return hasLooked || System.nanoTime() - startedNs > FIRST_LOOK_PATIENCE.toNanos();
+    long nowNs = System.nanoTime();
+    return hasLooked || nowNs - neededSinceNs.orElse(nowNs) > FIRST_LOOK_PATIENCE.toNanos();
   }
 
   /** Which windows, by their start, any loss may have reached. For any thread. */
@@ -117,10 +130,11 @@ public final class InputLossWatcher implements WorkerThread.Task {
         checkForRestore();
         restoreCheckedNs = System.nanoTime();
       }
-      if (!hasLooked || savesEnds.getAsBoolean()) {
+      boolean isNeeded = neededSinceNs.isPresent();
+      if (isNeeded && (!hasLooked || savesEnds.getAsBoolean())) {
         look();
       }
-      topic.follow(hasLooked ? EVERY : EVERY.dividedBy(10));
+      topic.follow(isNeeded && !hasLooked ? EVERY.dividedBy(10) : EVERY);
     } catch (KafkaException e) {
       LOG.debug("The input's ends cannot be checked or saved", e);
       hasCaughtUp = false;
@@ -136,7 +150,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
     ReachedEnd once = topic.reached().offset() > noted.offset() ? topic.reached() : noted;
     long askedMs = context.clock().nowMs();
     noted = once; // Until any loss is saved.
-    OptionalLong restoredToMs = once.offset() > 0 ? topic.restoredToMs(once) : OptionalLong.empty();
+    long windowMs = context.compiled().job().windowLengthMs();
+    OptionalLong restoredToMs =
+        once.offset() > 0 ? topic.restoredToMs(once, windowMs) : OptionalLong.empty();
     if (restoredToMs.isPresent()) {
       long fromMs = restoredToMs.getAsLong();
       if (topic.losses().stream()
@@ -149,6 +165,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
         hear(loss);
         topic.save(loss);
       }
+      // The backup may have lower leader epochs, which a client that knows higher ones ignores.
+      detector.close();
+      detector = newDetector(context);
       topic.readAgain();
     }
     noted = topic.reached().heldAt(askedMs);
