@@ -257,6 +257,36 @@ class ExpressionFailureTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-24, ROUND of a TINYINT or SMALLINT wraps round",
+      withExceptions = AssertionError.class)
+  void roundingASmallIntegerDoesNotWrapRound() {
+    String failsIfWrapped =
+        "COUNT(*) FILTER (WHERE ROUND(CAST(NULLIF(zero + 126, 0) AS TINYINT), -1) > 0 OR 1 / zero > 0)";
+
+    assertThat(String.valueOf(decode(job(failsIfWrapped, "TRUE", "")))).doesNotContain("by zero");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-25, a TRY_CAST of some operands is refused",
+      withExceptions = AssertionError.class)
+  void aRequiredIntegerCanBeTriedAsAnInt() {
+    assertThatCode(() -> job("COUNT(TRY_CAST(zero AS INT))", "TRUE", ""))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUERY-25, DATE_FORMAT of a TIME fails on every event",
+      withExceptions = AssertionError.class)
+  void aTimeOfDayCanBeFormatted() {
+    String hour = "DATE_FORMAT(CAST(TO_TIMESTAMP_LTZ(zero, 0) AS TIME), 'HH')";
+
+    assertThat(decode(job("COUNT(" + hour + ")", "TRUE", ""))).isNull();
+  }
+
+  @Test
   void jobsAreEqualIfTheirExpressionsAre() {
     assertThat(job("SUM(zero + 1)", "TRUE", ""))
         .isEqualTo(job("SUM(zero+1)", "TRUE", ""))

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
@@ -56,7 +57,8 @@ final class AvroReader implements RecordReader {
 
   /** Parses a schema, after those that it refers to. */
   static Schema parse(Iterable<String> references, String text) {
-    Schema.Parser parser = new Schema.Parser().setValidateDefaults(false);
+    Schema.Parser parser =
+        new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     try {
       references.forEach(parser::parse);
       return parser.parse(text);

@@ -104,6 +104,12 @@ public final class CastFunctions {
     return number.setScale(Math.toIntExact(scale), RoundingMode.HALF_UP).toPlainString();
   }
 
+  /** Calcite writes zero as 0E0. */
+  @Strict
+  public static String doubleText(double number) {
+    return Double.toString(number);
+  }
+
   /** A date that is rounded to hours, or to anything finer. */
   @Strict
   public static int sameDate(int epochDay) {

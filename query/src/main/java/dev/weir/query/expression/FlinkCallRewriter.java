@@ -33,6 +33,8 @@ final class FlinkCallRewriter extends RexShuttle {
   private static final Set<String> NEVER_FAIL =
       Set.of("AND", "OR", "NOT", "IS NULL", "IS NOT NULL", "LIKE", "ILIKE", "LOWER", "UPPER");
 
+  private static final Set<SqlTypeName> DOUBLES = Set.of(SqlTypeName.DOUBLE, SqlTypeName.FLOAT);
+
   private static final Set<TimeUnitRange> PARTS_OF_A_DAY =
       Set.of(
           TimeUnitRange.HOUR,
@@ -251,6 +253,10 @@ final class FlinkCallRewriter extends RexShuttle {
           "dateFormat",
           operand,
           builder.makeLiteral("uuuu-MM-dd HH:mm:ss" + fraction));
+    }
+    if (DOUBLES.contains(from.getSqlTypeName()) && SqlTypeUtil.isCharacter(to)) {
+      return own(
+          typeLike(operand, SqlTypeName.VARCHAR), CastFunctions.class, "doubleText", operand);
     }
     if (SqlTypeUtil.isDecimal(from) && SqlTypeUtil.isCharacter(to)) {
       return own(

@@ -35,6 +35,14 @@ class AvroReaderTest {
         .hasMessageContaining("chain");
   }
 
+  @Test
+  void aNamespaceMayHaveAHyphen() {
+    String text =
+        "{'type':'record','name':'E','namespace':'my-db.public','fields':[{'name':'x','type':'long'}]}";
+
+    assertThat(AvroReader.parse(List.of(), text.replace('\'', '"')).getField("x")).isNotNull();
+  }
+
   /** Allocation stands for work, since it does not depend on how busy the machine is. */
   @Test
   @ExpectedToFail(

@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 
 /** A job's schemas, each an Avro {@link Schema} or a Protobuf {@link FileDescriptor}. */
@@ -108,7 +109,8 @@ final class JobSchemas {
   private Optional<Object> parse(Map<String, String> texts) {
     try {
       if (encoding.kind() == Encoding.Kind.AVRO) {
-        Schema.Parser parser = new Schema.Parser().setValidateDefaults(false);
+        Schema.Parser parser =
+            new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
         Schema last = null;
         for (String text : texts.values()) {
           last = parser.parse(text);
