@@ -18,10 +18,10 @@ the memory is used only by a window that skips and shows strays in fewer strata 
 | Simulated, a half to a twentieth read | Rows that held before | Only if keys seem hashed, or strata are where they were | Also if they seem spread (kept) |
 |---|---|---|---|
 | A mixed flush of 60 to 1,500 events, 40 cells | 24 to 100% | 94% or more | 96% or more |
-| A flush that is sorted by campaign, and read in part | 65 to 70% | 87 to 91% | 100% |
+| A flush that is sorted by campaign, and read in part | 65 to 70% | 87 to 91% | 99% or more |
 | Each of 30 campaigns has a run of its own in every window | 75 to 79% | 75 to 82% | 98% or more |
 
-On a real node, all 434 rows of the same run then held. All were flagged, with median arms of 2 to 12 times the group.
+On a real node, 434 of 434 rows then held, and 464 of 465 after the last change below. All were flagged, in the first run with median arms of 2 to 12 times the group.
 
 **Cost.**
 
