@@ -120,6 +120,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Another job's partials](bug-another-jobs-partials.md)
 - [`weir apply` refused the file that its job already had](bug-apply-own-file.md)
 - [A token for one campaign read what the others spent (GATEWAY-6, 20, 21, KNOWN-3)](bug-audit-leak.md)
+- [An Avro schema with a hyphen in its namespace could not be read](bug-avro-names.md)
 - [By arrival, one batch from the future drew an outage's cuts to itself (KNOWN-28)](bug-batch-from-the-future.md)
 - [A bill across a change of its query (COMPOSE-1, 6, 8 and 18)](bug-bill-across-changes.md)
 - [The project's own checks passed what was wrong (QUERY-12, GATEWAY-18)](bug-blind-judges.md)
@@ -133,9 +134,10 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A composed window could be taken for a plain one of the version before](bug-composed-window-taken-for-plain.md)
 - [The composer waited for ever for an old version's panes (COMPOSE-2)](bug-composer-waits-for-old-panes.md)
 - [Two composers fenced each other for ever (COMPOSE-3)](bug-composers-fence-each-other.md)
-- [Replay can give other composed bounds after a change of job in mid-upgrade (open)](bug-composers-method.md)
+- [Replay gave other composed bounds after a change of job in mid-upgrade](bug-composers-method.md)
 - [Producers' timestamps placed cuts too early](bug-cut-before-what-was-read.md)
 - [By arrival, windows whose cuts and input were both lost were recounted as exact zeros](bug-cuts-remade-in-deleted-input.md)
+- [`TIMESTAMPDIFF` from a `DATE` gave 91 billion days, and a `TIME` hid its milliseconds](bug-dates-among-times.md)
 - [A changer that died held all results up (KNOWN-28)](bug-dead-changer.md)
 - [One invalid event could hold a reader for good](bug-dead-letter-wait.md)
 - [A deeply nested Protobuf schema ended the node](bug-deep-schema.md)
@@ -167,7 +169,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The first windows of a new or changed query were never recounted (COMPOSE-6, COMPOSE-8, AUDIT-9, KNOWN-16)](bug-first-windows-never-recounted.md)
 - [Functions that differed from Flink's (QUERY-7, QUERY-8)](bug-flink-functions.md)
 - [Recounting a flood of names ended a small node, and ignored `--cpus`](bug-flood-ends-a-small-node.md)
-- [A flush of strays to a hot partition is never learned (BOUNDS-14)](bug-flush-beside-a-hot-partition.md)
+- [A flush of strays to a hot partition was never learned (BOUNDS-14)](bug-flush-beside-a-hot-partition.md)
 - [A forged token stopped the API (GATEWAY-1)](bug-forged-token.md)
 - [A gateway lost a result that was damaged on one replica](bug-gateway-damaged-batch.md)
 - [New groups, one request or one caller exhausted a gateway's heap (GATEWAY-3, GATEWAY-4)](bug-gateway-heap.md)
@@ -176,15 +178,18 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [One gzip batch of 160 kB ended a node](bug-gzip-members.md)
 - [Two nodes could disagree on when a partition is handed over](bug-handover-race.md)
 - [The shares of the heap added up to more than the heap (KNOWN-13)](bug-heap-budget.md)
+- [A power cut in a composer's last transaction hid all later results](bug-idle-composer.md)
 - [A reader thread without partitions stopped its node's recounts (PACING-2)](bug-idle-thread-stops-recounts.md)
 - [Integers overflowed at 32 bits, and wrapped round unnoticed beside a decimal](bug-integer-overflow.md)
 - [The job file was misread without a word (QUERY-11, KNOWN-23)](bug-job-file-misread.md)
 - [Three ways in which a job outgrew its nodes' heaps (COMPOSE-9, COMPOSE-12, KNOWN-10)](bug-job-outgrows-heap.md)
 - [The dashboard showed an exact 0 for a 64-bit id (GATEWAY-12)](bug-large-group-id.md)
+- [A publisher that died just after a version's last commit hid the next version's results](bug-last-receipt-left-open.md)
 - [With `--exact` on mergers only, a version's last windows could wait for ever](bug-last-windows-wait.md)
 - [An estimated `events_late` looked like a count, and a change lost `cut_by` (KNOWN-25)](bug-late-events-without-a-bound.md)
 - [A result was late, and nothing said so](bug-late-mark.md)
 - [Late marks beside damaged batches and power cuts](bug-late-marks-beside-damage.md)
+- [Totals went on lacking events whose schema came late (KNOWN-26)](bug-late-schema-totals.md)
 - [A window that took events by two latenesses (KNOWN-18)](bug-lateness-shortened.md)
 - [A ledger that is lost, or behind](bug-ledger-behind.md)
 - [Two things about the input that Weir cannot know in time](bug-limits-of-watching.md)
@@ -198,9 +203,12 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A nested member placed a sampled event (QUERY-5)](bug-nested-time.md)
 - [With the documented ACLs, a new broker opened every bound (OPERATIONS-2)](bug-new-broker-under-acls.md)
 - [By arrival, time that was lost with the input topic passed for empty](bug-new-topic-by-arrival.md)
+- [Far from Kafka, a version started late while the one before it was being finished](bug-next-version-waited.md)
 - [A node exited when Kafka had fenced all its brokers for a moment](bug-no-brokers.md)
+- [`weir status` said that a busy topic held no events](bug-no-input-on-a-busy-topic.md)
 - [Keys that contradict their values, or are padded](bug-odd-keys.md)
 - [A merger of an older build published into the next job of its namespace](bug-older-merger-outlives-job.md)
+- [A gateway that loaded an older build's sums gave another pace (GATEWAY-23)](bug-older-sums-pace.md)
 - [Tumbling windows overlapped at a change of their offset (CHANGE-2)](bug-overlap-at-a-change.md)
 - [A partition that was added during a split was overlooked](bug-overlooked-partition.md)
 - [Recounts that were owed were never made once recounts were turned off](bug-owed-recounts.md)
@@ -220,13 +228,14 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [The PostgreSQL recipe lacked a column](bug-recipe-column.md)
 - [One batch stopped every node (INPUT-1, PACING-5)](bug-record-length.md)
 - [One odd name, a flood of names or spread keys took the recount from every group (PACING-3, PACING-4)](bug-recount-too-large.md)
-- [Composed recounts are not made again if their topic and the composers' ledger are both deleted (open)](bug-recounts-and-ledger-deleted.md)
+- [Composed recounts were not written again if the composers' ledger was deleted with them](bug-recounts-and-ledger-deleted.md)
 - [Recounts and bills that never came (KNOWN-27)](bug-recounts-that-never-come.md)
 - [Turning recounts on gave open windows up as too large](bug-recounts-turned-on.md)
 - [By arrival, events that replaced a lost tail were in no window (INPUT-2)](bug-regrown-tail.md)
 - [A replaced query's totals vanished, and a changed ranking leaked (GATEWAY-10, GATEWAY-14)](bug-replaced-query.md)
 - [Replay held every decision](bug-replay-memory.md)
 - [Replay gave other rows for a window that had lost a pane](bug-replay-without-a-pane.md)
+- [Another spelling of an expression cut an unchanged query's totals](bug-respelt-expression.md)
 - [A restarted bot bid in full on a budget that was nearly gone](bug-restarted-bot.md)
 - [A resting thread was called stuck after steps of the clock](bug-resting-thread-stuck.md)
 - [After a restore from before a change of job, every window came twice](bug-restore-before-a-change.md)
@@ -235,6 +244,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [Each closed connection made writers read the results again](bug-results-read-again.md)
 - [A bill was 0 after a registry gave a lost schema's id to another](bug-reused-schema-id.md)
 - [`ROUND` wrapped round near 2⁶³](bug-round-wraps.md)
+- [A rounded decimal became `13.00` as text, and not `13`](bug-rounded-decimal-as-text.md)
 - [Strays that come in runs were missed (BOUNDS-1)](bug-runs-of-strays.md)
 - [A field's type was not checked against the job's own schema](bug-schema-type-unchecked.md)
 - [A lost tail that a reader had heard of but not read](bug-seen-tail.md)
@@ -244,6 +254,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A false offset moved the end of a window that was skipped (INPUT-5)](bug-skipped-end.md)
 - [Bounds over skipped ranges missed too often (BOUNDS-1 and 6 to 9, KNOWN-9, KNOWN-22)](bug-skipped-range-coverage.md)
 - [One small batch stalled a reader for minutes, and then ended its node](bug-slow-batch.md)
+- [Far from Kafka, a claim took up to 36 s and healthy mergers fenced each other (PUBLISH-22)](bug-slow-claims.md)
 - [A slow fetch was repeated for ever (INPUT-8), and slow links stop results (AUDIT-10, KNOWN-19)](bug-slow-fetch.md)
 - [A standby could not tell a slow composer from a dead one (COMPOSE-19)](bug-slow-or-dead-composer.md)
 - [A URL hung a reader (QUERY-2, KNOWN-2)](bug-slow-patterns.md)
@@ -256,7 +267,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A stuck thread kept its work, and one that waited for ever was not noticed (QUERY-2)](bug-stuck-threads.md)
 - [A sum stopped at 2⁶³ units (PUBLISH-1)](bug-sum-stops-at-largest-long.md)
 - [After a suspension, old totals were not `stale`](bug-suspended-machine.md)
-- [A node that merges many shards far from Kafka stops publishing (PUBLISH-21, PUBLISH-22; open)](bug-swamped-admin-client.md)
+- [A node that merged many shards far from Kafka stopped publishing (PUBLISH-21)](bug-swamped-admin-client.md)
 - [`weir tail --where` missed decimals](bug-tail-where-decimal.md)
 - [`TO_TIMESTAMP` refused times that Flink reads, and 0.50 became `.50`](bug-times-and-decimals-as-text.md)
 - [Own topics that were made or placed badly](bug-topics-made-by-others.md)
@@ -264,8 +275,11 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A power cut in a version's last commit stopped the shard for good](bug-torn-last-commit.md)
 - [A TRIM with no character crashed the parser, and escapes in a string were ignored](bug-trim-and-escapes.md)
 - [A stored job with `TRY_CAST(... AS INT)` stopped every upgraded node](bug-try-cast-refused.md)
+- [Two expressions that differed in the type of a `TRY_CAST` were taken for one](bug-try-casts-taken-for-one.md)
 - [One pause left an `--exact` node late for good on a slow link](bug-turns-under-exact.md)
+- [Totals took numbers and times in groups for text](bug-typed-group-values.md)
 - [Failures that were never explained (KNOWN-28, KNOWN-30)](bug-unexplained-failures.md)
+- [`WHERE` did not guard an expression in a lookup's `ON`](bug-unguarded-lookup-key.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](bug-unknown-schema.md)
 - [Bounds over unread input missed too often (BOUNDS-2 to 5, KNOWN-8)](bug-unread-input-worst-case.md)
 - [Fixes that had no test (KNOWN-31)](bug-untested-fixes.md)
