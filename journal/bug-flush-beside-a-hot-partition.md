@@ -25,6 +25,7 @@ On a real node, 434 of 434 rows then held, and 464 of 465 after the last change 
 
 **Cost.**
 
+- A window in which runs of strays make hashed keys seem spread now also allows for a batch of them: in a tester's run, one arm grew from 1.4% to 2.6%. Such windows have method 19, which no earlier release wrote.
 - Where there is such a flush, the rows of a window that skips it are flagged, with arms of 40% to several times a small group. If the flush has stopped, so are those of a burst in the next minute or two.
 - Jobs with hashed keys and no strays are the same to the digit, and so were the simulated ones with evenly spread keys. Of 90 cells with two or three partitions, uneven or in runs, or with partly keyed
   input, 13 changed. Their median arms were already over 100%. Twelve grew by under 3% of that, and one by a quarter.

@@ -4,6 +4,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.QueryGroupShare;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.UnreadablePartialException;
 import dev.weir.core.merge.WindowRoom;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
@@ -65,9 +66,14 @@ public final class RecountAssembler {
     rowBytesLeft = (long) WindowRoom.BYTES_PER_UNIT * room;
   }
 
-  /** Empty if some partial has gone. */
+  /** Empty if some partial has gone, or cannot be read, as one of another build may not. */
   public Optional<Recount> assemble() {
-    Recount whole = allAtOnce();
+    Recount whole;
+    try {
+      whole = allAtOnce();
+    } catch (UnreadablePartialException e) {
+      return Optional.empty();
+    }
     List<Result.Answer> answers = new ArrayList<>(whole.result().answers());
     for (int query = 0; query < answers.size(); query++) {
       Result.Answer answer = answers.get(query);

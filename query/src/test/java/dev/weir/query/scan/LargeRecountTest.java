@@ -146,6 +146,15 @@ class LargeRecountTest {
         });
   }
 
+  /** As one of another build can be, during an upgrade. */
+  @Test
+  void aPartialInAnotherLayoutOnlyMakesTheRecountBeginAgain() {
+    scan(0, campaigns(10));
+    CompiledJob other = RecountResultBuilder.compiled(JOB, JOB.queries().subList(0, 1));
+
+    assertThat(new RecountAssembler(other, 0, 0, 1000, this::handOver).assemble()).isEmpty();
+  }
+
   @Test
   void aFloodOfAnySizeIsRecounted() {
     scan(0, campaigns(1000));
