@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param closedMs every window that closes by this time is published
  * @param notes for replay, on the windows that closed at that time: the name of each query whose
  *     window was marked late, a fingerprint of each window that may have lacked a pane, and one of
- *     each query's bounds. They share a list because older builds refuse a longer record, and pass
+ *     each window's bounds. They share a list because older builds refuse a longer record, and pass
  *     over what names no query.
  */
 public record ComposerLedger(long closedMs, List<String> notes) {
@@ -34,8 +34,7 @@ public record ComposerLedger(long closedMs, List<String> notes) {
         windows.stream()
             .filter(window -> window.result().eventsMissing().isEmpty())
             .map(ComposerLedger::fingerprintOf);
-    Stream<String> bounds =
-        windows.stream().map(ComposedWindow::query).distinct().map(q -> boundsOf(q, windows));
+    Stream<String> bounds = windows.stream().map(ComposerLedger::boundsOf);
     return new ComposerLedger(
         closedMs, Stream.of(late, fingerprints, bounds).flatMap(some -> some).toList());
   }
@@ -52,28 +51,25 @@ public record ComposerLedger(long closedMs, List<String> notes) {
   }
 
   /**
-   * Whether a query was published with the bounds that it has among the windows that closed at this
-   * time, composed again. False if an older build published it, since that left no fingerprint.
+   * Whether a window that is composed again has the bounds that were published. False if an older
+   * build published it, since that left no fingerprint.
    */
-  public boolean hasTheBoundsOf(String query, List<ComposedWindow> windows) {
-    return notes.contains(boundsOf(query, windows));
+  public boolean hasTheBoundsOf(ComposedWindow window) {
+    return notes.contains(boundsOf(window));
   }
 
-  private static String boundsOf(String query, List<ComposedWindow> windows) {
+  /** It must not begin with {@link #nameOf}, by which every build finds the other fingerprint. */
+  private static String boundsOf(ComposedWindow window) {
     long hash = 0;
-    for (ComposedWindow window : windows) {
-      if (window.query().equals(query)) {
-        for (Result.Row row : window.answer().rows()) {
-          for (Bound bound : row.measures()) {
-            hash = plus(plus(hash, bound.low()), bound.high());
-          }
-        }
-        for (Result.Unlisted most : new TreeMap<>(window.answer().unlisted()).values()) {
-          hash = plus(plus(plus(hash, most.together()), most.each()), most.likely());
-        }
+    for (Result.Row row : window.answer().rows()) {
+      for (Bound bound : row.measures()) {
+        hash = plus(plus(hash, bound.low()), bound.high());
       }
     }
-    return query + FINGERPRINT + FINGERPRINT + Long.toHexString(hash);
+    for (Result.Unlisted most : new TreeMap<>(window.answer().unlisted()).values()) {
+      hash = plus(plus(plus(hash, most.together()), most.each()), most.likely());
+    }
+    return FINGERPRINT + nameOf(window) + Long.toHexString(hash);
   }
 
   private static long plus(long hash, double figure) {

@@ -123,9 +123,7 @@ final class ComposedReplay {
   private void add(List<PaneResult> panes) {
     var job = composer.version().compiled().job();
     ComposerLedger ledger = ledgers.get(composer.nextPaneMs() + job.windowLengthMs());
-    List<ComposedWindow> closed = composer.add(panes, (paneEndMs, wasInexact) -> ledger != null);
-    Map<String, Boolean> haveSameBounds = new HashMap<>();
-    for (ComposedWindow window : closed) {
+    for (ComposedWindow window : composer.add(panes, (paneEndMs, wasInexact) -> ledger != null)) {
       long startMs = window.result().windowMs();
       if (!isAskedFor(startMs)) {
         continue;
@@ -136,9 +134,7 @@ final class ComposedReplay {
       } else if (!ledger.agreesWith(window)) {
         listener.impossible(
             startMs, "query '" + window.query() + "' was published without one of its panes");
-      } else if (dependsOnTheBuild(window)
-          && !haveSameBounds.computeIfAbsent(
-              window.query(), q -> ledger.hasTheBoundsOf(q, closed))) {
+      } else if (dependsOnTheBuild(window) && !ledger.hasTheBoundsOf(window)) {
         listener.impossible(
             startMs,
             "query '" + window.query() + "' may have been composed by another version of Weir");

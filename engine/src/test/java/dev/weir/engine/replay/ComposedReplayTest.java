@@ -10,6 +10,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.CompiledJobVersions;
+import dev.weir.engine.JobHistories;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import java.util.ArrayList;
@@ -45,7 +46,8 @@ class ComposedReplayTest implements Replay.Listener {
           "id");
 
   private final Job job = MANIFEST.job();
-  private final JobHistory history = JobHistory.of(MANIFEST, job);
+  private JobHistory history = JobHistory.of(MANIFEST, job);
+  private Set<Long> unlistedAtMs = Set.of(10_000L);
   private final List<Long> replayedMs = new ArrayList<>();
   private final List<Long> declinedMs = new ArrayList<>();
 
@@ -73,6 +75,18 @@ class ComposedReplayTest implements Replay.Listener {
     assertThat(declinedMs).containsExactly(8000L, 10_000L, 12_000L);
   }
 
+  @Test
+  void theLastOfTheWindowsThatAChangeClosedTogetherIsReplayedByItself() {
+    unlistedAtMs = Set.of(8000L, 10_000L);
+    history =
+        JobHistories.changed(history, MANIFEST.jobFile().replace("q:", "r:"), FIRST_MS + 14_000);
+
+    replay(publish(5, ledger -> ledger), FIRST_MS + 12_000);
+
+    assertThat(declinedMs).isEmpty();
+    assertThat(replayedMs).contains(12_000L);
+  }
+
   private Map<Long, ComposerLedger> publish(double unlisted, UnaryOperator<ComposerLedger> saved) {
     Composer composer = new Composer(new CompiledJobVersions(() -> history), 1);
     Map<Long, ComposerLedger> ledgers = new HashMap<>();
@@ -85,7 +99,11 @@ class ComposedReplayTest implements Replay.Listener {
   }
 
   private void replay(Map<Long, ComposerLedger> ledgers) {
-    var replay = new ComposedReplay(() -> ledgers, history, FIRST_MS, Long.MAX_VALUE, this);
+    replay(ledgers, FIRST_MS);
+  }
+
+  private void replay(Map<Long, ComposerLedger> ledgers, long fromMs) {
+    var replay = new ComposedReplay(() -> ledgers, history, fromMs, Long.MAX_VALUE, this);
     for (int pane = 0; pane < PANES; pane++) {
       Result result = pane(pane, 5);
       replay.add(result.windowMs(), List.of(result));
@@ -94,8 +112,8 @@ class ComposedReplayTest implements Replay.Listener {
 
   private Result pane(int number, double unlisted) {
     long paneMs = FIRST_MS + number * job.windowLengthMs();
-    double most = paneMs == FIRST_MS + 10_000 ? unlisted : 0;
-    Query query = job.queries().get(0);
+    double most = unlistedAtMs.contains(paneMs - FIRST_MS) ? unlisted : 0;
+    Query query = history.jobAt(paneMs).queries().get(0);
     Map<String, Result.Unlisted> byMeasure = new HashMap<>();
     query.measures().forEach(each -> byMeasure.put(each.name(), new Result.Unlisted(most, most)));
     var answer = new Result.Answer(query, List.of(), byMeasure, Set.of());
