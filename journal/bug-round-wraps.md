@@ -15,3 +15,12 @@ became invalid. The value is the true one, so the documents now say that such a 
 **Cost.** A window with an event that overflowed `ROUND` or `TRY_CAST` no longer replays, and its bill changes.
 
 **Test.** New rows of `ExpressionFailureTest.aFailureIsExplained` and `integersHave64Bits`.
+
+## The same for a `TINYINT` or `SMALLINT` that may be null (QUERY-24)
+
+Found by a tester of clients and queries. 126 rounded to tens was -126, with no flag. One that cannot be null already failed.
+
+**Fix.** These too are rounded by that function, and then cast back, which fails on overflow. It is done just before code is written, so stored jobs keep their digests. Of 110 expressions
+that were compared, only wrapped values changed. The cost is the same as above.
+
+**Test.** `ExpressionFailureTest.roundingASmallIntegerDoesNotWrapRound`, and more rows of the two above.

@@ -43,6 +43,8 @@ class ExpressionFailureTest {
           COUNT(CAST(big AS INT))                           | out of range
           COUNT(ROUND(big, -6))                             | Overflow
           COUNT(ROUND(-big, -19))                           | Overflow
+          COUNT(ROUND(CAST(NULLIF(zero + 126, 0) AS TINYINT), -1))    | out of range
+          COUNT(ROUND(CAST(NULLIF(zero - 32766, 0) AS SMALLINT), -1)) | out of range
           COUNT(CAST(word AS BIGINT))                       | x1
           COUNT(CAST(word AS TIMESTAMP))                    | x1
           COUNT(CAST(huge AS DECIMAL(9, 2)))                | CAST(huge AS
@@ -92,6 +94,8 @@ class ExpressionFailureTest {
         "ROUND(CHAR_LENGTH(word) * 2000000001, -1) = 4000000000",
         "ROUND(big - 500000, -6) = 9223372036854000000",
         "ROUND(zero - 15, -1) = -20 AND ROUND(big, 2) = big AND ROUND(big, -400) = 0",
+        "ROUND(CAST(NULLIF(zero - 115, 0) AS TINYINT), -1) = -120",
+        "ROUND(CAST(NULLIF(zero, 0) AS SMALLINT), -1) IS NULL",
         "CAST(CHAR_LENGTH(word) + 0 AS INT) * 2000000000 = 4000000000",
         "TRY_CAST(CHAR_LENGTH(word) * 2000000000 AS INT) IS NULL",
         "CAST(CHAR_LENGTH(word) * 2000000000 AS INT) = 4000000000",
@@ -257,9 +261,6 @@ class ExpressionFailureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-24, ROUND of a TINYINT or SMALLINT wraps round",
-      withExceptions = AssertionError.class)
   void roundingASmallIntegerDoesNotWrapRound() {
     String failsIfWrapped =
         "COUNT(*) FILTER (WHERE ROUND(CAST(NULLIF(zero + 126, 0) AS TINYINT), -1) > 0 OR 1 / zero > 0)";

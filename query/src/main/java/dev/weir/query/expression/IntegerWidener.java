@@ -108,10 +108,14 @@ final class IntegerWidener {
   /** Calcite's own conversion misses ROUND, and what lies inside arithmetic on decimals. */
   private RexCall checked(RexCall call) {
     if (call.getOperator().getName().equals("ROUND")
-        && call.getType().getSqlTypeName() == SqlTypeName.BIGINT
         && call.getOperands().size() == 2
         && isNarrow(call.getOperands().get(1))) {
-      return (RexCall) builder.makeCall(call.getType(), ROUND, call.getOperands());
+      if (call.getType().getSqlTypeName() == SqlTypeName.BIGINT) {
+        return (RexCall) builder.makeCall(call.getType(), ROUND, call.getOperands());
+      }
+      if (SqlTypeUtil.isIntType(call.getType()) && !isNarrow(call)) {
+        return roundSmall(call);
+      }
     }
     SqlOperator checked = CHECKED.get(call.getKind());
     return checked != null
@@ -119,6 +123,14 @@ final class IntegerWidener {
             && call.getOperands().stream().allMatch(each -> SqlTypeUtil.isIntType(each.getType()))
         ? (RexCall) builder.makeCall(call.getType(), checked, call.getOperands())
         : call;
+  }
+
+  /** Rounds a TINYINT or a SMALLINT in 64 bits. The cast back fails on overflow. */
+  private RexCall roundSmall(RexCall call) {
+    RelDataType wide = wideType(call);
+    RexNode number = builder.makeCast(wide, call.getOperands().get(0));
+    RexNode rounded = builder.makeCall(wide, ROUND, List.of(number, call.getOperands().get(1)));
+    return (RexCall) builder.makeCast(call.getType(), rounded);
   }
 
   /** The cast that ends a TIMESTAMPDIFF, or one to the type that its operand has already. */
@@ -156,7 +168,7 @@ final class IntegerWidener {
     var types = builder.getTypeFactory();
     RelDataType type = node.getType();
     RelDataType wide =
-        isNarrow(node)
+        SqlTypeUtil.isIntType(type)
             ? types.createSqlType(SqlTypeName.BIGINT)
             : types.createSqlType(
                 SqlTypeName.DECIMAL, type.getPrecision() + MORE_DIGITS, type.getScale());
