@@ -32,6 +32,8 @@ On a real node, 434 of 434 rows then held, and 464 of 465 after the last change 
 
 **A wrong turn.** At first a window lacked the flush if it had fewer strata without a home. But steady strays leave a stratum without one by chance, whenever a partial begins with a stray. With 3% of them, the
 median arm went from 0.66% to 7.5%. Now a stratum with over 1% of strays counts as showing them, and 32 such cells are the same to the digit. The price is that a flush beside such steady strays is not allowed for.
+That is open, as part of BOUNDS-15. With steady strays of 5%, flushes of 5 to 20% and a fifth read, 88 to 90% of rows held in 24 jobs, just as before the fix, and none of the 49 unflagged ones.
+Without steady strays, a flush of 10%, which is just where a stratum loses its home, gave 94% (81% before). Those of 5% and 20% gave 99%.
 
 **Still open:** BOUNDS-15, a flush of a quarter of the strata or fewer. They pass for campaigns that are sent round all partitions, and a partial does not say when its strays came. Lowering the quarter was tried, with a fifth read:
 
@@ -45,4 +47,4 @@ So it would flag every row of a job that is right today, and still miss a flush 
 That needs a new field in decisions, and room in the ledger.
 
 **Tests.** In `SkippedRangeCoverageTest`: `aLargeFlushOfStraysToAHotPartitionIsCovered`, `aSmallFlushOfStraysAsEachWindowBeginsIsCovered`, `aRunOfEveryGroupsStraysInEveryWindowIsCovered`, and for the cost
-`steadyStraysAreNotTakenForAFlush`, `campaignsThatAllMoveOnceAreNotFlagged` and `aFlushThatHasStoppedIsForgotten`. `aFlushOfAFewGroupsStraysIsCovered` is expected to fail. `LearnedBoundsTest.aFlushIsRememberedByAMergerThatStartsFromTheLedger`.
+`steadyStraysAreNotTakenForAFlush`, `campaignsThatAllMoveOnceAreNotFlagged` and `aFlushThatHasStoppedIsForgotten`. `aFlushOfAFewGroupsStraysIsCovered` and `aFlushBesideSteadyStraysIsCovered` are expected to fail. `LearnedBoundsTest.aFlushIsRememberedByAMergerThatStartsFromTheLedger`.

@@ -246,6 +246,25 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: BOUNDS-15, a flush beside steady strays is not allowed for",
+      withExceptions = AssertionError.class)
+  void aFlushBesideSteadyStraysIsCovered() {
+    AtomicInteger batches = new AtomicInteger();
+    run(
+        new Bursts(4, 8, 3, 4, partition -> partition == 0 ? 0.2 : 1),
+        SPEND,
+        (partition, inBurst) -> {
+          boolean flushes = partition == 0 && batches.getAndIncrement() % BATCHES == 20;
+          int strays = flushes ? 600 : partition == 0 ? 3 : 0;
+          return LongStream.concat(
+              hashed(partition, 20), events(strays, () -> event(10 + random.nextInt(30), 1000)));
+        });
+
+    assertThat(rows.share()).isGreaterThan(STATED);
+  }
+
+  @Test
   void steadyStraysAreNotTakenForAFlush() {
     run(
         new Bursts(3, 6, 4, 4, partition -> partition == 0 ? 0.5 : 1),
