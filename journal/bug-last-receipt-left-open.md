@@ -10,4 +10,7 @@ Found by a tester of power cuts and changes of job.
 
 **Cost.** Two requests for each shard at a change of job. A live publisher that takes over 2 s for that receipt loses it, and its result may be marked late.
 
-**Test.** `LastTransactionIT`, and the tester's script by hand. A composer's last receipt is not covered.
+**Test.** `LastTransactionIT`, and the tester's script by hand.
+
+**Composers.** The same tester saw by reading that a composer's last receipt is left alike, if the next version has no composed query. A composer of results that runs out of work
+now makes the same check in the background, half a second later, until it has passed once. A live leader that is fenced by it claims again when it next has work (`IdleComposerIT`).

@@ -33,7 +33,7 @@ deletion both reach up to that time. The price is a false loss if a job publishe
 
 **Lower leader epochs.** The same tester restarted the broker twice between backup and restore, and let a merger run through. It noticed the restore and then never saved an end again, so a second loss
 was billed as 0 of 3,000. Kafka's clients ignore a leader epoch that is lower than one they know. The node now makes a new client for the input's ends. Only the tester's script shows that, and the suite has no test. Its other clients keep the old
-epochs, so such a node should still be restarted. Exiting would do that, but also where running on works, and the next node publishes those windows a second time.
+epochs, so such a node should still be restarted (INPUT-18). Exiting would do that, but also where running on works, and the next node publishes those windows a second time.
 
 **An input that fell quiet.** The same tester showed that a restore went unnoticed if the last event came within 4 s of the backup, however long the merger ran on. A result was an exact 70 of 353, and
 was billed. The node looked for a status record from just before the last saved end, and the backup had one. It now notes when it last saw the topic reach that end, and looks for one from just before then

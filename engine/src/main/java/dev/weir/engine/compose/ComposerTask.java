@@ -13,6 +13,7 @@ import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.apache.kafka.common.KafkaException;
@@ -40,6 +41,9 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
   // Null while it has no replica.
   private KafkaComposerLog log;
   private ComposerReplica replica;
+
+  /** Null while it has work, and for recounts, which have no receipts. */
+  private CompletableFuture<Void> endingReceipt;
 
   private long warnedMs;
 
@@ -69,7 +73,13 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
       start();
     }
     log.keepMended(); // Even with no work, since its last transaction could hide all later results.
-    if (!replica.hasWork() || (topics.ofRecounts() && isClosing())) {
+    boolean hasWork = replica.hasWork();
+    if (hasWork || topics.ofRecounts()) {
+      endingReceipt = null;
+    } else if (endingReceipt == null || endingReceipt.isCompletedExceptionally()) {
+      endingReceipt = log.endLastReceipt();
+    }
+    if (!hasWork || (topics.ofRecounts() && isClosing())) {
       WorkerThread.rest(IDLE_MS);
       return;
     }

@@ -35,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -168,6 +169,11 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   /** Mends what a power cut has left of its transactions, in the background. Call it often. */
   void keepMended() {
     id.keepKnown();
+  }
+
+  /** With nothing left to publish nobody claims, which would abort a dead leader's receipt. */
+  CompletableFuture<Void> endLastReceipt() {
+    return id.endLastTransactionSoon();
   }
 
   @Override

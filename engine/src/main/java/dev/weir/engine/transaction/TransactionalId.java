@@ -64,6 +64,7 @@ public final class TransactionalId {
 
   private static final int LOOKS_AT_LAST_TRANSACTION = 20;
   private static final long BETWEEN_LOOKS_MS = 100;
+  private static final long RECEIPT_MS = 500;
 
   /** No cluster comes back from a power cut as soon as this. */
   private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(5);
@@ -269,6 +270,12 @@ public final class TransactionalId {
       }
       WorkerThread.rest(BETWEEN_LOOKS_MS);
     }
+  }
+
+  /** The same in the background, once another node has had time to begin its last receipt. */
+  public CompletableFuture<Void> endLastTransactionSoon() {
+    var soon = CompletableFuture.delayedExecutor(RECEIPT_MS, TimeUnit.MILLISECONDS, BACKGROUND);
+    return CompletableFuture.runAsync(this::endLastTransaction, soon);
   }
 
   private boolean isOpen(String id) {

@@ -3,6 +3,7 @@ package dev.weir.kafka.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
@@ -12,6 +13,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.requests.MetadataResponse;
 import org.apache.kafka.common.utils.internals.LogContext;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecreationAwareMetadataTest {
 
@@ -23,6 +25,20 @@ class RecreationAwareMetadataTest {
     assertThat(partitionsAfter(new Uuid(1, 1), 4, 7)).isEqualTo(4);
     assertThat(partitionsAfter(new Uuid(2, 2), 2, 0)).isEqualTo(2);
     assertThat(partitionsAfter(new Uuid(2, 2), 3, 0)).isEqualTo(3);
+  }
+
+  /** Consumers and producers use the class that this one extends. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: INPUT-18, a client that outlives a restore keeps its higher epochs",
+      withExceptions = AssertionError.class)
+  void followsARestoredClusterWhoseLeaderEpochsAreLower() {
+    partitionsAfter(new Uuid(1, 1), 1, 7);
+    for (int answers = 0; answers < 100; answers++) {
+      partitionsAfter(new Uuid(1, 1), 1, 3);
+    }
+
+    assertThat(metadata.currentLeader(new TopicPartition("input", 0)).epoch).hasValue(3);
   }
 
   private int partitionsAfter(Uuid id, int partitions, int epoch) {

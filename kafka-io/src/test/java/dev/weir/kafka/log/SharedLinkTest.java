@@ -82,7 +82,7 @@ class SharedLinkTest {
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: turns leave a slow link with a long round trip idle most of the time",
+      value = "Known issue: AUDIT-14, turns leave a slow link with a long round trip mostly idle",
       withExceptions = AssertionError.class)
   void turnsUseOverHalfOfALongLink() {
     long bytesPerMs = 1800;
