@@ -41,3 +41,4 @@ Both failed in CI, on a slow machine, on an answer that was right.
   They now wait for the notice that opens such a total, with its boundary and its count, which stays in the log. That a notice opens a total is shown with recounts off, where it stays open.
 
 Someone who wrote neither change found both old tests wrong, and the second new one as strict. They asked for the total of each campaign, and for the first to run alone.
+Two later readers called each weaker in one respect: a starved node may read nothing, and with recounts on, no test sees a real gateway's total open.

@@ -28,3 +28,6 @@ Each is one run on crowded cores.
 which takes about 5 s at that distance. It then goes ahead even if the rival has claimed meanwhile, so a shard can change hands once for nothing.
 
 **Tests.** `RivalMergersTest`, `ComposerReplicaTest.aStandbyWhoseSlowClaimFailed…` and `SlowCommitCheckIT`.
+
+**What a tester saw afterwards.** No window came twice in about 40 kills and freezes, and plain results were no slower. A composer whose claim fails waits as long again, even if no rival caused that: 5 s more beside a frozen broker.
+Nodes that started on crowded cores took Kafka on loopback for far, and kept more admin clients. What that costs was not measured.
