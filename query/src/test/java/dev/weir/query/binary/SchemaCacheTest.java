@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
@@ -307,6 +308,29 @@ class SchemaCacheTest {
 
       assertThat(recheck.findsChange(Map.of(1, 0), 10).join()).isFalse();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: REGISTRY-2, a slow registry is asked what no partial waits for",
+      withExceptions = AssertionError.class)
+  void aSlowRegistryIsLeftAloneOnceAPartialHasStoppedWaiting() throws InterruptedException {
+    var hasGivenUp = new CompletableFuture<Void>();
+    var fifthQuestion = new CountDownLatch(5);
+    registry.createContext(
+        "/slow",
+        exchange -> {
+          hasGivenUp.join();
+          fifthQuestion.countDown();
+          exchange.sendResponseHeaders(404, -1);
+          exchange.close();
+        });
+    var recheck = SchemaRecheck.at("http://127.0.0.1:" + registry.getAddress().getPort() + "/slow");
+
+    recheck.findsChange(Map.of(1, 0, 2, 0, 3, 0, 4, 0, 5, 0, 6, 0, 7, 0, 8, 0), 10).join();
+    hasGivenUp.complete(null);
+
+    assertThat(fifthQuestion.await(30, TimeUnit.SECONDS)).isFalse();
   }
 
   /** A partial of one event of schema 1, which the node has saved meanwhile. */
