@@ -282,6 +282,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [`WHERE` did not guard an expression in a lookup's `ON`](bug-unguarded-lookup-key.md)
 - ["No such schema" was taken for ever (QUERY-6, QUERY-10, KNOWN-26)](bug-unknown-schema.md)
 - [Bounds over unread input missed too often (BOUNDS-2 to 5, KNOWN-8)](bug-unread-input-worst-case.md)
+- [A recount's partial in another layout ended the node](bug-unreadable-recount-partial.md)
 - [Fixes that had no test (KNOWN-31)](bug-untested-fixes.md)
 - [An upgraded node refused the file that its job already had](bug-upgrade-with-own-file.md)
 - [Accepted SQL made valid events invalid (QUERY-4)](bug-valid-events-invalid.md)
