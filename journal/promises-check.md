@@ -9,11 +9,12 @@
 | `7b483f58` | 2702 | About 41 million | 262 | | 9: P9, P10, P21, P45 (`broker-clocks`), P18, P20 (`commit`), P28 (`slow`), P44 (`change`; the judge's error), P14 (`arrival`, `transactions`). `burst` could not judge |
 | `23967024` | 2703 | 41,393,641 | 264 | 1,025 | 8: P5, P9, P10, P21, P28, P35, P45, and P44 by the judge's error |
 | `fe9b4cf1` | 2704 | 30,804,854 | 232 | 1,437 | 11, on a machine that was suspended four times: P9, P10, P15, P18, P21, P23, P25, P26, P28, P45, P47. `change` and `power` could not judge |
+| `528ed207` | 2707 | 36,167,107 | 260 | 1,177 | 2: P28 (two windows were 18 and 22 s late at 700 kbit/s; AUDIT-10), and P44 by the judge's error. The cores were crowded, and 481 windows were late |
 
 ## One scenario at `b54c493d`
 
 Only `change` was run (seed 2705; 1,459,539 events, 12 faults, 106 windows), beside the whole suite on a starved machine. No answer was wrong, lost or repeated. It broke P29:
-after the outage, results were 45 s late or more, while mergers took a shard from each other. That looks like [PUBLISH-22](bug-slow-claims.md), and must be run again on quiet cores.
+after the outage, results were 45 s late or more, while mergers took a shard from each other. That looks like [PUBLISH-22](bug-slow-claims.md), and P29 held in the whole run at `528ed207`, on ten windows.
 
 ## The run at `fe9b4cf1`
 
