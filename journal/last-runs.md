@@ -10,6 +10,7 @@ All were on one machine of 32 cores, one run each. Most shared it with the suite
 | `recounts` | `8e1929e2` | 49 | 38 | 19 | 7 | Held | Met: all 37 were recounted |
 | `stock` | `8e1929e2` | 45 | 40 | 28 | 11 | Held | Met |
 | `brokers` | `8e1929e2` | 17 | 35 | 10 | 5 | Held | **Missed:** only 7 faults cost at most one window. At the default CPU nearly every window is degraded, which is why the docs ask for `--cpus 0.4` |
+| `nodes` | `8e1929e2` | 13 | 36 | 3 | 10 | Held | **Missed:** 31 of 32 struck windows were on time, and 3 faults left more input missing than allowed |
 | `mixed` | `4b06c4da` | 42 | 44 | 24 | 16 | Held | Met |
 | `outages` | `4b06c4da` | 8 | 85 | 57 | 10 | Held | None |
 | `idle` | `528ed207` | 22 | 36 | 19 | 1 | Held | None |

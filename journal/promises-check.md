@@ -10,6 +10,7 @@
 | `23967024` | 2703 | 41,393,641 | 264 | 1,025 | 8: P5, P9, P10, P21, P28, P35, P45, and P44 by the judge's error |
 | `fe9b4cf1` | 2704 | 30,804,854 | 232 | 1,437 | 11, on a machine that was suspended four times: P9, P10, P15, P18, P21, P23, P25, P26, P28, P45, P47. `change` and `power` could not judge |
 | `528ed207` | 2707 | 36,167,107 | 260 | 1,177 | 2: P28 (two windows were 18 and 22 s late at 700 kbit/s; AUDIT-10), and P44 by the judge's error. The cores were crowded, and 481 windows were late |
+| `8e1929e2` | 2708 | 33,119,822 | 254 | 1,170 | 7: P9, P10, P21, P45 (one final result after a broker's clock stepped back; KNOWN-5), P28 (up to 16 s late; AUDIT-10), P18 (four timely results were marked late; PUBLISH-20), and P44 by the judge's error. The cores were crowded, and 546 windows were late, so P25 to P27 and P29 had under ten checks each |
 
 ## One scenario at `b54c493d`
 
