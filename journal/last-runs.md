@@ -11,6 +11,10 @@ All were on one machine of 32 cores, one run each. Most shared it with the suite
 | `stock` | `8e1929e2` | 45 | 40 | 28 | 11 | Held | Met |
 | `brokers` | `8e1929e2` | 17 | 35 | 10 | 5 | Held | **Missed:** only 7 faults cost at most one window. At the default CPU nearly every window is degraded, which is why the docs ask for `--cpus 0.4` |
 | `nodes` | `8e1929e2` | 13 | 36 | 3 | 10 | Held | **Missed:** 31 of 32 struck windows were on time, and 3 faults left more input missing than allowed |
+| `closes` | `8e1929e2` | 15 | 36 | 7 | 11 | Held | **Missed:** 11 of 15 struck windows were on time, and 5 had all their input |
+| `tenth` | `8e1929e2` | 9 | 38 | 7 | 10 | Held | **Missed:** 6 of 9 struck windows were on time |
+| `rolling` | `8e1929e2` | 3 | 37 | 9 | 11 | Held | **Missed:** 20 of 32 windows were neither late nor short of input |
+| `slowness` | `8e1929e2` | 10 | 32 | 20 | 3 | Held | **Missed:** only 12 windows were on time. Kafka's five cores were 94% busy, and did not carry the full load |
 | `mixed` | `4b06c4da` | 42 | 44 | 24 | 16 | Held | Met |
 | `outages` | `4b06c4da` | 8 | 85 | 57 | 10 | Held | None |
 | `idle` | `528ed207` | 22 | 36 | 19 | 1 | Held | None |
