@@ -25,6 +25,18 @@ All were on one machine of 32 cores, one run each. Most shared it with the suite
 
 `outages` and `operators` did each fault once. `short` is part of the suite.
 
+## `slowness`, before and after the fixes
+
+The two builds ran side by side, on 16 cores each with nothing else on the machine, and with five disturbances and not ten. Both carried the full load of 2.5 million events a second.
+
+| | Windows on time and whole | Coverage | Disturbances within the goal of width | Readers' cores busy |
+|---|---|---|---|---|
+| `b3d01f95` | 16 of 16 | 99.8% | 2 of 5 | 84.5% |
+| `8e1929e2` | 17 of 17 | 99.8% | 2 of 5 | 85.5% |
+
+So with cores to spare for Kafka, the fixes did not cost the deadline. Results mostly came about 0.1 to 0.2 s later, and the final code's first window, in its warm-up, was late.
+No such comparison was made for the profiles whose nodes have a fraction of a core.
+
 ## The 146 cases of the review of `b3d01f95`
 
 At `8e1929e2`, 139 held, 2 broke and 5 could not judge. The two are KNOWN-9. The five were run again with more cores: four held, and `input/aborted_stall` again
