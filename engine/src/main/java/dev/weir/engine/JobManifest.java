@@ -59,7 +59,7 @@ public record JobManifest(
    * would misread, and go on writing the old records for a version that has the old format. Every
    * later manifest must keep the members {@code format} and {@code job_version}.
    */
-  public static final int FORMAT = 3;
+  public static final int FORMAT = 4;
 
   /** The first format in which a job may have more than one version. */
   public static final int FORMAT_WITH_VERSIONS = 2;

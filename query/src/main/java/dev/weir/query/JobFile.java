@@ -102,7 +102,8 @@ public final class JobFile {
         "rows_per_stratum",
         "peek",
         "recounts",
-        "bounds");
+        "bounds",
+        "tolerance");
     String topic = topicName(file.require("topic", "impressions"));
     SqlTableSchema schema =
         new SqlTableSchema(
@@ -132,7 +133,9 @@ public final class JobFile {
             file.find("peek").map(JobFileYamlNode::flag).orElse(true),
             file.find("recounts").map(JobFile::recounts).orElse(Job.Recounts.ALL),
             file.find("bounds").map(JobFile::bounds).orElse(Job.Bounds.LEARNED),
-            encoding);
+            encoding,
+            file.find("tolerance").map(JobFileYamlNode::share).orElse(Job.DEFAULT_TOLERANCE),
+            rules);
     checkSums(job, file);
     return job;
   }

@@ -165,14 +165,25 @@ record JobFileYamlNode(String path, String name, JsonNode node) {
 
   /** A percentage strictly between two others, as a fraction. A bare 0.5 could mean either. */
   double percentage(int above, int below) {
-    Matcher match = PERCENTAGE.matcher(node.asText());
-    if (match.matches()) {
-      BigDecimal percent = new BigDecimal(match.group(1));
-      if (percent.doubleValue() > above && percent.doubleValue() < below) {
-        return percent.movePointLeft(2).doubleValue();
-      }
-    }
-    throw expected("a percentage, with its sign, above " + above + "% and below " + below + "%");
+    return fraction()
+        .filter(share -> share > above / 100.0 && share < below / 100.0)
+        .orElseThrow(
+            () ->
+                expected(
+                    "a percentage, with its sign, above " + above + "% and below " + below + "%"));
+  }
+
+  /** A percentage from 0% to 100%, as a fraction. */
+  double share() {
+    return fraction()
+        .filter(share -> share <= 1)
+        .orElseThrow(() -> expected("a percentage, with its sign, from 0% to 100%"));
+  }
+
+  private Optional<Double> fraction() {
+    return Optional.of(PERCENTAGE.matcher(node.asText()))
+        .filter(Matcher::matches)
+        .map(match -> new BigDecimal(match.group(1)).movePointLeft(2).doubleValue());
   }
 
   long durationMs(long minMs, long maxMs) {

@@ -75,6 +75,15 @@ class JobFileTest {
   }
 
   @Test
+  void theToleranceIsATenthOfAPercentUnlessTheFileGivesOne() {
+    assertThat(JobFile.parse(PACING).tolerance()).isEqualTo(0.001);
+    assertThat(JobFile.parse("tolerance: 0%\n" + PACING).tolerance()).isZero();
+    assertThat(JobFile.parse("tolerance: 2.5%\n" + PACING).tolerance()).isEqualTo(0.025);
+    assertThatThrownBy(() -> JobFile.parse("tolerance: 0.5\n" + PACING))
+        .hasMessageContaining("at tolerance: expected a percentage, with its sign");
+  }
+
+  @Test
   void theCdnExampleHasNoKeyAndSumsTwoFields() throws IOException {
     Job job = example("cdn");
 

@@ -19,6 +19,9 @@ import java.util.stream.Stream;
  * @param labelsPerStratum how many values of its fields a breakdown sums in each stratum
  * @param rowsPerStratum how many rows it samples among those with other values
  * @param peek if false, a summed field's size is always its cap
+ * @param tolerance the share of a range's events that may be late or invalid before a total is
+ *     degraded and a bill is refused
+ * @param rules those by which its file was read, which also say how its events are read
  */
 public record Job(
     String namespace,
@@ -34,7 +37,11 @@ public record Job(
     boolean peek,
     Recounts recounts,
     Bounds bounds,
-    Encoding encoding) {
+    Encoding encoding,
+    double tolerance,
+    JobFileRules rules) {
+
+  public static final double DEFAULT_TOLERANCE = 0.001;
 
   /** A job that reads JSON. */
   public Job(
@@ -65,7 +72,9 @@ public record Job(
         peek,
         recounts,
         bounds,
-        Encoding.JSON);
+        Encoding.JSON,
+        DEFAULT_TOLERANCE,
+        JobFileRules.CURRENT);
   }
 
   /** What a bound assumes of the offsets that were skipped. */
@@ -114,7 +123,9 @@ public record Job(
         peek,
         recounts,
         bounds,
-        encoding);
+        encoding,
+        tolerance,
+        rules);
   }
 
   /** The fields that are read from an event. They come before those that are computed. */

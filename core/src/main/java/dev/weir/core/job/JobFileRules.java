@@ -9,13 +9,22 @@ public enum JobFileRules {
   /** A variance has one sum of squares, and some misleading files and expressions are accepted. */
   UP_TO_FORMAT_2,
   /**
-   * As a new file is read, except that an expression may have a constant which fails, a field may
-   * have another type than its member in the schema, and a string may have escapes.
+   * An event is valid for all queries or for none, and a value is read only in its strictest
+   * spelling. An expression may have a constant which fails, a field may have another type than its
+   * member in the schema, and a string may have escapes.
    */
   STORED_FORMAT_3,
+  /** Format 4, and every new file. */
   CURRENT;
 
   public static JobFileRules ofFormat(int format) {
-    return format <= 2 ? UP_TO_FORMAT_2 : STORED_FORMAT_3;
+    return format <= 2 ? UP_TO_FORMAT_2 : format == 3 ? STORED_FORMAT_3 : CURRENT;
+  }
+
+  /**
+   * Whether nodes that know only format 3 may share the job, and its events are read as by them.
+   */
+  public boolean isBeforeFormat4() {
+    return this != CURRENT;
   }
 }
