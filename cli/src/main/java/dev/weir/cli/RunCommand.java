@@ -146,6 +146,7 @@ final class RunCommand implements Callable<Integer> {
       PrometheusMeterRegistry meters, HeapBudget heap, BooleanSupplier isKafkaSound) {
     Gateway gateway = http.listen(meters, heap);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
+    gateway.beUnreadyFor(WorkerThread::obstacles);
     var detector =
         new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, isKafkaSound, gateway::markStuck);
     new WorkerThread("stuck-threads", detector, new CompletableFuture<>());

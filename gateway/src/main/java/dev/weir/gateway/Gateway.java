@@ -28,6 +28,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -190,6 +191,11 @@ public final class Gateway implements AutoCloseable {
   /** Fails /healthz for as long as any threads are named. */
   public void markStuck(List<String> threads) {
     router.markStuck(threads);
+  }
+
+  /** Fails /readyz whenever this gives any reasons. It must not block. */
+  public void beUnreadyFor(Supplier<List<String>> reasons) {
+    router.beUnreadyFor(reasons);
   }
 
   /** Makes /readyz succeed on a node that does not have the gateway role. */

@@ -1,16 +1,12 @@
 package dev.weir.kafka;
 
 import dev.weir.core.job.SetupException;
-import java.io.IOException;
-import java.io.Reader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Properties;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -43,10 +39,12 @@ public final class KafkaSettings {
           "retry.backoff.max.ms", 100,
           "reconnect.backoff.ms", 20,
           "reconnect.backoff.max.ms", 300,
+          "ssl.engine.factory.class", RenewingSslEngineFactory.class.getName(),
           "metric.reporters", "",
           "enable.metrics.push", false);
 
-  private static final int PATIENT_REQUEST_TIMEOUT_MS = 5000;
+  static final int PATIENT_REQUEST_TIMEOUT_MS = 5000;
+  private static final int KAFKAS_LINGER_MS = 5;
 
   private final String bootstrap;
   private final Map<String, Object> fromUser = new HashMap<>();
@@ -58,21 +56,16 @@ public final class KafkaSettings {
 
   /** Reads client properties, such as those for TLS and SASL, from a file that may be null. */
   public static KafkaSettings load(String bootstrap, Path file) {
-    Map<String, Object> values = new HashMap<>();
-    if (file != null) {
-      Properties properties = new Properties();
-      try (Reader reader = Files.newBufferedReader(file)) {
-        properties.load(reader);
-      } catch (IOException e) {
-        throw new SetupException("Cannot read " + file + ". Check the path in --kafka-config.", e);
-      }
-      properties.stringPropertyNames().forEach(key -> values.put(key, properties.get(key)));
-    }
-    return new KafkaSettings(bootstrap, values);
+    return new KafkaSettings(bootstrap, file == null ? Map.of() : ClientFile.read(file));
   }
 
   public String bootstrap() {
     return bootstrap;
+  }
+
+  /** The user's name for this program's clients. */
+  public String clientId() {
+    return fromUser.getOrDefault("client.id", "weir").toString();
   }
 
   /** The same cluster, entered at other addresses. */
@@ -163,10 +156,24 @@ public final class KafkaSettings {
   public KafkaProducer<byte[], byte[]> producer(Map<String, ?> required) {
     Map<String, Object> settings = with(required);
     settings.putIfAbsent("max.in.flight.requests.per.connection", 1);
+    fitDeliveryTimeout(settings);
     if (settings.get("transactional.id") instanceof String id) {
       return new LabellingProducer(settings, id);
     }
     return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+  }
+
+  /** Kafka refuses a producer that would give a record up before its first request had ended. */
+  private static void fitDeliveryTimeout(Map<String, Object> settings) {
+    long leastMs =
+        millis(settings.get("request.timeout.ms"))
+            + millis(settings.getOrDefault("linger.ms", KAFKAS_LINGER_MS));
+    settings.computeIfPresent(
+        "delivery.timeout.ms", (key, given) -> (int) Math.max(millis(given), leastMs));
+  }
+
+  private static long millis(Object setting) {
+    return Long.parseLong(setting.toString().strip());
   }
 
   /** A consumer of committed records that commits no offsets and creates no topics. */

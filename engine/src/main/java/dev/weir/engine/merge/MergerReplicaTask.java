@@ -7,9 +7,11 @@ import dev.weir.core.merge.Result;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WindowCloseTimeRecorder;
 import dev.weir.engine.WorkerThread;
+import dev.weir.kafka.RepeatedFailure;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.slf4j.Logger;
@@ -27,6 +29,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
   private final KafkaShardLog log;
   private final MergerMetrics metrics;
   private final MergerReplica replica;
+  private final RepeatedFailure failures;
   private final WindowCloseTimeRecorder closeTimes;
 
   /** When it first entered each state since its last claim or result. */
@@ -47,6 +50,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
     shard = setup.settings().shard();
     windowMs = setup.compiled().job().windowLengthMs();
     changedMs = log.nowMs();
+    failures = new RepeatedFailure("Shard " + shard + " cannot be published from here");
     replica = new MergerReplica(setup, replicas, log, this);
   }
 
@@ -65,9 +69,15 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
         warnedMs = log.nowMs();
         LOG.warn("Shard {} failed here in state {}: {}", shard, replica.state(), e.toString());
       }
+      failures.failed(e);
       replica.failed();
       WorkerThread.rest(REST_AFTER_FAILURE_MS);
     }
+  }
+
+  @Override
+  public Optional<String> obstacle() {
+    return failures.lasting();
   }
 
   @Override
@@ -92,6 +102,7 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
 
   @Override
   public void published(Result result, MergeDecision decision) {
+    failures.succeeded();
     if (log.isLeadIn(result.windowMs())) { // It ended before the job began, and so had no deadline.
       enteredMs.clear();
       return;

@@ -73,6 +73,7 @@ public final class Router extends Handler.Abstract {
   private volatile HealthMetrics healthMeters;
   private volatile boolean readyWithoutApi;
   private volatile String whyBroken;
+  private volatile Supplier<List<String>> obstacles = List::of;
   private volatile List<String> stuckThreads = List.of();
   private volatile String whyNotStarted = "This node is starting.";
 
@@ -121,6 +122,11 @@ public final class Router extends Handler.Abstract {
   /** Makes /healthz fail until no thread is named. */
   public void markStuck(List<String> threads) {
     stuckThreads = threads;
+  }
+
+  /** Makes /readyz fail whenever this gives any reasons. */
+  public void beUnreadyFor(Supplier<List<String>> reasons) {
+    obstacles = reasons;
   }
 
   /** Declares the node ready although it will serve no results. */
@@ -190,6 +196,10 @@ public final class Router extends Handler.Abstract {
         }
         if (api != null && !api.source().store().ready()) {
           throw ApiError.catchingUp("This gateway is still reading the day's totals.");
+        }
+        List<String> reasons = obstacles.get();
+        if (!reasons.isEmpty()) {
+          throw new ApiError(503, "broken", String.join("; ", reasons));
         }
         yield Reply.json(Map.of("status", "ready"));
       }

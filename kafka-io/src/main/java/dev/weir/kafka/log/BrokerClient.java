@@ -115,7 +115,8 @@ public final class BrokerClient implements AutoCloseable {
     this.topic = topic;
     topics.add(topic);
     AdminClientConfig config = new AdminClientConfig(kafka.with(Map.of()));
-    LogContext log = new LogContext("[weir-fetch] ");
+    String clientId = kafka.clientId() + "-fetch";
+    LogContext log = new LogContext("[" + clientId + "] ");
     metadata = new RecreationAwareMetadata(topics, log);
     metadata.bootstrap(
         ClientUtils.parseAndValidateAddresses(
@@ -132,7 +133,7 @@ public final class BrokerClient implements AutoCloseable {
         new NetworkClient(
             selector,
             metadata,
-            "weir-fetch",
+            clientId,
             MOST_IN_FLIGHT,
             config.getLong("reconnect.backoff.ms"),
             config.getLong("reconnect.backoff.max.ms"),
