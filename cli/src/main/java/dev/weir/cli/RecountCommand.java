@@ -7,7 +7,9 @@ import dev.weir.core.compose.ComposedWindowBill.Period;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.ShortfallCause;
 import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.SchemaArchive;
@@ -21,6 +23,7 @@ import java.io.OutputStreamWriter;
 import java.io.PrintWriter;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
@@ -62,6 +65,14 @@ final class RecountCommand implements Callable<Integer> {
           "Take events whose schema the registry lacks for junk, even if no result shows that they were.")
   private boolean unknownSchemasAreInvalid;
 
+  @Option(
+      names = "--accept",
+      split = ",",
+      paramLabel = "CAUSE",
+      description =
+          "Print the bill however many events it lacks for these causes: ${COMPLETION-CANDIDATES}.")
+  private List<ShortfallCause> accepted = new ArrayList<>();
+
   @Override
   public Integer call() {
     try {
@@ -98,31 +109,33 @@ final class RecountCommand implements Callable<Integer> {
           new RecountRangeByJobVersion(history, name, bill.fromMs(), bill.toMs()));
     }
     List<ExactTotals> totals = ComposedRangeRecount.recount(settings, history, bill);
-    requireSchemas(settings, history, totals);
+    judge(settings, history, totals);
     if (bill.spansAnEdit()) {
       System.err.println(
           "weir: The query was edited in this time. Its columns are computed as in the last window.");
     }
     noteLeftOut(bill.leftOut());
-    return print(bill.groupFields(), bill.columns(), bill.periods(totals), totals);
+    return print(bill.groupFields(), bill.columns(), bill.periods(totals));
   }
 
   private int print(KafkaSettings settings, JobHistory history, RecountRangeByJobVersion bill) {
     ExactTotals totals = bill.recount(settings);
-    requireSchemas(settings, history, List.of(totals));
+    judge(settings, history, List.of(totals));
     noteLeftOut(bill.leftOut());
     return print(
         bill.job().groupFields(bill.query()),
         bill.query().measures().stream().map(Measure::name).toList(),
-        List.of(new Period(bill.fromMs(), bill.toMs(), totals.rows())),
-        List.of(totals));
+        List.of(new Period(bill.fromMs(), bill.toMs(), totals.rows())));
   }
 
-  private void requireSchemas(
-      KafkaSettings settings, JobHistory history, List<ExactTotals> totals) {
+  /** Refuses a bill that may be too short, and otherwise says what it lacks. */
+  private void judge(KafkaSettings settings, JobHistory history, List<ExactTotals> totals) {
     if (!unknownSchemasAreInvalid) {
       MissingSchemaCheck.require(settings, history, totals);
     }
+    BillShortfalls shortfalls = new BillShortfalls(totals);
+    shortfalls.requireWithin(history.job(history.latest()).tolerance(), accepted);
+    shortfalls.all().forEach(each -> System.err.println("weir: " + each.explanation()));
   }
 
   private static void noteLeftOut(List<String> columns) {
@@ -134,8 +147,7 @@ final class RecountCommand implements Callable<Integer> {
   }
 
   /** Gives the exit code, which is 1 unless all of it could be written. */
-  private static int print(
-      List<Field> fields, List<String> columns, List<Period> periods, List<ExactTotals> totals) {
+  private static int print(List<Field> fields, List<String> columns, List<Period> periods) {
     StringJoiner header = new StringJoiner(",", "", "\n").add("from,to");
     fields.forEach(field -> header.add(CsvFormat.heading(field.name())));
     columns.forEach(column -> header.add(CsvFormat.heading(column)));
@@ -150,14 +162,7 @@ final class RecountCommand implements Callable<Integer> {
           .sorted()
           .forEach(out::print);
     }
-    boolean failed = out.checkError() || System.out.checkError();
-    long invalid = totals.stream().mapToLong(ExactTotals::invalid).sum();
-    if (invalid > 0) {
-      System.err.printf(
-          "weir: %d of the %d events are invalid, and add nothing to sums.%n",
-          invalid, totals.stream().mapToLong(ExactTotals::events).sum());
-    }
-    return failed ? 1 : 0;
+    return out.checkError() || System.out.checkError() ? 1 : 0;
   }
 
   private static String line(

@@ -1,12 +1,16 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
+import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.WindowSpec;
+import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactTotals;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongPredicate;
 import java.util.stream.LongStream;
 
@@ -86,21 +90,69 @@ final class BilledWindows {
    * Classifies each event by the first and last of these windows in which it counts. Their indexes
    * are the high and the low half of the class's number.
    */
-  ExactTotals.Classifier classifier(ComposedQuery ofVersion) {
-    return (paneMs, event) -> {
-      Optional<Long> sliceMs =
-          sliceOf(ofVersion, paneMs, event).filter(ms -> fromMs <= ms && ms < toMs);
-      if (sliceMs.isEmpty()) {
-        return ExactTotals.Classifier.LEFT_OUT;
+  ExactTotals.Classifier classifier(QueryVersion reading) {
+    ComposedQuery ofVersion = reading.composition();
+    Optional<EventTimeSlotFormula> formula =
+        ofVersion
+            .eventTime()
+            .flatMap(time -> EventTimeSlotFormula.of(reading.job().fields().get(time.slotField())));
+    return new ExactTotals.Classifier() {
+      @Override
+      public long classOf(long paneMs, Event event) {
+        long run = runOf(ofVersion, paneMs, event);
+        return addsUp && run != LEFT_OUT ? 0 : run;
       }
-      long openFromMs = Math.max(sliceMs.get(), paneMs - composition.closeMs(0));
-      long first = indexOf(Math.max(firstEndMs, windows.endAfter(openFromMs)));
-      long last = indexOf(Math.min(lastEndMs, windows.lastEndHolding(sliceMs.get())));
-      if (first > last) {
-        return ExactTotals.Classifier.LEFT_OUT;
+
+      @Override
+      public EventTiming timingOf(long paneMs, Event event, Decoder.KafkaRecord record) {
+        return formula.isEmpty()
+            ? EventTiming.COUNTED
+            : timing(ofVersion, paneMs, event, timeOf(formula.get().timeField(), event, record));
       }
-      return addsUp ? 0 : first << Integer.SIZE | last;
     };
+  }
+
+  private static OptionalLong timeOf(int field, Event event, Decoder.KafkaRecord record) {
+    if (field == EventTimeSlotFormula.RECORD_TIME) {
+      long stampMs = record.timestampMs();
+      return stampMs == Decoder.KafkaRecord.NO_TIMESTAMP
+          ? OptionalLong.empty()
+          : OptionalLong.of(stampMs);
+    }
+    return event.has(field) ? OptionalLong.of(event.number(field)) : OptionalLong.empty();
+  }
+
+  private long runOf(ComposedQuery ofVersion, long paneMs, Event event) {
+    Optional<Long> sliceMs =
+        sliceOf(ofVersion, paneMs, event).filter(ms -> fromMs <= ms && ms < toMs);
+    if (sliceMs.isEmpty()) {
+      return ExactTotals.Classifier.LEFT_OUT;
+    }
+    long openFromMs = Math.max(sliceMs.get(), paneMs - composition.closeMs(0));
+    long first = indexOf(Math.max(firstEndMs, windows.endAfter(openFromMs)));
+    long last = indexOf(Math.min(lastEndMs, windows.lastEndHolding(sliceMs.get())));
+    if (first > last) {
+      return ExactTotals.Classifier.LEFT_OUT;
+    }
+    return first << Integer.SIZE | last;
+  }
+
+  private EventTiming timing(ComposedQuery ofVersion, long paneMs, Event event, OptionalLong time) {
+    long slot = event.number(ofVersion.eventTime().orElseThrow().slotField());
+    long timeMs = time.orElse(Long.MAX_VALUE);
+    if (fromMs <= timeMs && timeMs < toMs) {
+      long run = runOf(ofVersion, paneMs, event);
+      long first = indexOf(Math.max(firstEndMs, windows.endAfter(timeMs)));
+      if (run != ExactTotals.Classifier.LEFT_OUT && run >>> Integer.SIZE <= first) {
+        return EventTiming.COUNTED;
+      }
+      return slot == EventTime.WILD ? EventTiming.AHEAD : EventTiming.LATE;
+    } else if (paneMs < fromMs || paneMs >= toMs) {
+      return EventTiming.ELSEWHERE;
+    } else if (slot == EventTime.WILD) {
+      return time.isEmpty() ? EventTiming.NO_TIME : EventTiming.AHEAD;
+    }
+    return slot == EventTime.LATE ? EventTiming.ofEarlier(timeMs, paneMs) : EventTiming.ELSEWHERE;
   }
 
   private Optional<Long> sliceOf(ComposedQuery ofVersion, long paneMs, Event event) {

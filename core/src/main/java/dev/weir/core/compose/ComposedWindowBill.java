@@ -37,6 +37,8 @@ public final class ComposedWindowBill {
    * @param job the version under which they are read, which may be another
    * @param paneMs the classifier must be given the start of each event's pane of this length
    * @param splitsPanes whether a window begins or ends inside one of the version's own panes
+   * @param closesEventTime whether windows in event time close with it, so that their late events
+   *     may lie anywhere after it
    */
   public record Part(
       long fromMs,
@@ -45,6 +47,7 @@ public final class ComposedWindowBill {
       Query query,
       long paneMs,
       boolean splitsPanes,
+      boolean closesEventTime,
       ExactTotals.Classifier classifier) {}
 
   private final JobVersions versions;
@@ -213,7 +216,8 @@ public final class ComposedWindowBill {
         columns.sumsIn(reading).orElseThrow(),
         inEventTime ? reading.job().windowLengthMs() : paneMs,
         splitsPanes,
-        windows.classifier(reading.composition()));
+        inEventTime && toMs >= windows.closeMs(),
+        windows.classifier(reading));
   }
 
   /** Builds the rows from the totals of all the {@link #parts}. */

@@ -13,6 +13,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -39,7 +40,13 @@ public final class ExactTotals {
     Classifier ALL_ALIKE = (paneStartMs, event) -> 0;
 
     long classOf(long paneStartMs, Event event);
+
+    default EventTiming timingOf(long paneStartMs, Event event, Decoder.KafkaRecord record) {
+      return EventTiming.COUNTED;
+    }
   }
+
+  private static final List<EventTiming> TIMINGS = List.of(EventTiming.values());
 
   // What comes before each value in a group's key.
   private static final int NULL = -1;
@@ -66,6 +73,8 @@ public final class ExactTotals {
   private final int[] groupFields;
   private final List<Aggregate> aggregates;
   private final Map<Key, Group> groups = new HashMap<>();
+  private final long[] eventsByTiming = new long[TIMINGS.size()];
+  private final List<Shortfall> shortfalls = new ArrayList<>();
 
   // The event in hand. They are reused, so that a known group allocates nothing.
   private final Event event;
@@ -130,6 +139,9 @@ public final class ExactTotals {
     }
     boolean isAdmitted = (keyed || valid) && query.where().test(event);
     long eventClass = isAdmitted ? classifier.classOf(paneStartMs, event) : Classifier.LEFT_OUT;
+    if (isAdmitted && valid) {
+      eventsByTiming[TIMINGS.indexOf(classifier.timingOf(paneStartMs, event, at))]++;
+    }
     if (eventClass != Classifier.LEFT_OUT) {
       Group group = groupOfEvent(eventClass);
       for (int i = 0; i < aggregates.size(); i++) {
@@ -206,7 +218,28 @@ public final class ExactTotals {
     other.eventsWithoutSchema.forEach(
         (paneMs, more) -> eventsWithoutSchema.merge(paneMs, more, Long::sum));
     other.groups.forEach((key, group) -> groups.merge(key, group, Group::absorb));
+    Arrays.setAll(eventsByTiming, i -> eventsByTiming[i] + other.eventsByTiming[i]);
+    shortfalls.addAll(other.shortfalls);
     return this;
+  }
+
+  /** Notes events that these totals may lack, for a reason that no event shows. */
+  public void note(Shortfall shortfall) {
+    shortfalls.add(shortfall);
+  }
+
+  List<Shortfall> shortfalls() {
+    return shortfalls;
+  }
+
+  /** Counts late events that were found beyond its input. */
+  public void countLate(long more) {
+    eventsByTiming[TIMINGS.indexOf(EventTiming.LATE)] += more;
+  }
+
+  /** The valid events that pass the query's WHERE, and have this timing. */
+  public long events(EventTiming timing) {
+    return eventsByTiming[TIMINGS.indexOf(timing)];
   }
 
   /** For each group, the query's measures: to 34 digits if they do not end sooner, or null. */

@@ -99,6 +99,10 @@ public final class TimeRangeRecount {
   private final AtomicInteger nextPartition = new AtomicInteger();
   private ExactTotals.Classifier classifier = ExactTotals.Classifier.ALL_ALIKE;
   private long patienceMs;
+  private boolean closesEventTime;
+
+  /** By partition, the offset after the last that was read. */
+  private final Map<Integer, Long> readTo = new ConcurrentHashMap<>();
 
   // The version under which events are decoded, and the panes in which they are classified. They
   // differ from the job's own where a window takes events from before its query began.
@@ -134,6 +138,7 @@ public final class TimeRangeRecount {
     paneMs = part.paneMs();
     classifier = part.classifier();
     patienceMs = longestWaitMs;
+    closesEventTime = part.closesEventTime();
   }
 
   /**
@@ -164,7 +169,12 @@ public final class TimeRangeRecount {
         try (InputSource source = InputSourceFactory.open(setup)) {
           long startedMs = clock.nowMs();
           ExactTotals totals = addUp(reader, source, clock);
-          return awaitSchemas(totals, startedMs, clock) ? addUp(reader, source, clock) : totals;
+          totals = awaitSchemas(totals, startedMs, clock) ? addUp(reader, source, clock) : totals;
+          if (closesEventTime) {
+            new LateEventSearch(kafka, admin, job.topic(), toMs, this::newTotals)
+                .addTo(totals, readTo, MOST_THREADS);
+          }
+          return totals;
         }
       } finally {
         ticking.abandon();
@@ -267,10 +277,13 @@ public final class TimeRangeRecount {
     results.forEach((windowMs, result) -> unfound.put(windowMs, result.events()));
   }
 
+  private ExactTotals newTotals() {
+    return new ExactTotals(new CompiledJob(readingJob), query, Decoders.of(readingJob), classifier);
+  }
+
   /** Reads partitions until none is left. */
   private ExactTotals readPartitions(Run run, PublishedOffsetRanges known, InputSource source) {
-    ExactTotals totals =
-        new ExactTotals(new CompiledJob(readingJob), query, Decoders.of(readingJob), classifier);
+    ExactTotals totals = newTotals();
     int partitions = known.input().partitions();
     try (var input = new RecountInputReader(source, job, PATIENCE_MS)) {
       for (int p = nextPartition.getAndIncrement();
@@ -292,6 +305,7 @@ public final class TimeRangeRecount {
               List.of(Math.min(read.windowMs(), run.toMs() - job.windowLengthMs())),
               read.obstacle().get());
         }
+        readTo.put(p, read.position());
       }
     }
     return totals;

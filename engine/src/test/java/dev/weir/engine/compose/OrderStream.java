@@ -13,6 +13,7 @@ import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.core.merge.Result;
+import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.BatchSlice;
@@ -203,10 +204,19 @@ final class OrderStream {
   /** What {@code weir recount} makes of the orders so far. */
   List<ComposedWindowBill.Period> recount(long fromMs, long toMs) {
     var bill = new ComposedWindowBill(JobVersions.of(compiled, FIRST_PANE_MS), "q", fromMs, toMs);
+    return bill.periods(totals(bill));
+  }
+
+  BillShortfalls shortfalls(long fromMs, long toMs) {
+    return new BillShortfalls(
+        totals(new ComposedWindowBill(JobVersions.of(compiled, FIRST_PANE_MS), "q", fromMs, toMs)));
+  }
+
+  private List<ExactTotals> totals(ComposedWindowBill bill) {
     ComposedWindowBill.Part part = bill.parts().get(0);
     var totals = new ExactTotals(compiled, part.query(), Decoders.of(job), part.classifier());
     log.forEach(batch -> totals.add(orders.get((int) batch.baseOffset()).paneMs, batch));
-    return bill.periods(List.of(totals));
+    return List.of(totals);
   }
 
   boolean isWild(Order order) {

@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -31,18 +32,24 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   private double offsetsSeen = 1;
 
   public BlockingBatchFetcher(KafkaSettings kafka, String topic) {
-    this(new BrokerClient(kafka, topic), false);
+    this(new BrokerClient(kafka, topic), Fetcher::new, false);
   }
 
-  private BlockingBatchFetcher(BrokerClient brokers, boolean isOwnTopic) {
+  private BlockingBatchFetcher(
+      BrokerClient brokers, Function<BrokerClient, Fetcher> fetching, boolean skipsDamage) {
     this.brokers = brokers;
-    skipsDamage = isOwnTopic;
-    fetcher = isOwnTopic ? Fetcher.ofOwnTopic(brokers) : new Fetcher(brokers);
+    this.skipsDamage = skipsDamage;
+    fetcher = fetching.apply(brokers);
   }
 
   /** See {@link Fetcher#ofOwnTopic}. It passes over damaged batches, as a gateway does. */
   public static BlockingBatchFetcher ofOwnTopic(KafkaSettings kafka, String topic) {
-    return new BlockingBatchFetcher(new BrokerClient(kafka, topic), true);
+    return new BlockingBatchFetcher(new BrokerClient(kafka, topic), Fetcher::ofOwnTopic, true);
+  }
+
+  /** It also gives the events of transactions that are open or aborted. */
+  public static BlockingBatchFetcher ofUncommitted(KafkaSettings kafka, String topic) {
+    return new BlockingBatchFetcher(new BrokerClient(kafka, topic), Fetcher::ofUncommitted, false);
   }
 
   /**

@@ -179,13 +179,13 @@ class BillsIT {
   /** A bill's lines after its header. It logs among them, as when it cuts a boundary itself. */
   static Stream<String> rowsOf(String output) {
     assertThat(output).containsPattern("(?m)^from,to,");
-    return output.lines().filter(line -> !line.matches("\\S+Z (INFO|WARN) .*|from,to,.*"));
+    return output.lines().filter(line -> !line.matches("\\S+Z (INFO|WARN) .*|weir: .*|from,to,.*"));
   }
 
   /** The impressions in the bill from a time until now. */
   static long billed(Site site, long fromMs) {
-    return rowsOf(Site.succeed(bill(site, fromMs)))
-        .filter(line -> !line.contains(" invalid")) // A remark, and no row.
+    long toMs = System.currentTimeMillis();
+    return rowsOf(site.run("recount", "--accept=invalid_input", "--from", fromMs, "--to", toMs))
         .mapToLong(line -> Long.parseLong(line.split(",", -1)[5]))
         .sum();
   }

@@ -134,6 +134,7 @@ class ComposedWindowsIT {
         String csv =
             site.run(
                 "recount",
+                "--accept=late_input",
                 "--query",
                 query,
                 "--from",

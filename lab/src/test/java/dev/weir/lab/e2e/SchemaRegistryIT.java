@@ -103,7 +103,7 @@ class SchemaRegistryIT {
       site.awaitWindows(
           all -> all.stream().anyMatch(w -> w.windowStart() > healedMs && w.reasons().isEmpty()));
       assertThat(site.verify("--wait-for-recounts", 100)).containsPattern("Recounts: [1-9]");
-      assertThat(site.run("recount", "--from", fromMs, "--to", healedMs))
+      assertThat(site.run("recount", "--accept=invalid_input", "--from", fromMs, "--to", healedMs))
           .contains(",,500\n", ",\"a\",10\n", ",\"b\",20\n");
 
       // A recount took the first of its events for invalid, and a result the others.
@@ -118,7 +118,8 @@ class SchemaRegistryIT {
       assertThat(records(site, site.input() + "_again"))
           .isEqualTo(records(site, site.topics().results()));
 
-      assertThat(site.run("recount", "--from", fromMs, "--to", healedMs)).contains(",,500\n");
+      assertThat(site.run("recount", "--accept=invalid_input", "--from", fromMs, "--to", healedMs))
+          .contains(",,500\n");
       assertThatNoBillIsGivenWithoutCopies(site, fromMs, outageMs);
     }
   }
@@ -144,7 +145,7 @@ class SchemaRegistryIT {
                   records(site, site.topics().recounts()).stream()
                       .anyMatch(record -> record.contains("invalid_input")));
 
-      assertThat(site.run("recount", "--from", fromMs, "--to", toMs))
+      assertThat(site.run("recount", "--accept=invalid_input", "--from", fromMs, "--to", toMs))
           .contains("100 of the 200 events are invalid");
 
       registry.forget(1);

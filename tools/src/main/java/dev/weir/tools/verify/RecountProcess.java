@@ -26,6 +26,9 @@ record RecountProcess(KafkaOptions kafka, Job job) {
             job.namespace(),
             "--query",
             query.name(),
+            // The truth that it is held to leaves out the same events, and goes by the same cuts.
+            "--accept",
+            "invalid_input,late_input,uncertain_cut",
             "--from",
             span.fromMs(),
             "--to",

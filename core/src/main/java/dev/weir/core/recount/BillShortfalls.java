@@ -1,0 +1,102 @@
+package dev.weir.core.recount;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.weir.core.job.SetupException;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** All that a bill may lack, and the one rule for whether it may be printed nevertheless. */
+public final class BillShortfalls {
+
+  private final List<ExactTotals> parts;
+  private final List<Shortfall> shortfalls = new ArrayList<>();
+  private final long events;
+
+  /** The events that pass the query's WHERE, of which the late ones are a share. */
+  private long selected;
+
+  public BillShortfalls(List<ExactTotals> parts) {
+    this.parts = parts;
+    events = sum(ExactTotals::events);
+    long invalid = sum(ExactTotals::invalid);
+    if (invalid > 0) {
+      shortfalls.add(
+          new Shortfall(
+              ShortfallCause.INVALID_INPUT,
+              invalid,
+              "%d of the %d events are invalid, and add nothing to sums. The dead letters say why."
+                  .formatted(invalid, events)));
+    }
+    selected = sum(part -> part.events(EventTiming.COUNTED));
+    if (selected == 0) {
+      // The source lags, so the range's own events may be yet to come.
+      noteLate(
+          EventTiming.LATE_FOR_EARLIER,
+          "came in this time but were late, and none was on time. Raise the job's lateness.");
+    }
+    noteLate(
+        EventTiming.LATE,
+        "belong to this time but came too late. To count such events, raise the job's lateness.");
+    noteLate(
+        EventTiming.IN_SECONDS,
+        "came in this time but were late, with a time near 1970. If it is in seconds, give the field 'unit: s'.");
+    noteLate(
+        EventTiming.FAR_BEHIND,
+        "came in this time over 15 minutes late. Check their producer's clock and the field's zone.");
+    noteLate(
+        EventTiming.AHEAD,
+        "have a time beyond the job's earliness. Check their producer's clock and the field's unit and zone.");
+    noteLate(EventTiming.NO_TIME, "came in this time with no time of their own.");
+    parts.forEach(part -> shortfalls.addAll(part.shortfalls()));
+  }
+
+  private long sum(ToLongFunction<ExactTotals> count) {
+    return parts.stream().mapToLong(count).sum();
+  }
+
+  private void noteLate(EventTiming timing, String why) {
+    long late = sum(part -> part.events(timing));
+    if (late > 0) {
+      selected += late;
+      shortfalls.add(
+          new Shortfall(
+              ShortfallCause.LATE_INPUT,
+              late,
+              "%d events are left out. They %s".formatted(late, why)));
+    }
+  }
+
+  public List<Shortfall> all() {
+    return List.copyOf(shortfalls);
+  }
+
+  /**
+   * Throws a {@link SetupException} if those that are not accepted add up to more than a share of
+   * the events.
+   */
+  public void requireWithin(double tolerance, Collection<ShortfallCause> accepted) {
+    List<Shortfall> open =
+        shortfalls.stream().filter(each -> !accepted.contains(each.cause())).toList();
+    double share =
+        open.stream()
+            .mapToDouble(
+                each -> each.shareOf(each.cause() == ShortfallCause.LATE_INPUT ? selected : events))
+            .sum();
+    if (share > tolerance) {
+      throw new SetupException(
+          ("There is no bill, since it may be off by more than the job's tolerance of %s%%. %s"
+                  + " To print it as it is, give --accept %s.")
+              .formatted(
+                  BigDecimal.valueOf(tolerance)
+                      .movePointRight(2)
+                      .stripTrailingZeros()
+                      .toPlainString(),
+                  open.stream().map(Shortfall::explanation).collect(joining(" ")),
+                  open.stream().map(each -> each.cause().code()).distinct().collect(joining(","))));
+    }
+  }
+}

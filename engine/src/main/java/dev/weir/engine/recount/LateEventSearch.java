@@ -1,0 +1,110 @@
+package dev.weir.engine.recount;
+
+import static java.util.stream.Collectors.toMap;
+import static org.apache.kafka.common.IsolationLevel.READ_COMMITTED;
+import static org.apache.kafka.common.IsolationLevel.READ_UNCOMMITTED;
+
+import dev.weir.core.recount.EventTiming;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.Shortfall;
+import dev.weir.core.recount.ShortfallCause;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.BlockingBatchFetcher;
+import dev.weir.kafka.log.FetchedBatch;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Reads the input from where a bill's last window closed to the log's end, and counts the events
+ * whose own time is in the bill. All of those are late, wherever they lie, so it needs no cuts and
+ * no node. Behind an open transaction it counts every event, since any may yet be committed.
+ *
+ * @param closedMs when the bill's last window had closed
+ * @param newTotals gives empty totals with the bill's classifier
+ */
+record LateEventSearch(
+    KafkaSettings kafka,
+    Admin admin,
+    String topic,
+    long closedMs,
+    Supplier<ExactTotals> newTotals) {
+
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
+
+  /** One partition's offsets, of which those from {@code stable} on may not be committed. */
+  private record Tail(int partition, long from, long stable, long to) {}
+
+  /** Adds what it finds after each partition's offset to a bill's totals. */
+  void addTo(ExactTotals bill, Map<Integer, Long> readTo, int threads) {
+    try {
+      Queue<Tail> tails = tails(readTo);
+      bill.countLate(
+          IntStream.range(0, Math.min(threads, tails.size()))
+              .parallel()
+              .mapToLong(thread -> count(tails))
+              .sum());
+    } catch (KafkaException e) {
+      bill.note(
+          new Shortfall(
+              ShortfallCause.LATE_INPUT,
+              Shortfall.UNKNOWN,
+              "The rest of the log could not be searched for late events: "
+                  + e.getMessage()
+                  + "."));
+    }
+  }
+
+  private Queue<Tail> tails(Map<Integer, Long> readTo) {
+    Map<Integer, Long> starts = offsets(readTo.keySet(), OffsetSpec.earliest(), READ_UNCOMMITTED);
+    Map<Integer, Long> stable = offsets(readTo.keySet(), OffsetSpec.latest(), READ_COMMITTED);
+    Map<Integer, Long> ends = offsets(readTo.keySet(), OffsetSpec.latest(), READ_UNCOMMITTED);
+    Queue<Tail> tails = new ConcurrentLinkedQueue<>();
+    readTo.forEach(
+        (partition, offset) -> {
+          long from = Math.max(offset, starts.get(partition));
+          if (from < ends.get(partition)) {
+            tails.add(
+                new Tail(
+                    partition, from, Math.max(from, stable.get(partition)), ends.get(partition)));
+          }
+        });
+    return tails;
+  }
+
+  private Map<Integer, Long> offsets(
+      Set<Integer> partitions, OffsetSpec which, IsolationLevel level) {
+    Map<TopicPartition, OffsetSpec> asked =
+        partitions.stream().collect(toMap(p -> new TopicPartition(topic, p), p -> which));
+    return KafkaFutures.await(admin.listOffsets(asked, new ListOffsetsOptions(level)).all())
+        .entrySet()
+        .stream()
+        .collect(toMap(each -> each.getKey().partition(), each -> each.getValue().offset()));
+  }
+
+  /** Reads tails until none is left. */
+  private long count(Queue<Tail> tails) {
+    ExactTotals found = newTotals.get();
+    Consumer<FetchedBatch> add = batch -> found.add(closedMs, batch);
+    try (var committed = new BlockingBatchFetcher(kafka, topic);
+        var uncommitted = BlockingBatchFetcher.ofUncommitted(kafka, topic)) {
+      for (Tail tail = tails.poll(); tail != null; tail = tails.poll()) {
+        committed.read(tail.partition, tail.from, tail.stable, PATIENCE, add);
+        uncommitted.read(tail.partition, tail.stable, tail.to, PATIENCE, add);
+      }
+    }
+    return found.events(EventTiming.LATE);
+  }
+}

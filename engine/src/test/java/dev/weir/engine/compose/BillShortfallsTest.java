@@ -1,0 +1,117 @@
+package dev.weir.engine.compose;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.weir.core.job.WindowSpec;
+import dev.weir.core.recount.BillShortfalls;
+import dev.weir.core.recount.Shortfall;
+import dev.weir.core.recount.ShortfallCause;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A bill counts the events that it leaves out, and is refused if they are too many. */
+class BillShortfallsTest {
+
+  private static final String TUMBLE = "TUMBLE(sold, INTERVAL '4' SECOND)";
+  private static final long FROM_MS = OrderStream.FIRST_PANE_MS + 16_000;
+  private static final long TO_MS = FROM_MS + 16_000;
+
+  private static OrderStream stream(String windows, UnaryOperator<String> rewrite) {
+    String sql =
+        "SELECT shop, SUM(price) AS revenue FROM orders GROUP BY %s, shop".formatted(windows);
+    OrderStream stream = new OrderStream(sql, true, 5, 500, 1);
+    stream.rewrite = rewrite;
+    stream.run(30, pane -> OrderStream.Reading.EXACT);
+    return stream;
+  }
+
+  private static UnaryOperator<String> retimed(LongUnaryOperator change) {
+    return order ->
+        Pattern.compile("(?<=\"sold\":)\\d+")
+            .matcher(order)
+            .replaceAll(time -> Long.toString(change.applyAsLong(Long.parseLong(time.group()))));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        TUMBLE,
+        "HOP(sold, INTERVAL '2' SECOND, INTERVAL '8' SECOND)",
+        "CUMULATE(sold, INTERVAL '2' SECOND, INTERVAL '8' SECOND)"
+      })
+  void itCountsEachEventThatCameAfterOneOfItsWindowsHadClosed(String windows) {
+    OrderStream stream = stream(windows, UnaryOperator.identity());
+    WindowSpec spec = stream.composition().windows();
+    long late =
+        stream.orders.stream()
+            .filter(
+                order ->
+                    LongStream.iterate(
+                            FROM_MS, end -> end < TO_MS + 8000, end -> end + spec.slideMs())
+                        .filter(end -> FROM_MS <= spec.startOf(end) && spec.startOf(end) < TO_MS)
+                        .filter(end -> spec.startOf(end) <= order.timeMs() && order.timeMs() < end)
+                        .anyMatch(end -> order.paneMs() >= end + OrderStream.LATENESS_MS))
+            .count();
+
+    assertThat(late).isPositive();
+    assertThat(stream.shortfalls(FROM_MS, TO_MS).all())
+        .filteredOn(each -> each.explanation().contains("came too late"))
+        .extracting(Shortfall::events)
+        .containsExactly(late);
+  }
+
+  @Test
+  void itIsRefusedPastTheToleranceUnlessThatCauseIsAccepted() {
+    BillShortfalls bill = stream(TUMBLE, UnaryOperator.identity()).shortfalls(FROM_MS, TO_MS);
+
+    assertThatThrownBy(() -> bill.requireWithin(0.001, List.of(ShortfallCause.INVALID_INPUT)))
+        .hasMessageContainingAll("tolerance of 0.1%", "came too late", "--accept late_input.");
+    assertThatNoException()
+        .isThrownBy(() -> bill.requireWithin(0, List.of(ShortfallCause.LATE_INPUT)));
+    assertThatNoException().isThrownBy(() -> bill.requireWithin(0.2, List.of()));
+  }
+
+  @Test
+  void aTimeThatMayBeWrongCountsWhereItsEventArrivedAndItsLikelyCauseIsNamed() {
+    Map<String, LongUnaryOperator> mistakes =
+        Map.of(
+            "unit: s", ms -> ms / 1000,
+            "unit and zone", ms -> ms + 3_600_000,
+            "over 15 minutes", ms -> ms - 3_600_000,
+            "none was on time", ms -> ms - 600_000);
+    mistakes.forEach(
+        (advice, mistake) ->
+            assertThat(stream(TUMBLE, retimed(mistake)).shortfalls(FROM_MS, TO_MS).all())
+                .as(advice)
+                .anyMatch(each -> each.events() > 1900 && each.explanation().contains(advice)));
+  }
+
+  @Test
+  void invalidEventsAreCountedOnceAndRefuseOnlyPastTheTolerance() {
+    AtomicInteger orders = new AtomicInteger();
+    BillShortfalls bill =
+        stream(
+                "HOP(log_time, INTERVAL '2' SECOND, INTERVAL '8' SECOND)",
+                order -> orders.incrementAndGet() % 1000 == 0 ? "s1 junk" : order)
+            .shortfalls(FROM_MS, TO_MS);
+
+    assertThat(bill.all())
+        .singleElement()
+        .extracting(Shortfall::explanation)
+        .asString()
+        .startsWith("15 of the 15000");
+    assertThatNoException().isThrownBy(() -> bill.requireWithin(0.001, List.of()));
+    assertThatThrownBy(() -> bill.requireWithin(0.0009, List.of()))
+        .hasMessageContaining("--accept invalid_input.");
+  }
+}
