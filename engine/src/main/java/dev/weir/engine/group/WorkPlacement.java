@@ -22,9 +22,6 @@ public final class WorkPlacement {
 
   static final int REPLICAS_PER_SHARD = 2;
 
-  /** A move must cut the load of the busier of two nodes to this share of what it was. */
-  private static final double WORTH_A_MOVE = 0.97;
-
   /**
    * A node as it describes itself on joining.
    *
@@ -93,16 +90,12 @@ public final class WorkPlacement {
 
   private static final class Holder {
     final Member member;
-    final List<Integer> partitions = new ArrayList<>();
     final List<Integer> shards = new ArrayList<>();
-    double load;
+    List<Integer> partitions = List.of();
+    double utilization;
 
     Holder(Member member) {
       this.member = member;
-    }
-
-    double loadPerCpuWith(double moreLoad) {
-      return (load + moreLoad) / (member.cpus() * member.speed());
     }
 
     /** How busy a node is, for placing merger replicas. Nodes without partitions get them first. */
@@ -113,12 +106,11 @@ public final class WorkPlacement {
 
   private final double[] loads;
   private final List<Holder> holders;
-  private final List<Holder> readers;
   private final List<List<Holder>> seats = new ArrayList<>();
-  private final double peakBefore;
+  private final double peakLoadRatio;
 
   /** By partition: the member that has been reading it. */
-  private final Map<Integer, Holder> lastHolders = new TreeMap<>();
+  private final Holder[] lastHolders;
 
   /**
    * Computes the placement.
@@ -137,14 +129,9 @@ public final class WorkPlacement {
                 Comparator.comparingInt(Member::generation).reversed().thenComparing(Member::node))
             .map(Holder::new)
             .toList();
-    readers = fitFor(Member::reads, 1);
-    if (!readers.isEmpty()) {
-      placePartitions();
-    }
-    peakBefore = peak();
-    for (int moves = 0; moves < 2 * partitions && lightenHeaviest(); moves++) {
-      // Each round makes one move or one swap.
-    }
+    lastHolders = new Holder[partitions];
+    List<Holder> readers = fitFor(Member::reads, 1);
+    peakLoadRatio = readers.isEmpty() ? 1 : placePartitions(readers);
     placeReplicas(shards);
   }
 
@@ -157,11 +144,8 @@ public final class WorkPlacement {
   }
 
   /** The partitions on which a cold node warms up: about a fair share, including the busiest. */
-  private List<Integer> dryRunFor(Holder holder) {
-    if (!holder.member.cold() || !holder.member.reads() || !holder.partitions.isEmpty()) {
-      return List.of();
-    }
-    long nodes = holders.stream().filter(each -> each.member.reads()).count();
+  private List<Integer> dryRun() {
+    long nodes = Math.max(1, holders.stream().filter(each -> each.member.reads()).count());
     List<Integer> byLoad = busiestFirst().toList();
     return IntStream.range(0, byLoad.size())
         .filter(i -> i % nodes == 0)
@@ -175,90 +159,28 @@ public final class WorkPlacement {
         .sorted(Comparator.comparingDouble(partition -> -loads[partition]));
   }
 
-  private void placePartitions() {
-    for (Holder reader : readers) {
-      for (int partition : reader.member.partitions()) {
-        if (partition < loads.length && lastHolders.putIfAbsent(partition, reader) == null) {
-          give(partition, reader);
+  /** Returns the {@link #peakLoadRatio}. */
+  private double placePartitions(List<Holder> readers) {
+    double[] capacities =
+        readers.stream().mapToDouble(each -> each.member.cpus() * each.member.speed()).toArray();
+    PartitionBalancer balancer = new PartitionBalancer(loads, capacities);
+    for (int reader = 0; reader < readers.size(); reader++) {
+      for (int partition : readers.get(reader).member.partitions()) {
+        if (partition < loads.length && lastHolders[partition] == null) {
+          lastHolders[partition] = readers.get(reader);
+          balancer.give(partition, reader);
         }
       }
     }
-    busiestFirst()
-        .filter(partition -> !lastHolders.containsKey(partition))
-        .forEachOrdered(
-            partition ->
-                give(
-                    partition,
-                    Collections.min(
-                        readers,
-                        Comparator.comparingDouble(r -> r.loadPerCpuWith(loads[partition])))));
-  }
-
-  /** Tries the heaviest nodes first; one with a single hot partition cannot be helped. */
-  private boolean lightenHeaviest() {
-    List<Holder> byLoadPerCpu =
-        readers.stream()
-            .sorted(Comparator.comparingDouble(reader -> -reader.loadPerCpuWith(0)))
-            .toList();
-    // A node's load is compared as if it had one more partition, since an idle node may be too
-    // small to take one.
-    double usual = Arrays.stream(loads).average().orElse(0);
-    return readers.stream()
-        .min(Comparator.comparingDouble(reader -> reader.loadPerCpuWith(usual)))
-        .map(to -> byLoadPerCpu.stream().anyMatch(from -> lighten(from, to)))
-        .orElse(false);
-  }
-
-  private boolean lighten(Holder from, Holder to) {
-    double best = from.loadPerCpuWith(0) * WORTH_A_MOVE;
-    int bestOut = -1;
-    int bestBack = -1;
-    for (int out : from.partitions) {
-      for (int i = -1; i < to.partitions.size(); i++) {
-        int back = i < 0 ? -1 : to.partitions.get(i);
-        double moved = loads[out] - (back < 0 ? 0 : loads[back]);
-        double worst = Math.max(from.loadPerCpuWith(-moved), to.loadPerCpuWith(moved));
-        if (from != to && worst < best) {
-          best = worst;
-          bestOut = out;
-          bestBack = back;
-        }
-      }
+    busiestFirst().filter(p -> lastHolders[p] == null).forEachOrdered(balancer::giveToFreest);
+    double peakBefore = balancer.peakUtilization();
+    balancer.balance();
+    for (int reader = 0; reader < readers.size(); reader++) {
+      Holder holder = readers.get(reader);
+      holder.partitions = balancer.partitionsOf(reader);
+      holder.utilization = balancer.utilizationOf(reader);
     }
-    if (bestOut < 0) {
-      return lightenByOneOfMany(from, to);
-    }
-    move(bestOut, from, to);
-    if (bestBack >= 0) {
-      move(bestBack, to, from);
-    }
-    return true;
-  }
-
-  /**
-   * Allows a move with only a small gain. With hundreds of partitions no single move gains much,
-   * even if two nodes' loads are far apart.
-   */
-  private boolean lightenByOneOfMany(Holder from, Holder to) {
-    for (int out : from.partitions) {
-      if (to.loadPerCpuWith(loads[out])
-          < from.loadPerCpuWith(-loads[out]) * WORTH_A_MOVE * WORTH_A_MOVE) {
-        move(out, from, to);
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private void move(int partition, Holder from, Holder to) {
-    from.partitions.remove(Integer.valueOf(partition));
-    from.load -= loads[partition];
-    give(partition, to);
-  }
-
-  private void give(int partition, Holder to) {
-    to.partitions.add(partition);
-    to.load += loads[partition];
+    return balancer.peakUtilization() / peakBefore;
   }
 
   private void placeReplicas(int shards) {
@@ -299,7 +221,7 @@ public final class WorkPlacement {
         .filter(merger -> !except.contains(merger))
         .min(
             Comparator.comparingDouble(Holder::replicaPlacementCost)
-                .thenComparingDouble(m -> m.loadPerCpuWith(0)))
+                .thenComparingDouble(m -> m.utilization))
         .orElseThrow();
   }
 
@@ -308,36 +230,35 @@ public final class WorkPlacement {
     holder.shards.add(shard);
   }
 
-  private double peak() {
-    return readers.stream().mapToDouble(reader -> reader.loadPerCpuWith(0)).max().orElse(1);
-  }
-
   /** The busiest reader's load for each CPU, as a share of what it would be if nothing moved. */
   public double peakLoadRatio() {
-    return peak() / peakBefore;
+    return peakLoadRatio;
   }
 
   /** By node. */
   public Map<String, Share> shares() {
     Map<String, Share> shares = new TreeMap<>();
+    List<Integer> dryRun = dryRun();
     for (Holder holder : holders) {
       Map<Integer, List<String>> own = new TreeMap<>();
       for (int shard : holder.shards) {
         own.put(shard, seats.get(shard).stream().map(each -> each.member.node()).toList());
       }
+      Member member = holder.member;
+      List<Integer> held = holder.partitions;
       shares.put(
-          holder.member.node(),
+          member.node(),
           new Share(
-              holder.partitions.stream().sorted().toList(),
+              held,
               own,
-              holder.member.speed(),
-              dryRunFor(holder),
-              holder.partitions.stream()
-                  .filter(p -> lastHolders.getOrDefault(p, holder) != holder)
-                  .sorted()
+              member.speed(),
+              member.cold() && member.reads() && held.isEmpty() ? dryRun : List.of(),
+              held.stream()
+                  .filter(p -> lastHolders[p] != null && lastHolders[p] != holder)
                   .toList(),
-              holder.member.partitions().stream()
-                  .filter(p -> lastHolders.get(p) == holder && !holder.partitions.contains(p))
+              member.partitions().stream()
+                  .filter(p -> p < loads.length && lastHolders[p] == holder)
+                  .filter(p -> Collections.binarySearch(held, p) < 0)
                   .toList()));
     }
     return shares;

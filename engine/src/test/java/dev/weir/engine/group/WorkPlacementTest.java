@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class WorkPlacementTest {
 
@@ -43,6 +44,24 @@ class WorkPlacementTest {
 
     assertThat(partitionsOf("new")).hasSizeBetween(93, 100);
     before.forEach((node, had) -> assertThat(had.partitions()).containsAll(partitionsOf(node)));
+  }
+
+  /** A search of every pair of partitions for each move would run for hours. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void twoReadersThatJoinTwoOnThousandsOfPartitionsTakeHalfOfTheLoad() {
+    partitions = 40_000;
+    events = new Random(1).longs(partitions, 10, 100).toArray();
+    join(2);
+    Map<String, Share> before = place();
+    join(4);
+    place();
+
+    double fair = LongStream.of(events).sum() / 4.0;
+    assertThat(shares.values())
+        .extracting(share -> share.partitions().stream().mapToLong(p -> events[p]).sum() / fair)
+        .allSatisfy(load -> assertThat(load).isBetween(0.95, 1.05));
+    before.forEach((node, had) -> assertThat(shares.get(node).awaited()).isEmpty());
   }
 
   @Test

@@ -32,6 +32,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       BoundsVersusCpuCommand.class,
       OneReaderCostCommand.class,
+      PlacementBenchCommand.class,
       UniformShedderCommand.class,
       SubscribersBenchCommand.class,
       GatewayStartupBenchCommand.class,

@@ -1,0 +1,118 @@
+package dev.weir.lab.bench;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.engine.group.WorkPlacement;
+import dev.weir.engine.group.WorkPlacement.Member;
+import dev.weir.engine.group.WorkPlacement.Share;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Each placement is timed once and with no warm-up, as a group's leader meets it. */
+@Command(name = "placement", description = "Time the placing of partitions as readers come and go.")
+final class PlacementBenchCommand implements Runnable {
+
+  private static final int SHARDS = 16;
+
+  private record Change(int readersBefore, int readersAfter) {}
+
+  private static final List<Change> CHANGES =
+      List.of(
+          new Change(1, 2),
+          new Change(2, 3),
+          new Change(2, 4),
+          new Change(10, 20),
+          new Change(100, 99),
+          new Change(100, 200),
+          new Change(0, 1000),
+          new Change(2, 1000),
+          new Change(500, 1000),
+          new Change(1000, 2));
+
+  private enum Load {
+    EVEN,
+    UNEVEN,
+    ZIPF;
+
+    long events(double draw) {
+      return (long)
+          switch (this) {
+            case EVEN -> 1000.0;
+            case UNEVEN -> 2000 * draw;
+            case ZIPF -> 1000 / (draw + 0.001);
+          };
+    }
+  }
+
+  @Spec private CommandSpec spec;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "N",
+      defaultValue = "4000",
+      description = "Default: ${DEFAULT-VALUE}.")
+  private int partitions;
+
+  @Override
+  public void run() {
+    if (partitions < 1) {
+      throw new SetupException("--partitions must be at least 1.");
+    }
+    PrintWriter out = spec.commandLine().getOut();
+    out.println("load          readers        ms   moved   busiest/mean");
+    double slowestMs = 0;
+    for (Load load : Load.values()) {
+      long[] events = new Random(1).doubles(partitions).mapToLong(load::events).toArray();
+      for (Change change : CHANGES) {
+        slowestMs = Math.max(slowestMs, time(load, change, events, out));
+      }
+    }
+    out.printf(Locale.ROOT, "%nslowest placement: %.1f ms%n", slowestMs);
+  }
+
+  private double time(Load load, Change change, long[] events, PrintWriter out) {
+    Map<String, Share> before = place(members(change.readersBefore(), Map.of()), events);
+    List<Member> members = members(change.readersAfter(), before);
+    long beganNs = System.nanoTime();
+    Map<String, Share> after = place(members, events);
+    double tookMs = (System.nanoTime() - beganNs) / 1e6;
+    long busiest =
+        after.values().stream()
+            .mapToLong(share -> share.partitions().stream().mapToLong(p -> events[p]).sum())
+            .max()
+            .orElseThrow();
+    out.printf(
+        Locale.ROOT,
+        "%-8s %4d to %4d %9.1f %7d %14.3f%n",
+        load.name().toLowerCase(Locale.ROOT),
+        change.readersBefore(),
+        change.readersAfter(),
+        tookMs,
+        after.values().stream().mapToInt(share -> share.awaited().size()).sum(),
+        (double) busiest * change.readersAfter() / LongStream.of(events).sum());
+    return tookMs;
+  }
+
+  private Map<String, Share> place(List<Member> members, long[] events) {
+    return new WorkPlacement(members, partitions, SHARDS, events).shares();
+  }
+
+  private static List<Member> members(int count, Map<String, Share> shares) {
+    return IntStream.range(0, count)
+        .mapToObj(number -> member("n" + number, shares.getOrDefault("n" + number, Share.NOTHING)))
+        .toList();
+  }
+
+  private static Member member(String node, Share held) {
+    List<Integer> shards = List.copyOf(held.seats().keySet());
+    return new Member(node, 1, 1, true, true, false, 1, held.partitions(), shards);
+  }
+}
