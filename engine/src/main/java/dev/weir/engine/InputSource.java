@@ -1,5 +1,7 @@
 package dev.weir.engine;
 
+import dev.weir.core.edge.WindowEdges;
+
 /**
  * A job's input topic, divided into windows either by its brokers' stamps or by recorded cuts.
  * Nothing that reads it needs to know which. For any thread.
@@ -8,11 +10,21 @@ public interface InputSource extends AutoCloseable {
   InputConnection connect();
 
   /**
-   * Whether no node read the end offsets at one of a window's edges, so that the edge is placed by
-   * the producers' timestamps. It waits a moment for a cut that another node has seen first.
+   * What a result should say of its window's cuts. It waits a moment for a cut that another node
+   * has seen first.
    */
-  default boolean isCutByTimestamps(long windowMs, long windowEndMs) {
-    return false;
+  default WindowEdges edgesOfResult(long windowMs, long windowEndMs) {
+    return WindowEdges.SOUND;
+  }
+
+  /** The same for a recount. It may have to read the cuts again from their topic. */
+  default WindowEdges edgesOfRecount(long windowMs, long windowEndMs) {
+    return WindowEdges.SOUND;
+  }
+
+  /** The same for any run of windows that has been read, whatever the job's format can record. */
+  default WindowEdges edgesOfRange(long fromMs, long toMs) {
+    return WindowEdges.SOUND;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
@@ -121,6 +122,7 @@ final class ComposedWindowBuilder {
 
   private Result result(
       long endMs, Result.Answer answer, PaneInputCounts drawnOn, PaneInputCounts during) {
+    WindowEdges edges = drawnOn.edges.orElse(WindowEdges.SOUND);
     return new Result(
             composition.windows().startOf(endMs),
             0,
@@ -133,7 +135,7 @@ final class ComposedWindowBuilder {
             drawnOn.unread,
             during.invalid,
             List.of(answer))
-        .withCutByTimestamps(drawnOn.cutByTimestamps);
+        .withEdges(composition.eventTime().isPresent() ? edges.inEventTime() : edges);
   }
 
   /** Bounds that hold for any one of the groups that have no row. */

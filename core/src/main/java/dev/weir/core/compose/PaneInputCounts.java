@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.wire.WireReader;
@@ -35,7 +36,10 @@ final class PaneInputCounts {
   private int lateError;
 
   boolean recounted;
-  boolean cutByTimestamps;
+
+  /** Empty until it has a pane. */
+  Optional<WindowEdges> edges = Optional.empty();
+
   Optional<UnrecountableReason> obstacle = Optional.empty();
 
   /** The trouble with input. Accuracy is judged afresh for each window. */
@@ -59,7 +63,7 @@ final class PaneInputCounts {
       all.unread = Math.max(all.unread, result.eventsUnread());
       all.invalid += result.eventsInvalid();
       all.recounted |= pane.recounted();
-      all.cutByTimestamps |= result.cutByTimestamps();
+      all.extendBy(result.edges()); // Shards have the same, unless one did not know them.
       all.obstacle = all.obstacle.or(pane::obstacle);
       Optional<Result.Answer> answer = pane.answerTo(columns.query.name());
       if (answer.isEmpty() || result.eventsMissing().isEmpty()) {
@@ -98,7 +102,11 @@ final class PaneInputCounts {
     Arrays.fill(unlisted, Double.POSITIVE_INFINITY);
   }
 
-  /** Adds other panes. */
+  private void extendBy(WindowEdges next) {
+    edges = next.following(edges);
+  }
+
+  /** Adds the panes that follow these. */
   void add(PaneInputCounts other) {
     events += other.events;
     decoded += other.decoded;
@@ -110,7 +118,7 @@ final class PaneInputCounts {
     wild += other.wild;
     doubtLateCounts(other.lateError);
     recounted |= other.recounted;
-    cutByTimestamps |= other.cutByTimestamps;
+    other.edges.ifPresent(this::extendBy);
     obstacle = obstacle.or(() -> other.obstacle);
     reasons.addAll(other.reasons);
     Arrays.setAll(unlisted, measure -> unlisted[measure] + other.unlisted[measure]);
@@ -119,7 +127,8 @@ final class PaneInputCounts {
   void write(WireWriter out) {
     out.number(events).number(decoded).number(unopened).number(unread).number(invalid);
     out.real(missing).real(late).real(wild);
-    out.flag(recounted).flag(cutByTimestamps).text(obstacle.map(Enum::name).orElse(null));
+    edges.orElse(WindowEdges.SOUND).write(out.flag(recounted));
+    out.text(obstacle.map(Enum::name).orElse(null));
     out.number(PaneResult.bitsOf(reasons) | lateError << ERROR_SHIFT);
     Arrays.stream(unlisted).forEach(out::real);
   }
@@ -135,7 +144,7 @@ final class PaneInputCounts {
     read.late = in.real();
     read.wild = in.real();
     read.recounted = in.flag();
-    read.cutByTimestamps = in.flag();
+    read.edges = Optional.of(WindowEdges.read(in));
     read.obstacle = Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf);
     int bits = in.integer();
     read.reasons.addAll(PaneResult.reasonsIn(bits));

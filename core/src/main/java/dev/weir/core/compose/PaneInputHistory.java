@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.WindowSpec;
@@ -58,11 +59,13 @@ final class PaneInputHistory {
    * them. Its own panes begin at {@code sinceMs}.
    */
   void takeCutsFrom(PaneInputHistory before, long sinceMs) {
-    if (before.runs.values().stream().anyMatch(run -> run.cutByTimestamps)) {
+    if (before.runs.values().stream()
+        .flatMap(run -> run.edges.stream())
+        .anyMatch(WindowEdges::byTimestamps)) {
       before.runs.forEach(
           (startMs, run) -> {
             PaneInputCounts cuts = new PaneInputCounts(columns);
-            cuts.cutByTimestamps = run.cutByTimestamps;
+            cuts.edges = run.edges;
             runs.put(startMs, cuts);
           });
       runs.put(sinceMs, new PaneInputCounts(columns));

@@ -51,7 +51,7 @@ public final class PaneMessage {
    * pane is not.
    */
   private static Need needOf(Result result) {
-    if (result.eventsMissing().orElse(1) > 0) {
+    if (result.eventsMissing().orElse(1) > 0 || !result.edges().isKnown()) {
       return Need.OPEN;
     }
     return result.answers().stream().allMatch(RecountResultBuilder::isExact)

@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Query;
@@ -75,7 +76,7 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
     out.number(result.eventsDecoded()).number(result.eventsUnopened());
     out.number(result.eventsMissing().orElse(-1)).number(result.eventsUnread());
     out.number(result.eventsInvalid()).list(result.answers(), PaneResult::write);
-    out.flag(result.cutByTimestamps());
+    result.edges().write(out);
     return out.flag(recounted).text(obstacle.map(Enum::name).orElse(null)).seal();
   }
 
@@ -132,7 +133,7 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
                 in.number(),
                 in.number(),
                 in.list(from -> readAnswer(compiled, from)))
-            .withCutByTimestamps(in.flag());
+            .withEdges(WindowEdges.read(in));
     return in.last(
         new PaneResult(
             result, in.flag(), Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf)));
@@ -174,7 +175,7 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
   }
 
   static Set<Result.Reason> reasonsIn(int bits) {
-    Set<Result.Reason> reasons = EnumSet.allOf(Result.Reason.class);
+    Set<Result.Reason> reasons = EnumSet.copyOf(REASONS);
     reasons.removeIf(reason -> (bits & 1 << REASONS.indexOf(reason)) == 0);
     return reasons;
   }

@@ -1,5 +1,6 @@
 package dev.weir.core.cut;
 
+import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.sample.EventBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,7 +85,8 @@ public record AcceptedCuts(
         unborn.isEmpty()
             ? PartitionCuts.NONE
             : PartitionCuts.startingWith(
-                new PartitionCuts.Entry(unborn.lastMs(), 0, EventBatch.UNKNOWN_EPOCH, true, false));
+                new PartitionCuts.Entry(
+                    unborn.lastMs(), 0, EventBatch.UNKNOWN_EPOCH, true, false, CutDoubt.NONE));
     return new AcceptedCuts(
         mostEntries, id, List.of(), start, lossMs, unborn.isEmpty() ? 0 : seenMs, lastWriter);
   }
@@ -96,6 +98,14 @@ public record AcceptedCuts(
   /** Whether a boundary has been cut in every partition. */
   public boolean reaches(long boundaryMs) {
     return unborn.reaches(boundaryMs) && partitions.stream().allMatch(p -> p.reaches(boundaryMs));
+  }
+
+  /** The doubt about a boundary's cuts in all partitions together. */
+  public CutDoubt doubtAt(long boundaryMs) {
+    return partitions.stream()
+        .map(cuts -> cuts.doubtAt(boundaryMs))
+        .reduce(CutDoubt::plus)
+        .orElse(CutDoubt.UNKNOWN);
   }
 
   /** Whether every partition's end is known to have been read near a boundary. */

@@ -36,6 +36,14 @@ public record CutSchedule(long firstWindowMs, LongUnaryOperator paneLengthAt) {
     return boundaryMs + Math.min(LONGEST_DELAY_MS, paneLengthAt.applyAsLong(boundaryMs) / 2);
   }
 
+  /**
+   * When to read the log's end ahead of a boundary. A cut is sound if it reaches that end, so this
+   * is just within the delay that a cut may have.
+   */
+  public long lookAheadMs(long boundaryMs) {
+    return boundaryMs - (missedMs(boundaryMs) - boundaryMs) * 9 / 10;
+  }
+
   /** The latest boundary for which it is too late to read the end offsets. */
   public long lastMissedMs(long nowMs) {
     long lastMs = boundaryBy(nowMs);

@@ -1,5 +1,6 @@
 package dev.weir.core.cut;
 
+import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.sample.EventBatch;
 import java.util.ArrayList;
@@ -26,6 +27,9 @@ public final class CutsFromDecisions {
 
     /** Whether a window beside it says that both its cuts were read. */
     boolean wasRead;
+
+    /** Results know only that of all partitions together, so each is given the whole. */
+    CutDoubt doubt = CutDoubt.NONE;
 
     void note(int partition, long offset) {
       int had = offsets.length;
@@ -85,9 +89,13 @@ public final class CutsFromDecisions {
       end.note(used.partition(), isKnown ? used.extent().to() : UNKNOWN);
     }
     // Of another method's decision, it cannot be read how the window was cut.
-    boolean wasRead = decision.isOfKnownMethod() && !decision.cutByTimestamps();
+    boolean wasRead = decision.isOfKnownMethod() && !decision.edges().byTimestamps();
     start.wasRead |= wasRead;
     end.wasRead |= wasRead;
+    if (decision.edges().isKnown() && !decision.edges().isSound()) {
+      start.doubt = decision.edges().start();
+      end.doubt = decision.edges().end();
+    }
     giveAllBut(mostBoundaries);
   }
 
@@ -124,7 +132,9 @@ public final class CutsFromDecisions {
       reached.note(p, UNKNOWN);
       if (offset != UNKNOWN) {
         boolean isTruncated = offset < reached.offsets[p];
-        ends.add(new WindowBoundaryCut.End(p, offset, EventBatch.UNKNOWN_EPOCH, isTruncated));
+        ends.add(
+            new WindowBoundaryCut.End(
+                p, offset, EventBatch.UNKNOWN_EPOCH, isTruncated, boundary.doubt));
         reached.offsets[p] = offset;
       }
     }

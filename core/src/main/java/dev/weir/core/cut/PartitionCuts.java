@@ -1,5 +1,6 @@
 package dev.weir.core.cut;
 
+import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.sample.EventBatch;
 import java.util.Arrays;
 import java.util.OptionalLong;
@@ -22,7 +23,16 @@ public final class PartitionCuts {
    * @param followsLoss whether records or cuts were lost since the previous entry
    */
   record Entry(
-      long untilMs, long offset, int leaderEpoch, boolean byTimestamps, boolean followsLoss) {}
+      long untilMs,
+      long offset,
+      int leaderEpoch,
+      boolean byTimestamps,
+      boolean followsLoss,
+      CutDoubt doubt) {
+    Entry {
+      doubt = doubt.equals(CutDoubt.NONE) ? CutDoubt.NONE : doubt; // Nearly all share one object.
+    }
+  }
 
   /**
    * The offsets [from, to) that arrived in the window that starts at {@code windowMs}.
@@ -48,15 +58,25 @@ public final class PartitionCuts {
   PartitionCuts plus(WindowBoundaryCut cut, WindowBoundaryCut.End end, boolean mayLackEvents) {
     if (isEmpty()) {
       return startingWith(
-          new Entry(cut.boundaryMs(), end.offset(), end.leaderEpoch(), cut.byTimestamps(), false));
+          new Entry(
+              cut.boundaryMs(),
+              end.offset(),
+              end.leaderEpoch(),
+              cut.byTimestamps(),
+              false,
+              end.doubt()));
     } else if (cut.boundaryMs() <= last.untilMs()) {
       return this;
     }
     // A writer that has not seen the last cut may have read an end that lies before it.
     long offset = end.truncated() ? end.offset() : Math.max(end.offset(), last.offset());
     boolean followsLoss = mayLackEvents || end.truncated() || cut.afterMs() > last.untilMs();
+    CutDoubt doubt =
+        CutDoubt.of(
+            end.offset() - end.doubt().before(), offset, end.offset() + end.doubt().after());
     Entry next =
-        new Entry(cut.boundaryMs(), offset, end.leaderEpoch(), cut.byTimestamps(), followsLoss);
+        new Entry(
+            cut.boundaryMs(), offset, end.leaderEpoch(), cut.byTimestamps(), followsLoss, doubt);
     if (offset < last.offset()) {
       return range(0, firstWhere(entry -> entry.offset() > offset)).followedBy(next);
     }
@@ -65,10 +85,11 @@ public final class PartitionCuts {
             && earlierCount > 0
             && !followsLoss
             && !last.followsLoss()
+            && doubt.equals(last.doubt())
             && cut.byTimestamps() == last.byTimestamps()
             && (!cut.byTimestamps() || end.leaderEpoch() == last.leaderEpoch());
     Entry extended =
-        new Entry(cut.boundaryMs(), offset, last.leaderEpoch(), cut.byTimestamps(), false);
+        new Entry(cut.boundaryMs(), offset, last.leaderEpoch(), cut.byTimestamps(), false, doubt);
     return isSame ? new PartitionCuts(earlier, earlierCount, extended) : followedBy(next);
   }
 
@@ -132,6 +153,11 @@ public final class PartitionCuts {
     return reaches(boundaryMs) && boundaryMs >= first().untilMs()
         ? OptionalLong.of(entryAt(boundaryMs).offset())
         : OptionalLong.empty();
+  }
+
+  /** How far a boundary's cut may be from where the log then ended. */
+  public CutDoubt doubtAt(long boundaryMs) {
+    return offsetAt(boundaryMs).isPresent() ? entryAt(boundaryMs).doubt() : CutDoubt.UNKNOWN;
   }
 
   /** Whether the end was read near a boundary. */

@@ -1,5 +1,6 @@
 package dev.weir.core.cut;
 
+import dev.weir.core.edge.CutDoubt;
 import java.util.List;
 
 /**
@@ -29,8 +30,20 @@ public record WindowBoundaryCut(
    * @param offset its last stable offset, so an open transaction belongs to a later window
    * @param leaderEpoch no record before the offset is of a later epoch; negative if it is unknown
    * @param truncated whether the log has lost records that lay before its last cut
+   * @param doubt how far the log's end at the boundary may have been from the offset
    */
-  public record End(int partition, long offset, int leaderEpoch, boolean truncated) {}
+  public record End(
+      int partition, long offset, int leaderEpoch, boolean truncated, CutDoubt doubt) {
+
+    /** A sound one. */
+    public End(int partition, long offset, int leaderEpoch, boolean truncated) {
+      this(partition, offset, leaderEpoch, truncated, CutDoubt.NONE);
+    }
+
+    public End withDoubt(CutDoubt found) {
+      return new End(partition, offset, leaderEpoch, truncated, found);
+    }
+  }
 
   public WindowBoundaryCut withEnds(List<End> others) {
     return new WindowBoundaryCut(

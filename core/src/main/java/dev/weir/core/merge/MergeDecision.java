@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -19,7 +20,7 @@ import java.util.Optional;
  * @param room how many strata the merger had room for
  * @param past what earlier windows stood in for
  * @param late for each query, whether its answer is marked late
- * @param cutByTimestamps whether the result says that producers' timestamps placed its edges
+ * @param edges what the result says of its window's cuts
  */
 public record MergeDecision(
     long windowMs,
@@ -32,7 +33,7 @@ public record MergeDecision(
     PriorWindowEvidence priorEvidence,
     PastStratumRates past,
     List<Boolean> late,
-    boolean cutByTimestamps) {
+    WindowEdges edges) {
 
   /**
    * The version of the computation from partials to a result. Raise it with any change that could
@@ -96,7 +97,7 @@ public record MergeDecision(
     }
   }
 
-  /** One whose window was not cut by timestamps. */
+  /** One whose window has sound edges. */
   public MergeDecision(
       long windowMs,
       int shard,
@@ -108,16 +109,7 @@ public record MergeDecision(
       PriorWindowEvidence priorEvidence,
       PastStratumRates past,
       List<Boolean> late) {
-    this(windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late, false);
-  }
-
-  public MergeDecision withCutByTimestamps(boolean isSo) {
-    return new MergeDecision(
-        windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late, isSo);
-  }
-
-  MergeDecision withLate(List<Boolean> marks) {
-    return new MergeDecision(
+    this(
         windowMs,
         shard,
         method,
@@ -127,23 +119,23 @@ public record MergeDecision(
         room,
         priorEvidence,
         past,
-        marks,
-        cutByTimestamps);
+        late,
+        WindowEdges.SOUND);
+  }
+
+  public MergeDecision withEdges(WindowEdges cut) {
+    return new MergeDecision(
+        windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late, cut);
+  }
+
+  MergeDecision withLate(List<Boolean> marks) {
+    return new MergeDecision(
+        windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, marks, edges);
   }
 
   public MergeDecision withInputId(String topicId) {
     return new MergeDecision(
-        windowMs,
-        shard,
-        method,
-        topicId,
-        used,
-        partials,
-        room,
-        priorEvidence,
-        past,
-        late,
-        cutByTimestamps);
+        windowMs, shard, method, topicId, used, partials, room, priorEvidence, past, late, edges);
   }
 
   /** Whether this build can read all of it, and replay it. */
@@ -169,8 +161,8 @@ public record MergeDecision(
     late.forEach(out::flag);
     // The rest is absent unless it is needed, so that most records are as they always were.
     boolean followsStragglers = Stragglers.before(used).before() > 0;
-    if (cutByTimestamps || followsStragglers) {
-      out.flag(cutByTimestamps);
+    if (!edges.equals(WindowEdges.SOUND) || followsStragglers) {
+      edges.write(out);
     }
     if (followsStragglers) {
       used.forEach(each -> out.number(each.stragglers()));
@@ -216,7 +208,7 @@ public record MergeDecision(
     PastStratumRates past = PastStratumRates.read(in);
     List<Boolean> late = new ArrayList<>();
     priorEvidence.plannedTooSmall().forEach(query -> late.add(in.flag()));
-    boolean cut = in.remaining() > Integer.BYTES && in.flag();
+    WindowEdges cut = in.remaining() > Integer.BYTES ? WindowEdges.read(in) : WindowEdges.SOUND;
     if (in.remaining() > Integer.BYTES) {
       used.replaceAll(each -> each.afterStragglers(in.number()));
     }

@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Query;
@@ -15,7 +16,7 @@ import java.util.Set;
  * @param eventsUnopened the offsets that were skipped
  * @param eventsMissing empty if even their number is unknown
  * @param eventsUnread those of the missing events that are safe in the log, which estimates include
- * @param cutByTimestamps whether windows are by arrival, and producers' timestamps placed an edge
+ * @param edges how its window was cut. The answers are about the offsets between the cuts.
  */
 public record Result(
     long windowMs,
@@ -27,10 +28,10 @@ public record Result(
     long eventsUnread,
     long eventsInvalid,
     List<Answer> answers,
-    boolean cutByTimestamps,
+    WindowEdges edges,
     Stragglers stragglers) {
 
-  /** One whose window was not cut by timestamps. */
+  /** One whose window has sound edges. */
   public Result(
       long windowMs,
       int shard,
@@ -51,23 +52,23 @@ public record Result(
         eventsUnread,
         eventsInvalid,
         answers,
-        false,
+        WindowEdges.SOUND,
         Stragglers.NONE);
   }
 
-  public Result withCutByTimestamps(boolean isSo) {
-    return with(answers, isSo, stragglers);
+  public Result withEdges(WindowEdges cut) {
+    return with(answers, cut, stragglers);
   }
 
   public Result withStragglers(Stragglers found) {
-    return with(answers, cutByTimestamps, found);
+    return with(answers, edges, found);
   }
 
   public Result withAnswers(List<Answer> others) {
-    return with(others, cutByTimestamps, stragglers);
+    return with(others, edges, stragglers);
   }
 
-  private Result with(List<Answer> others, boolean isCutByTimestamps, Stragglers found) {
+  private Result with(List<Answer> others, WindowEdges cut, Stragglers found) {
     return new Result(
         windowMs,
         shard,
@@ -78,7 +79,7 @@ public record Result(
         eventsUnread,
         eventsInvalid,
         others,
-        isCutByTimestamps,
+        cut,
         found);
   }
 
@@ -91,7 +92,8 @@ public record Result(
   public enum Reason {
     ACCURACY,
     MISSING_INPUT,
-    INVALID_INPUT
+    INVALID_INPUT,
+    UNCERTAIN_CUT
   }
 
   /** What a row's bounds rest on, from the strongest to the weakest. */

@@ -3,6 +3,8 @@ package dev.weir.core.compose;
 import static dev.weir.core.compose.CountingJob.FIRST_PANE_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.edge.CutDoubt;
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Result;
@@ -295,18 +297,35 @@ class ComposerTest {
   }
 
   @Test
+  void aWindowHasTheDoubtOfItsOuterCutsAlone() {
+    CountingJob job = new CountingJob(WindowSpec.tumble(3000));
+    Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
+    List<ComposedWindow> closed = new ArrayList<>();
+    for (int pane = 0; pane < 3; pane++) {
+      var edges = new WindowEdges(false, new CutDoubt(0, pane + 1), new CutDoubt(0, pane + 2));
+      Result result = job.result(composer.nextPaneMs(), 0, List.of("a"), Bound.exact(1));
+      byte[] sent = PaneResult.of(result.withEdges(edges)).toBytes();
+      closed.addAll(composer.add(List.of(PaneResult.parse(job.compiled, sent).orElseThrow())));
+    }
+
+    assertThat(closed.get(0).result().edges())
+        .isEqualTo(new WindowEdges(false, new CutDoubt(0, 1), new CutDoubt(0, 4)));
+  }
+
+  @Test
   void aWindowThatIsOpenWhenItsQueryIsReplacedSaysThatItWasCutByTimestamps() {
     CountingJob job = new CountingJob(WindowSpec.tumble(4000));
     QueryComposer before = composerOf(job, FIRST_PANE_MS);
     Result pane = job.result(FIRST_PANE_MS, 0, List.of("a"), Bound.exact(1));
-    before.add(FIRST_PANE_MS, List.of(PaneResult.of(pane.withCutByTimestamps(true))));
+    before.add(
+        FIRST_PANE_MS, List.of(PaneResult.of(pane.withEdges(WindowEdges.UNKNOWN.withoutDoubt()))));
     QueryComposer after =
         composerOf(new CountingJob(WindowSpec.tumble(2000)), FIRST_PANE_MS + 1000);
     after.succeed(before);
 
     ComposedWindow window = after.close(FIRST_PANE_MS + 2000, Composer.Demand.ALL).get(0);
 
-    assertThat(window.result().cutByTimestamps()).isTrue();
+    assertThat(window.result().edges().byTimestamps()).isTrue();
   }
 
   private static QueryComposer composerOf(CountingJob job, long sinceMs) {

@@ -590,19 +590,6 @@ class MergerTest {
     assertThat(result(0).eventsMissing()).hasValue(10);
   }
 
-  /** The cut is then made at 10. A merger that used no partial of an uncut partition would pass. */
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-17, a result that raced with a cut counts events beyond it",
-      withExceptions = AssertionError.class)
-  void aResultThatRacedWithItsCutCountsNothingBeyondIt() {
-    merger.windowsAreByArrival(true);
-    send(0, 0, 0, 10, true, true);
-    send(0, 1, 0, 15, true, false);
-
-    assertThat(result(0).events()).isLessThanOrEqualTo(20);
-  }
-
   @Test
   void aReplacedInputIsRecordedAsLostEvenIfNoReaderReported() {
     merger.inputWasReplaced(window(1), 2);

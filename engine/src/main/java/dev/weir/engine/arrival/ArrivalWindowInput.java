@@ -1,6 +1,8 @@
 package dev.weir.engine.arrival;
 
 import dev.weir.core.cut.AcceptedCuts;
+import dev.weir.core.edge.CutDoubt;
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;
@@ -8,6 +10,7 @@ import dev.weir.engine.WorkerThread;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongFunction;
 import org.apache.kafka.clients.admin.Admin;
 
 /**
@@ -16,6 +19,7 @@ import org.apache.kafka.clients.admin.Admin;
  */
 public final class ArrivalWindowInput implements InputSource {
   private static final long CUT_PROPAGATION_MS = 100;
+  private static final long PATIENCE_MS = 5000;
 
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final InputSourceContext setup;
@@ -72,11 +76,34 @@ public final class ArrivalWindowInput implements InputSource {
   }
 
   @Override
-  public boolean isCutByTimestamps(long windowMs, long windowEndMs) {
+  public WindowEdges edgesOfResult(long windowMs, long windowEndMs) {
     long dueMs = cuts.schedule().missedMs(windowEndMs) + CUT_PROPAGATION_MS;
     long waitMs = Math.min(CUT_PROPAGATION_MS, dueMs - setup.clock().nowMs());
     AcceptedCuts accepted = cuts.await(now -> now.reaches(windowEndMs), waitMs);
-    return !accepted.wasReadAt(windowMs) || !accepted.wasReadAt(windowEndMs);
+    return asRecorded(windowMs, edges(accepted, windowMs, windowEndMs, accepted::doubtAt));
+  }
+
+  @Override
+  public WindowEdges edgesOfRecount(long windowMs, long windowEndMs) {
+    return asRecorded(windowMs, edgesOfRange(windowMs, windowEndMs));
+  }
+
+  @Override
+  public WindowEdges edgesOfRange(long fromMs, long toMs) {
+    return edges(
+        cuts.await(now -> now.reaches(toMs), PATIENCE_MS), fromMs, toMs, cuts.past()::doubtAt);
+  }
+
+  private static WindowEdges edges(
+      AcceptedCuts accepted, long fromMs, long toMs, LongFunction<CutDoubt> doubtAt) {
+    boolean byTimestamps = !accepted.wasReadAt(fromMs) || !accepted.wasReadAt(toMs);
+    return new WindowEdges(byTimestamps, doubtAt.apply(fromMs), doubtAt.apply(toMs));
+  }
+
+  /** Nodes of earlier formats would misread a decision or a pane that has doubt. */
+  private WindowEdges asRecorded(long windowMs, WindowEdges edges) {
+    boolean isOld = setup.history().get().jobAt(windowMs).rules().isBeforeFormat4();
+    return isOld ? edges.withoutDoubt() : edges;
   }
 
   @Override

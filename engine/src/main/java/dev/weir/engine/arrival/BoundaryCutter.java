@@ -3,19 +3,21 @@ package dev.weir.engine.arrival;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.core.edge.CutDoubt;
 import dev.weir.engine.InputSourceContext;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.arrival.BoundaryEndReader.Reading;
 import dev.weir.engine.arrival.InputOffsetLookups.Description;
 import dev.weir.kafka.log.CurrentLeaderEpochPoller;
 import dev.weir.kafka.log.EpochEndLookups;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 
 /**
@@ -44,6 +46,7 @@ final class BoundaryCutter implements WorkerThread.Task {
   private final TruncationCheck truncation;
 
   private long boundaryMs;
+  private BoundaryEndReader reader;
 
   BoundaryCutter(
       InputSourceContext setup,
@@ -59,15 +62,30 @@ final class BoundaryCutter implements WorkerThread.Task {
     epochEnds = new EpochEndLookups(leaders.brokers());
     truncation = new TruncationCheck(epochEnds::endOf);
     schedule = cuts.schedule();
-    boundaryMs = schedule.boundaryBy(clock.nowMs());
+    prepareFor(schedule.boundaryBy(clock.nowMs()));
+  }
+
+  private void prepareFor(long nextMs) {
+    boundaryMs = nextMs;
+    reader =
+        new BoundaryEndReader(some -> offsets.ask(some, OffsetSpec.latest()), offsets::askLogEnds);
   }
 
   @Override
   public void step() {
-
-    long leftMs = boundaryMs - clock.nowMs();
+    long nowMs = clock.nowMs();
+    long leftMs = boundaryMs - nowMs;
+    long untilLookMs = schedule.lookAheadMs(boundaryMs) - nowMs;
+    if (untilLookMs > 0) {
+      prepareFor(boundaryMs); // An earlier look is too early if the clock has been set back.
+      offsets.describe();
+      leaders.watch(Math.min(DESCRIBE_EVERY_MS, untilLookMs));
+      return;
+    } else if (leftMs > 0) {
+      reader.lookAhead(offsets.description().leaders().keySet());
+    }
     if (leftMs > DESCRIBE_AHEAD_MS) {
-      leaders.watch(Math.min(DESCRIBE_EVERY_MS, leftMs - DESCRIBE_AHEAD_MS));
+      leaders.watch(leftMs - DESCRIBE_AHEAD_MS);
       offsets.describe();
     } else if (leftMs > 0) {
       leaders.watch(leftMs);
@@ -76,7 +94,7 @@ final class BoundaryCutter implements WorkerThread.Task {
         awaitTurn();
         cut();
       }
-      boundaryMs = schedule.boundaryAfter(clock.nowMs());
+      prepareFor(schedule.boundaryAfter(clock.nowMs()));
     }
   }
 
@@ -95,25 +113,31 @@ final class BoundaryCutter implements WorkerThread.Task {
   private void cut() {
     Description topic = offsets.description();
     AcceptedCuts accepted = cuts.accepted().ofTopic(topic.topicId());
-    List<Integer> uncut =
+    IntPredicate isBehind = p -> schedule.nextBoundaryMs(accepted.of(p)) < boundaryMs;
+    reader.begin(
         IntStream.range(0, topic.partitions())
-            .filter(partition -> schedule.nextBoundaryMs(accepted.of(partition)) == boundaryMs)
+            .filter(p -> schedule.nextBoundaryMs(accepted.of(p)) <= boundaryMs)
+            .filter(p -> !isBehind.test(p) || topic.leaders().containsKey(p))
             .boxed()
-            .toList();
-    Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked =
-        offsets.ask(uncut, OffsetSpec.latest());
-    readEndsOfThoseBehind(topic, accepted);
+            .toList());
     epochEnds.clear();
-    while (!asked.isEmpty()) {
-      long gatheredMs = clock.nowMs() + GATHER_MS;
-      while (clock.nowMs() < gatheredMs && !asked.values().stream().allMatch(f -> f.isDone())) {
-        WorkerThread.rest(1);
-      }
-      List<WindowBoundaryCut.End> ends = takeAnswers(asked, accepted);
+    Map<Integer, Reading> unchecked = new HashMap<>();
+    while (!reader.isDone() || !unchecked.isEmpty()) {
+      Map<Integer, Reading> read = gather();
       long nowMs = clock.nowMs();
       if (nowMs > schedule.missedMs(boundaryMs)) {
         return;
-      } else if (!ends.isEmpty()) {
+      }
+      read.forEach(
+          (partition, reading) -> {
+            if (isBehind.test(partition)) {
+              awaiting.add(topic.topicId(), boundaryMs, partition, reading.logEnd());
+            } else {
+              unchecked.put(partition, reading);
+            }
+          });
+      List<WindowBoundaryCut.End> ends = takeChecked(unchecked, accepted);
+      if (!ends.isEmpty()) {
         long afterMs = schedule.boundaryBefore(boundaryMs);
         int count = topic.partitions();
         var unused =
@@ -125,37 +149,27 @@ final class BoundaryCutter implements WorkerThread.Task {
     }
   }
 
-  private void readEndsOfThoseBehind(Description topic, AcceptedCuts accepted) {
-    long atMs = boundaryMs;
-    List<Integer> behind =
-        topic.leaders().keySet().stream()
-            .filter(partition -> schedule.nextBoundaryMs(accepted.of(partition)) < atMs)
-            .toList();
-    for (var asked : offsets.ask(behind, OffsetSpec.latest()).entrySet()) {
-      var unused =
-          asked
-              .getValue()
-              .thenAccept(
-                  end -> {
-                    if (clock.nowMs() <= schedule.missedMs(atMs)) {
-                      awaiting.add(topic.topicId(), atMs, asked.getKey(), end.offset());
-                    }
-                  });
+  private Map<Integer, Reading> gather() {
+    long gatheredMs = clock.nowMs() + GATHER_MS;
+    Map<Integer, Reading> read = new HashMap<>(reader.poll());
+    while (clock.nowMs() < gatheredMs && !reader.isDone()) {
+      WorkerThread.rest(1);
+      read.putAll(reader.poll());
     }
+    return read;
   }
 
-  /** A partition stays among those asked until its end has come and has been checked. */
-  private List<WindowBoundaryCut.End> takeAnswers(
-      Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked, AcceptedCuts accepted) {
+  /** A reading stays unchecked until a new leader has said whether the log was truncated. */
+  private List<WindowBoundaryCut.End> takeChecked(
+      Map<Integer, Reading> unchecked, AcceptedCuts accepted) {
     List<WindowBoundaryCut.End> ends = new ArrayList<>();
-    asked.forEach(
-        (partition, answer) -> {
-          if (answer.isDone() && !answer.isCompletedExceptionally()) {
-            truncation.endOf(partition, answer.join(), accepted.of(partition)).ifPresent(ends::add);
-          }
-        });
-    ends.forEach(end -> asked.remove(end.partition()));
-    asked.values().removeIf(CompletableFuture::isCompletedExceptionally);
+    unchecked.forEach(
+        (partition, reading) ->
+            truncation
+                .endOf(partition, reading.stable(), accepted.of(partition))
+                .map(end -> end.withDoubt(new CutDoubt(0, reading.logEnd() - end.offset())))
+                .ifPresent(ends::add));
+    ends.forEach(end -> unchecked.remove(end.partition()));
     return ends;
   }
 

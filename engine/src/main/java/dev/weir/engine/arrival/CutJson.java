@@ -1,10 +1,14 @@
 package dev.weir.engine.arrival;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.core.edge.CutDoubt;
 import dev.weir.kafka.JsonRecords;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -13,6 +17,7 @@ import java.util.stream.Stream;
  * holds. The lists {@code partitions}, {@code offsets} and {@code leaderEpochs} run in parallel.
  *
  * @param truncated the partitions that were found to have lost records
+ * @param doubt by partition, for those whose cut is not sound
  */
 record CutJson(
     int version,
@@ -26,9 +31,14 @@ record CutJson(
     List<Integer> partitions,
     List<Long> offsets,
     List<Integer> leaderEpochs,
-    List<Integer> truncated) {
+    List<Integer> truncated,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<Integer, CutDoubt> doubt) {
   private static final int VERSION = 1;
   private static final int MOST_PARTITIONS = 1_000_000;
+
+  CutJson {
+    doubt = Objects.requireNonNullElse(doubt, Map.of());
+  }
 
   static byte[] write(WindowBoundaryCut cut) {
     List<WindowBoundaryCut.End> ends = cut.ends();
@@ -48,7 +58,12 @@ record CutJson(
             ends.stream()
                 .filter(WindowBoundaryCut.End::truncated)
                 .map(WindowBoundaryCut.End::partition)
-                .toList()));
+                .toList(),
+            ends.stream()
+                .filter(end -> !end.doubt().equals(CutDoubt.NONE))
+                .collect(
+                    Collectors.toMap(
+                        WindowBoundaryCut.End::partition, WindowBoundaryCut.End::doubt))));
   }
 
   /** Empty for anything else that somebody has written to the topic. */
@@ -64,6 +79,7 @@ record CutJson(
         && partitionCount <= MOST_PARTITIONS
         && Stream.of(partitions, offsets, leaderEpochs, truncated)
             .allMatch(list -> list != null && list.stream().allMatch(Objects::nonNull))
+        && doubt.values().stream().allMatch(Objects::nonNull)
         && offsets.size() == partitions.size()
         && leaderEpochs.size() == partitions.size()
         && partitions.stream().allMatch(partition -> partition >= 0 && partition < partitionCount)
@@ -80,6 +96,10 @@ record CutJson(
   private WindowBoundaryCut.End endAt(int index) {
     int partition = partitions.get(index);
     return new WindowBoundaryCut.End(
-        partition, offsets.get(index), leaderEpochs.get(index), truncated.contains(partition));
+        partition,
+        offsets.get(index),
+        leaderEpochs.get(index),
+        truncated.contains(partition),
+        doubt.getOrDefault(partition, CutDoubt.NONE));
   }
 }

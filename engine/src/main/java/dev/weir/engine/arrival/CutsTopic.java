@@ -108,6 +108,11 @@ final class CutsTopic implements WorkerThread.Task {
     return sightings;
   }
 
+  /** See {@link CutsTopicReader#firstTakenAtMs}. */
+  long firstTakenAtMs() {
+    return reader.firstTakenAtMs();
+  }
+
   CutSchedule schedule() {
     return schedule;
   }

@@ -26,6 +26,7 @@ final class CutsTopicReader implements AutoCloseable {
   private boolean mayHaveMissedWinner;
 
   private long firstBoundaryMs;
+  private volatile long firstTakenAtMs;
 
   CutsTopicReader(Consumer<byte[], byte[]> consumer, SoundCopies sound, TopicPartition partition) {
     this.sound = sound;
@@ -41,7 +42,16 @@ final class CutsTopicReader implements AutoCloseable {
     long from = Math.max(start, endAtStart - records);
     mayHaveMissedWinner = from > 0;
     firstBoundaryMs = Long.MAX_VALUE;
+    firstTakenAtMs = from == 0 ? Long.MAX_VALUE : 0;
     consumer.seek(partition, from);
+  }
+
+  /**
+   * When the topic's first cut was made: the end of time until there is one, and 0 if it began to
+   * read after that cut. For any thread.
+   */
+  long firstTakenAtMs() {
+    return firstTakenAtMs;
   }
 
   /** Whether it has read all that the topic held at its start. */
@@ -58,6 +68,9 @@ final class CutsTopicReader implements AutoCloseable {
   }
 
   private boolean counts(WindowBoundaryCut cut) {
+    if (firstTakenAtMs == Long.MAX_VALUE) {
+      firstTakenAtMs = cut.takenAtMs();
+    }
     firstBoundaryMs = Math.min(firstBoundaryMs, cut.boundaryMs());
     mayHaveMissedWinner &= cut.boundaryMs() == firstBoundaryMs;
     return !mayHaveMissedWinner || cut.node().equals(CutsFromDecisions.WRITER);

@@ -108,10 +108,21 @@ final class InputOffsetLookups {
   /** Asks for an offset in each partition. A partition's answer may fail, or take a second. */
   Map<Integer, CompletableFuture<ListOffsetsResultInfo>> ask(
       Collection<Integer> partitions, OffsetSpec spec) {
+    return ask(partitions, spec, IsolationLevel.READ_COMMITTED);
+  }
+
+  /** Asks where each partition ends, with whatever lies behind an open transaction. */
+  Map<Integer, CompletableFuture<ListOffsetsResultInfo>> askLogEnds(
+      Collection<Integer> partitions) {
+    return ask(partitions, OffsetSpec.latest(), IsolationLevel.READ_UNCOMMITTED);
+  }
+
+  private Map<Integer, CompletableFuture<ListOffsetsResultInfo>> ask(
+      Collection<Integer> partitions, OffsetSpec spec, IsolationLevel isolation) {
     ListOffsetsResult result =
         admin.listOffsets(
             partitions.stream().collect(toMap(p -> new TopicPartition(topic, p), p -> spec)),
-            new ListOffsetsOptions(IsolationLevel.READ_COMMITTED).timeoutMs(ANSWER_MS));
+            new ListOffsetsOptions(isolation).timeoutMs(ANSWER_MS));
     Map<Integer, CompletableFuture<ListOffsetsResultInfo>> answers = new HashMap<>();
     for (int partition : partitions) {
       var answer = result.partitionResult(new TopicPartition(topic, partition));
@@ -141,9 +152,14 @@ final class InputOffsetLookups {
    */
   CompletableFuture<Map<Integer, ListOffsetsResultInfo>> list(
       Collection<Integer> partitions, OffsetSpec spec) {
+    return gather(ask(partitions, spec));
+  }
+
+  static CompletableFuture<Map<Integer, ListOffsetsResultInfo>> gather(
+      Map<Integer, CompletableFuture<ListOffsetsResultInfo>> asked) {
     Map<Integer, ListOffsetsResultInfo> found = new ConcurrentHashMap<>();
     return CompletableFuture.allOf(
-            ask(partitions, spec).entrySet().stream()
+            asked.entrySet().stream()
                 .map(each -> each.getValue().thenAccept(info -> found.put(each.getKey(), info)))
                 .toArray(CompletableFuture<?>[]::new))
         .handle((none, failure) -> found);

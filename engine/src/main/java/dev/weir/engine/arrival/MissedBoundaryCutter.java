@@ -4,8 +4,9 @@ import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.cut.CutSchedule;
-import dev.weir.core.cut.DeletedStretch;
+import dev.weir.core.cut.MissedStretch;
 import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.read.Checkpoint;
@@ -50,7 +51,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Cuts the boundaries at which nobody read a partition's end, because they were before the job
  * began, no node was up, or the leader could not be reached. All that is left to go by is the
- * producers' timestamps, and the cuts say so.
+ * producers' timestamps, so the cuts say how far they may be wrong. What the log held when the job
+ * first started is taken at its word.
  */
 final class MissedBoundaryCutter implements WorkerThread.Task {
   private static final Logger LOG = LoggerFactory.getLogger(MissedBoundaryCutter.class);
@@ -72,17 +74,21 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     /** Whether the log ends before that result does. In one leader epoch, little else shows it. */
     boolean isShortOfResult;
 
-    /** The offsets before this are known to lie before its next boundary, even if deleted. */
-    long placed;
+    final MissedStretch stretch;
 
-    DeletedStretch deleted;
+    /** The records up to this offset are too few to date any that were deleted. */
+    long believedAfter;
+
+    /** Where this node saw the log end at its next boundary, if it did. */
+    OptionalLong seenEnd = OptionalLong.empty();
+
     long nextMs;
     boolean isFirstCut;
 
     /** Where the last cut was, and a time up to which later boundaries are there too. */
     Stamp at;
 
-    Behind(WindowBoundaryCut.End end, long start, AcceptedCuts accepted) {
+    Behind(WindowBoundaryCut.End end, long start, long logEnd, AcceptedCuts accepted) {
       this.end = end;
       this.start = start;
       nextMs = schedule.nextBoundaryMs(accepted.of(end.partition()));
@@ -90,11 +96,10 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       reached = isFirstCut ? 0 : cuts.sightings().before(end.partition(), nextMs).orElse(0);
       at =
           new Stamp(end.truncated() ? end.offset() : accepted.of(end.partition()).lastOffset(), -1);
-      placed = at.offset();
-      deleted =
-          isFirstCut
-              ? DeletedStretch.ofNewJob(start, !fromLogStart && startsInThePast())
-              : DeletedStretch.after(accepted.of(end.partition()), start);
+      stretch = new MissedStretch(accepted.of(end.partition()), start, logEnd);
+      // Older records are the rule at a job's first boundary, unless it starts in the past.
+      boolean believesAll = isFirstCut && (fromLogStart || !startsInThePast());
+      believedAfter = start + (believesAll ? 0 : BoundaryOffsetSearch.NEIGHBOURS);
     }
 
     /**
@@ -133,12 +138,14 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       try {
         at = isFirstCut ? search.findFirst(from, nextMs, hint) : search.find(from, nextMs, hint);
         if (isFirstCut && !fromLogStart && at.timestampMs() < nextMs + leadInMs()) {
-          deleted = DeletedStretch.ofNewJob(start, true); // It was not quiet during the lead-in.
+          // It was not quiet during the lead-in.
+          believedAfter = start + BoundaryOffsetSearch.NEIGHBOURS;
         }
         if (isFirstCut && found != null && found.offset() == start && at.offset() > start) {
           List<Stamp> first = probe().read(partition, start, end.offset());
-          deleted =
-              deleted.withMarkersUntil(first.isEmpty() ? end.offset() : first.get(0).offset());
+          // Markers that were written after the first boundary date nothing.
+          believedAfter =
+              Math.max(believedAfter, first.isEmpty() ? end.offset() : first.get(0).offset());
         }
       } catch (TimeoutException | OffsetOutOfRangeException e) {
         if (!answers(partition)) {
@@ -152,11 +159,10 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
 
     /** Moves to its next boundary without a search, if this node read its end there. */
     boolean movesToEndThatWasRead(String topicId) {
-      OptionalLong read = awaiting.at(topicId, nextMs, end.partition());
-      read.ifPresent(
+      seenEnd = awaiting.at(topicId, nextMs, end.partition());
+      seenEnd.ifPresent(
           offset -> at = new Stamp(Math.max(from(), Math.min(offset, end.offset())), nextMs));
-      placed = Math.max(placed, read.orElse(0));
-      return read.isPresent();
+      return seenEnd.isPresent();
     }
 
     private long from() {
@@ -169,16 +175,23 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       return Math.min(end.offset(), Math.max(reached, read));
     }
 
-    /** This partition's entry in the cut at a boundary, where the last missed one is given. */
-    WindowBoundaryCut.End cut(long boundaryMs, long lastMs) {
+    /** This partition's entry in the cut at a boundary. */
+    WindowBoundaryCut.End cut(long boundaryMs, boolean isBelieved) {
       at = isFirstCut && fromLogStart ? new Stamp(start, -1) : at;
-      placed = Math.max(placed, readBefore(nextMs));
-      boolean isBeforeGap = schedule.boundaryAfter(nextMs) <= Math.min(lastMs, at.timestampMs());
-      long offset = deleted.cut(at.offset(), placed, isBeforeGap);
+      stretch.hadReached(Math.max(readBefore(nextMs), seenEnd.orElse(0)));
+      long offset = stretch.cut(at.offset(), believedAfter);
+      CutDoubt doubt = stretch.doubtOf(offset);
+      if (isBelieved) {
+        doubt = CutDoubt.NONE;
+        stretch.hadReached(offset);
+      } else if (seenEnd.isPresent()) {
+        doubt = CutDoubt.of(seenEnd.getAsLong(), offset, seenEnd.getAsLong());
+      }
       boolean isTruncated = end.truncated() || isShortOfResult;
       isFirstCut = isShortOfResult = false;
       nextMs = schedule.boundaryAfter(boundaryMs);
-      return new WindowBoundaryCut.End(end.partition(), offset, end.leaderEpoch(), isTruncated);
+      return new WindowBoundaryCut.End(
+          end.partition(), offset, end.leaderEpoch(), isTruncated, doubt);
     }
   }
 
@@ -283,8 +296,14 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       history.refresh(); // The panes may have changed their length while this node was away.
       var ends = list(partitions, OffsetSpec.latest());
       var checked = checked(ends, accepted);
-      list(List.copyOf(checked.keySet()), OffsetSpec.earliest())
-          .forEach((p, start) -> behind.add(new Behind(checked.get(p), start.offset(), accepted)));
+      var logEnds =
+          KafkaFutures.await(InputOffsetLookups.gather(offsets.askLogEnds(checked.keySet())));
+      list(List.copyOf(logEnds.keySet()), OffsetSpec.earliest())
+          .forEach(
+              (p, start) ->
+                  behind.add(
+                      new Behind(
+                          checked.get(p), start.offset(), logEnds.get(p).offset(), accepted)));
       Map<Integer, Checkpoint> reported = checkpoints(topic, behind);
       behind.forEach(b -> b.reported = Optional.ofNullable(reported.get(b.end.partition())));
       notePublished(topic, behind.stream().filter(this::mayHaveResult).toList());
@@ -355,7 +374,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     List<Behind> due = behind.stream().filter(each -> each.nextMs == nextMs).toList();
     List<Behind> moving = new ArrayList<>(due);
     moving.removeIf(
-        each -> each.at.timestampMs() >= nextMs || each.movesToEndThatWasRead(topic.topicId()));
+        each -> each.movesToEndThatWasRead(topic.topicId()) || each.at.timestampMs() >= nextMs);
     var found =
         list(
             moving.stream().map(each -> each.end.partition()).toList(),
@@ -364,7 +383,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         each -> moving.contains(each) && !each.search(found.get(each.end.partition())))) {
       return nextCut(topic, behind, lastMs);
     }
-    long untilMs = lastMs;
+    long firstCutMs = cuts.firstTakenAtMs();
+    boolean isBelieved = nextMs <= firstCutMs;
+    long untilMs = isBelieved ? Math.min(lastMs, firstCutMs) : lastMs;
     for (Behind each : due) {
       untilMs = Math.min(untilMs, each.isFirstCut ? nextMs : each.at.timestampMs());
     }
@@ -377,7 +398,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
         node,
         topic.topicId(),
         topic.partitions(),
-        due.stream().map(each -> each.cut(boundaryMs, lastMs)).toList());
+        due.stream().map(each -> each.cut(boundaryMs, isBelieved)).toList());
   }
 
   /**

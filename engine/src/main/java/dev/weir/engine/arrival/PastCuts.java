@@ -3,6 +3,7 @@ package dev.weir.engine.arrival;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.cut.CutSchedule;
 import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.core.edge.CutDoubt;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -58,6 +59,31 @@ final class PastCuts implements AutoCloseable {
     }
     return Optional.of(stretch)
         .filter(any -> reader == null && stretchFromMs <= fromMs && toMs <= stretchToMs);
+  }
+
+  /**
+   * The doubt about a boundary's cuts, which it reads again if they are forgotten. A boundary from
+   * before all cuts has none: either the log was empty then, or its windows cannot be read at all.
+   */
+  CutDoubt doubtAt(long boundaryMs) {
+    AcceptedCuts known = latest.get();
+    CutDoubt all = CutDoubt.NONE;
+    for (int partition = 0; partition < known.partitions().size(); partition++) {
+      var cuts =
+          (isForgotten(partition, boundaryMs) ? read(partition, boundaryMs) : known).of(partition);
+      if (!known.reaches(boundaryMs) || cuts.offsetAt(boundaryMs).isPresent()) {
+        all = all.plus(cuts.doubtAt(boundaryMs));
+      }
+    }
+    return all;
+  }
+
+  private synchronized AcceptedCuts read(int partition, long boundaryMs) {
+    Optional<AcceptedCuts> found = Optional.empty();
+    while (found.isEmpty()) {
+      found = between(partition, boundaryMs, boundaryMs);
+    }
+    return found.get();
   }
 
   private boolean holds(int partition, long fromMs, long toMs) {

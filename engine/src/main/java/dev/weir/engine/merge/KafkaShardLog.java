@@ -2,6 +2,7 @@ package dev.weir.engine.merge;
 
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.control.SamplePlan;
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.job.Job;
@@ -52,7 +53,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   private record Rendered(
       MergeDecision decision,
-      boolean cutByTimestamps,
+      WindowEdges edges,
       List<byte[]> records,
       Optional<PaneMessage> pane) {}
 
@@ -343,8 +344,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       int shards = context.manifest().shards();
       Job job = context.compiled().job();
       long windowMs = decision.windowMs();
-      boolean cut = context.source().isCutByTimestamps(windowMs, windowMs + job.windowLengthMs());
-      Result marked = result.withCutByTimestamps(cut);
+      WindowEdges cut = context.source().edgesOfResult(windowMs, windowMs + job.windowLengthMs());
+      Result marked = result.withEdges(cut);
       rendered =
           new Rendered(
               decision,
@@ -366,8 +367,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             .pane()
             .map(message -> message.settledBefore(ledger.settledBeforeMs()).toRecords())
             .orElse(List.of());
-    MergeDecision recorded =
-        decision.withInputId(countedTopicId).withCutByTimestamps(rendered.cutByTimestamps());
+    MergeDecision recorded = decision.withInputId(countedTopicId).withEdges(rendered.edges());
     PrimitiveIterator.OfLong duesMs = duesMs(decision).iterator();
     TransactionalPublisher.Sender sender =
         (producer, record) ->

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Field;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Writes a result as the records of the results topic: each query's rows, then its window. */
 public final class ResultJson {
@@ -57,6 +59,8 @@ public final class ResultJson {
   private final IdentityHashMap<Set<Result.Reason>, byte[]> rowEnds = new IdentityHashMap<>();
   private final Function<Set<Result.Reason>, byte[]> rowEnd = this::rowEnd;
   private final Field[] groupFields;
+  private final UncertainCutAnswer doubted;
+  private final boolean isSelective;
 
   private ResultJson(Job job, Result result, Query query, boolean late) {
     this(
@@ -84,6 +88,9 @@ public final class ResultJson {
     this.result = result;
     this.query = query;
     this.late = late;
+    Query ofJob = SignedSumAnswer.stated(job, query);
+    doubted = new UncertainCutAnswer(job, ofJob, result.edges());
+    isSelective = ofJob.isSelective();
     rowStart = start("row").raw(",\"group\":{").take();
     beforeField = new byte[query.groupBy().size()][];
     groupFields = new Field[beforeField.length];
@@ -122,7 +129,7 @@ public final class ResultJson {
     ResultJson writer = new ResultJson(job, result, answer.query(), late);
     List<byte[]> records = new ArrayList<>();
     answer.rows().forEach(row -> records.add(writer.row(row, false)));
-    records.add(writer.end(writer.window(signed, shards), answer.reasons()).take());
+    records.add(writer.last(signed, each -> writer.window(each, shards)));
     return records;
   }
 
@@ -138,7 +145,7 @@ public final class ResultJson {
       Job job, int shards, Result result, Result.Answer part, int rows) {
     SignedSumAnswer signed = SignedSumAnswer.of(job, part);
     ResultJson writer = new ResultJson(job, result, signed.answer().query(), false);
-    return writer.end(writer.window(signed, shards, rows), signed.answer().reasons()).take();
+    return writer.last(signed, each -> writer.window(each, shards, rows));
   }
 
   /**
@@ -164,7 +171,38 @@ public final class ResultJson {
   }
 
   private byte[] last(Job job, ComposedWindow window) {
-    window(new SignedSumAnswer(window.answer(), window.leastUnlisted()), 1);
+    var signed = new SignedSumAnswer(window.answer(), window.leastUnlisted());
+    return last(signed, each -> window(job, window, each));
+  }
+
+  /** A {@code window} record, given what writes all of it but its flags. */
+  private byte[] last(SignedSumAnswer signed, Function<SignedSumAnswer, JsonRecordBuilder> body) {
+    return allowingForCuts(
+        () -> {
+          SignedSumAnswer wide = doubted.widen(signed);
+          return flags(body.apply(wide), wide.answer().reasons());
+        },
+        () -> flags(body.apply(signed), signed.answer().reasons()));
+  }
+
+  /**
+   * Beside an unsound cut, a record's bounds allow for the doubt. What lies between the cuts
+   * follows as a whole record of its own, which totals add up. Each supplier leaves its object
+   * open.
+   */
+  private byte[] allowingForCuts(
+      Supplier<JsonRecordBuilder> wide, Supplier<JsonRecordBuilder> asCut) {
+    if (result.edges().isSound()) {
+      return asCut.get().raw(END).take();
+    } else if (!result.edges().isKnown()) {
+      return wide.get().raw(END).take();
+    }
+    wide.get().raw(",\"as_cut\":");
+    return asCut.get().raw(END).raw(END).take();
+  }
+
+  private JsonRecordBuilder window(Job job, ComposedWindow window, SignedSumAnswer signed) {
+    window(signed, 1);
     if (window.composition().eventTime().isPresent()) {
       field("events_late").number(window.eventsLate());
       field("events_wild").number(window.eventsWild());
@@ -177,7 +215,7 @@ public final class ResultJson {
         && job.queries().stream().allMatch(query -> query.composition().isPresent())) {
       field("stragglers_before").number(1);
     }
-    return end(json, window.answer().reasons()).take();
+    return json;
   }
 
   /** The same for the recounts topic: the window if it is exact, and otherwise why it is not. */
@@ -226,6 +264,11 @@ public final class ResultJson {
   }
 
   private byte[] row(Result.Row row, boolean uncertain) {
+    return allowingForCuts(
+        () -> openRow(doubted.widen(row), uncertain || isSelective), () -> openRow(row, uncertain));
+  }
+
+  private JsonRecordBuilder openRow(Result.Row row, boolean uncertain) {
     json.raw(rowStart);
     for (int i = 0; i < beforeField.length; i++) {
       String value = row.group().get(i);
@@ -246,7 +289,7 @@ public final class ResultJson {
     }
     json.raw(BASES.get(row.basis()));
     json.raw(rowEnds.computeIfAbsent(row.reasons(), rowEnd));
-    return (uncertain ? json.raw(UNCERTAIN) : json).raw(END).take();
+    return uncertain ? json.raw(UNCERTAIN) : json;
   }
 
   private byte[] rowEnd(Set<Result.Reason> reasons) {
@@ -279,6 +322,10 @@ public final class ResultJson {
       field("stragglers_included").number(result.stragglers().included());
     }
     field("events_invalid").number(result.eventsInvalid());
+    if (result.edges().isKnown() && !result.edges().isSound()) {
+      doubt(field("start_doubt"), result.edges().start());
+      doubt(field("end_doubt"), result.edges().end());
+    }
     field("unlisted").raw("{");
     String comma = "";
     for (var measure : answer.unlisted().entrySet()) {
@@ -298,12 +345,16 @@ public final class ResultJson {
     return json.raw("}");
   }
 
+  private static void doubt(JsonRecordBuilder to, CutDoubt doubt) {
+    to.raw("{\"before\":").number(doubt.before()).raw(",\"after\":").number(doubt.after()).raw(END);
+  }
+
   private JsonRecordBuilder start(String kind) {
     json.raw("{\"kind\":").string(kind);
     field("query").string(query.name());
     field("window_start").number(result.windowMs());
     field("window_end").number(endMs);
-    if (result.cutByTimestamps()) {
+    if (result.edges().byTimestamps()) {
       field("cut_by").string("timestamps");
     }
     return field("shard").number(result.shard());

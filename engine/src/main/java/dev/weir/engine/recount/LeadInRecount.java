@@ -138,10 +138,10 @@ final class LeadInRecount {
     List<Partial> own =
         partials.getOrDefault(paneMs, List.of()).stream().map(ofSpan -> ofSpan.get(shard)).toList();
     long stragglersBefore = stragglers.getOrDefault(paneMs, 0L);
-    boolean isCut = context.source().isCutByTimestamps(paneMs, paneMs + job.windowLengthMs());
+    var edges = context.source().edgesOfRecount(paneMs, paneMs + job.windowLengthMs());
     return PaneResult.ofRecount(
         RecountResultBuilder.result(compiled, paneMs, shard, own, MergerReplicas.roomIn(mostBytes))
-            .withCutByTimestamps(isCut)
+            .withEdges(edges)
             .withStragglers(new Stragglers(stragglersBefore, 0)));
   }
 

@@ -209,7 +209,7 @@ final class WindowRecountState {
     Result result =
         recount
             .result()
-            .withCutByTimestamps(context.source().isCutByTimestamps(windowMs, endMs))
+            .withEdges(context.source().edgesOfRecount(windowMs, endMs))
             .withStragglers(
                 new Stragglers(stragglers.before(), stragglers.included() + lateSchemas));
     tellMergers(result.shard(), recount.largest());

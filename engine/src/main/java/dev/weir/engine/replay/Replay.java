@@ -174,7 +174,7 @@ public final class Replay implements AutoCloseable {
       var sums = new WindowSums(compiled, added, decision.used(), decision.past(), decision.room());
       Result result =
           ResultBuilder.result(compiled, windowMs, decision.shard(), sums, decision.priorEvidence())
-              .withCutByTimestamps(decision.cutByTimestamps())
+              .withEdges(decision.edges())
               .withStragglers(Stragglers.before(decision.used()));
       // Without this shard's pane, the windows that draw on it are declined.
       if (decision.method() == MergeDecision.METHOD || !result.mayLackComposedParts()) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.cut.WindowBoundaryCut;
+import dev.weir.core.edge.CutDoubt;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,19 @@ class CutJsonTest {
 
     assertThat(new String(CutJson.write(cut), UTF_8)).isEqualTo(STORED);
     assertThat(CutJson.parse(STORED.getBytes(UTF_8))).contains(cut);
+  }
+
+  @Test
+  void doubtIsKeptForThePartitionsThatHaveSome() {
+    var ends =
+        List.of(
+            new WindowBoundaryCut.End(0, 17, 0, false),
+            new WindowBoundaryCut.End(2, 5, 4, false, new CutDoubt(1, 9)));
+    var cut = new WindowBoundaryCut(10_000, 20_000, 20_004, true, "a", "id", 3, ends);
+
+    assertThat(new String(CutJson.write(cut), UTF_8))
+        .endsWith("\"doubt\":{\"2\":{\"before\":1,\"after\":9}}}");
+    assertThat(CutJson.parse(CutJson.write(cut))).contains(cut);
   }
 
   @Test

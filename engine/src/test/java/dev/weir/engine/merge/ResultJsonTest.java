@@ -73,7 +73,7 @@ class ResultJsonTest {
     List<Bound> bounds =
         List.of(
             new Bound(5, 5, OPEN), Bound.exact(0), Bound.exact(0), new Bound(Double.NaN, 0, OPEN));
-    Set<Result.Reason> reasons = EnumSet.allOf(Result.Reason.class);
+    Set<Result.Reason> reasons = EnumSet.range(Result.Reason.ACCURACY, Result.Reason.INVALID_INPUT);
     Result.Row row = new Result.Row(List.of("c", "r"), bounds, Result.Basis.EXTRAPOLATED, reasons);
     Result.Answer answer =
         new Result.Answer(

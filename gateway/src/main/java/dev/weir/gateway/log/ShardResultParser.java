@@ -23,6 +23,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,6 +43,7 @@ public final class ShardResultParser {
   private static final byte[] REASONS = JsonRecordScanner.name("reasons");
   private static final byte[] BASIS = JsonRecordScanner.name("basis");
   private static final byte[] UNCERTAIN = JsonRecordScanner.name("uncertain");
+  private static final byte[] AS_CUT = JsonRecordScanner.name("as_cut");
   private static final byte[] ESTIMATE = JsonRecordScanner.name("estimate");
   private static final byte[] LOW = JsonRecordScanner.name("low");
   private static final byte[] HIGH = JsonRecordScanner.name("high");
@@ -73,10 +76,14 @@ public final class ShardResultParser {
     }
   }
 
-  private record Uncommitted(ShardWindowRecord summary, ShardRows rows, ResultLocation location) {}
+  private record Uncommitted(
+      ShardWindowRecord summary,
+      ShardRows rows,
+      ResultLocation location,
+      Optional<ShardResult.Widened> widened) {}
 
   /** The rows so far of one query's result. */
-  private record Begun(long firstOffset, ShardRows.Builder rows) {}
+  private record Begun(long firstOffset, ShardRows.Builder rows, ShardRows.Builder widened) {}
 
   private final Job job;
   private final int jobVersion;
@@ -182,12 +189,17 @@ public final class ShardResultParser {
         uncertain = "true".equals(in.text());
       } else if (in.nameIs(REASONS)) {
         readReasons();
+      } else if (in.nameIs(AS_CUT) && query != null && "row".equals(kind)) {
+        // It is the last member, and a whole row, which this loop goes on to read.
+        addRow(query, basis, uncertain, begun(query.query, offset).widened);
+        uncertain = false;
+        reasons.clear();
       } else {
         in.skipValue();
       }
     }
     if (query != null && "row".equals(kind)) {
-      addRow(query, basis, uncertain, offset);
+      addRow(query, basis, uncertain, begun(query.query, offset).rows);
     } else if (query != null && "window".equals(kind)) {
       endWindow(
           JsonRecords.read(
@@ -208,7 +220,8 @@ public final class ShardResultParser {
                         result.location,
                         committedMs,
                         jobVersion,
-                        false))
+                        false,
+                        result.widened))
             .toList();
     uncommitted.clear();
     return results;
@@ -242,10 +255,14 @@ public final class ShardResultParser {
 
   private Begun begun(String query, long offset) {
     return rowsByQuery.computeIfAbsent(
-        query, name -> new Begun(offset, new ShardRows.Builder(queries.get(name).ordered)));
+        query, name -> new Begun(offset, noRows(name), noRows(name)));
   }
 
-  private void addRow(Shape shape, Basis basis, boolean uncertain, long offset) {
+  private ShardRows.Builder noRows(String query) {
+    return new ShardRows.Builder(queries.get(query).ordered);
+  }
+
+  private void addRow(Shape shape, Basis basis, boolean uncertain, ShardRows.Builder rows) {
     String[] values = new String[shape.fields.length];
     for (int position = 0; position < values.length; position++) {
       String value = fields[shape.fields[position]];
@@ -257,15 +274,15 @@ public final class ShardResultParser {
       errors[bounds.size()] = standardErrors[measure];
       bounds.add(measures[measure]);
     }
-    ShardRows.Builder rows = begun(shape.query, offset).rows;
     if (rows.bytes() <= mostBytes) {
       rows.add(
           groups.intern(new GroupKeyValues(values)), bounds, errors, basis, uncertain, reasons);
     }
   }
 
-  private void endWindow(ShardWindowRecord summary, long offset) throws IOException {
-    if (!summary.fits(job, shard)) {
+  private void endWindow(ShardWindowRecord published, long offset) throws IOException {
+    ShardWindowRecord summary = Objects.requireNonNullElse(published.asCut(), published);
+    if (!published.fits(job, shard) || !summary.fits(job, shard)) {
       throw JsonRecordScanner.malformed();
     }
     Begun begun = begun(summary.query(), offset);
@@ -277,7 +294,9 @@ public final class ShardResultParser {
           new Uncommitted(
               summary,
               rows,
-              new ResultLocation(topic, shard, positionMs, begun.firstOffset, offset)));
+              new ResultLocation(topic, shard, positionMs, begun.firstOffset, offset),
+              Optional.ofNullable(published.asCut())
+                  .map(any -> new ShardResult.Widened(published, begun.widened.build()))));
     } else if (begun.rows.bytes() > mostBytes) {
       LOG.warn(
           "Totals cannot use the {} rows of {} at {}. Raise --history-mb.",

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.Job;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -177,6 +178,20 @@ final class DaySums {
         : 0;
   }
 
+  /** The doubt about the cuts at which a range begins and ends. */
+  WindowEdges edges(long fromMs, long toMs) {
+    return edgesOfWindow(fromMs).then(edgesOfWindow(toMs - windowMs));
+  }
+
+  /** A shard that did not know the cuts says nothing of them, and has wide rows instead. */
+  private WindowEdges edgesOfWindow(long positionMs) {
+    return entries(positionMs).stream()
+        .map(WindowIndexEntry::edges)
+        .filter(edges -> !edges.isSound())
+        .findAny()
+        .orElse(WindowEdges.SOUND);
+  }
+
   boolean lacksStragglers(long fromMs, long toMs) {
     return !shortIn(fromMs, toMs).isEmpty();
   }
@@ -226,6 +241,9 @@ final class DaySums {
         span.count(reopened(lacking));
       }
       span.countRestAsMissing((int) ((toMs - fromMs) / windowMs));
+      if (fromMs < toMs) {
+        span.extendBy(edges(fromMs, toMs));
+      }
       spans.add(span);
       edges.add(edge);
     }

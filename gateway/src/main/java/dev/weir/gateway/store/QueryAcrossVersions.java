@@ -160,6 +160,7 @@ final class QueryAcrossVersions {
             .allMatch(
                 part ->
                     part.history.isSampledLike(as)
+                        && part.history.periods().edges(part.fromMs, part.toMs).isSound()
                         && !part.history.periods().lacksStragglers(part.fromMs, part.toMs));
   }
 

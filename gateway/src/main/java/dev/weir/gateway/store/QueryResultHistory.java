@@ -382,6 +382,7 @@ final class QueryResultHistory {
   private Optional<WindowResult> whole(ShardResult[] parts) {
     return Arrays.asList(parts).contains(null)
         ? Optional.empty()
-        : Optional.of(WindowResult.of(rules, List.of(parts)));
+        : Optional.of(
+            WindowResult.of(rules, Arrays.stream(parts).map(ShardResult::asPublished).toList()));
   }
 }

@@ -1,8 +1,10 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.edge.WindowEdges;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -20,6 +22,7 @@ public final class RangeContributions {
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
   private RangeEvents events = RangeEvents.NONE;
 
+  private Optional<WindowEdges> edges = Optional.empty();
   private long edition;
   private boolean hasBreakdown;
 
@@ -49,6 +52,17 @@ public final class RangeContributions {
     count(other.events);
     hasBreakdown |= other.hasBreakdown;
     edition = Math.max(edition, other.edition);
+    other.edges.ifPresent(this::extendBy);
+  }
+
+  /** Notes the edges of windows that follow those so far. */
+  void extendBy(WindowEdges next) {
+    edges = next.following(edges);
+  }
+
+  /** Empty if it has no window. */
+  Optional<WindowEdges> edges() {
+    return edges;
   }
 
   void drawsOn(QuarterHourSums period) {

@@ -115,6 +115,7 @@ public final class ShardQuarterHourSums {
                 result.location(),
                 certainty,
                 result.summary().stragglers())
+            .with(result.summary().edges())
             .with(totalling.eventsOf(result.summary())));
     Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
     sums.computeIfPresent(certainty, (same, rollup) -> rollup.plus(List.of(result)));
@@ -182,7 +183,8 @@ public final class ShardQuarterHourSums {
             checks,
             old.stragglers().max(recount.summary().stragglers()),
             WindowEvents.of(recount.summary()),
-            recount.isCorrection() ? old.recounts() + 1 : 0));
+            recount.isCorrection() ? old.recounts() + 1 : 0,
+            recount.summary().edges()));
     return new ShardQuarterHourSums(totalling, key, changed, sums);
   }
 

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
+import java.util.Optional;
 
 /**
  * One shard's committed result, or recount, for one query and window.
@@ -10,6 +11,8 @@ import dev.weir.core.merge.Result.Basis;
  * @param jobVersion the version of the job under which it was published
  * @param lacksReceipt whether it was owed a receipt by its deadline and got none. Exactly those
  *     results are followed by a late mark.
+ * @param widened beside an unsound cut, what was published about this window alone. The summary and
+ *     the rows are then of the offsets between its cuts, which is what totals add up.
  */
 public record ShardResult(
     ShardWindowRecord summary,
@@ -17,10 +20,30 @@ public record ShardResult(
     ResultLocation location,
     long committedMs,
     int jobVersion,
-    boolean lacksReceipt) {
+    boolean lacksReceipt,
+    Optional<Widened> widened) {
+
+  /** A summary and rows whose bounds allow for the doubt about a window's cuts. */
+  public record Widened(ShardWindowRecord summary, ShardRows rows) {}
+
+  /** What to answer about its window alone. */
+  ShardResult asPublished() {
+    return widened
+        .map(
+            wide ->
+                new ShardResult(
+                    wide.summary,
+                    wide.rows,
+                    location,
+                    committedMs,
+                    jobVersion,
+                    lacksReceipt,
+                    Optional.empty()))
+        .orElse(this);
+  }
 
   public ShardResult withoutReceipt() {
-    return new ShardResult(summary, rows, location, committedMs, jobVersion, true);
+    return new ShardResult(summary, rows, location, committedMs, jobVersion, true, widened);
   }
 
   public int shard() {
@@ -65,6 +88,6 @@ public record ShardResult(
   }
 
   long bytes() {
-    return rows.bytes() + 1024;
+    return rows.bytes() + widened.map(wide -> wide.rows.bytes()).orElse(0L) + 1024;
   }
 }

@@ -1,6 +1,8 @@
 package dev.weir.gateway.store;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weir.core.edge.CutDoubt;
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
@@ -20,6 +22,8 @@ import java.util.OptionalDouble;
  * @param cutBy null, or how the window was cut if no node saw its boundary
  * @param eventsWild in event time, those whose time is null or too far ahead
  * @param eventsLateError how far the late and the wild may each be from the truth
+ * @param startDoubt null unless one of its cuts is unsound, and so is {@code endDoubt}
+ * @param asCut null, or beside an unsound cut the record of what lies between the cuts
  */
 public record ShardWindowRecord(
     String query,
@@ -39,7 +43,10 @@ public record ShardWindowRecord(
     boolean late,
     String cutBy,
     long stragglersBefore,
-    long stragglersIncluded) {
+    long stragglersIncluded,
+    CutDoubt startDoubt,
+    CutDoubt endDoubt,
+    ShardWindowRecord asCut) {
 
   /** The year 10000, which RFC 3339 cannot write. */
   private static final long LATEST_MS = 253_402_300_800_000L;
@@ -96,6 +103,12 @@ public record ShardWindowRecord(
     return ceiling == null || ceiling.likely() == null
         ? OptionalDouble.empty()
         : OptionalDouble.of(ceiling.likely());
+  }
+
+  WindowEdges edges() {
+    return startDoubt == null || endDoubt == null
+        ? WindowEdges.SOUND
+        : new WindowEdges(false, startDoubt, endDoubt);
   }
 
   Stragglers stragglers() {

@@ -1,11 +1,13 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.BoundAccumulator;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -42,6 +44,7 @@ public final class TotalsAccumulator {
   private final BitSet unboundedSlots = new BitSet();
   private boolean hasUnseen;
   private boolean hasBreakdown;
+  private Optional<WindowEdges> edges = Optional.empty();
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
   private RangeEvents events = RangeEvents.NONE;
 
@@ -84,6 +87,7 @@ public final class TotalsAccumulator {
     copy.reasons.addAll(reasons);
     copy.unboundedSlots.or(unboundedSlots);
     copy.hasUnseen = hasUnseen;
+    copy.edges = edges;
     copy.hasBreakdown = hasBreakdown;
     copy.counts = counts;
     copy.events = events;
@@ -100,11 +104,12 @@ public final class TotalsAccumulator {
     return byGroup.size();
   }
 
-  /** Adds a span of the same query that shares no window with those so far. */
+  /** Adds a span of the same query that follows those so far. */
   public void add(RangeContributions span) {
     counts = counts.plus(span.counts());
     events = events.plus(span.events());
     hasBreakdown |= span.hasBreakdown();
+    span.edges().ifPresent(next -> edges = next.following(edges));
     span.stretches().forEach(pieces -> pieces.forEach(this::addRows));
     span.stretches().forEach(this::addUnlisted);
   }
@@ -204,7 +209,8 @@ public final class TotalsAccumulator {
     UnlistedAllowance owed = disclosed(parts.owed);
     owed.addTo(sums);
     GroupTotal total = rules.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
-    return rules.withPace(total, toPaceOn(parts, owed));
+    return UncertainCutTotal.of(
+        rules, rules.withPace(total, toPaceOn(parts, owed)), edges.orElse(WindowEdges.SOUND));
   }
 
   /** In place of the real amounts that a breakdown left out, every event of its inexact windows. */

@@ -104,6 +104,10 @@ public final class TotalsRules {
     return job.windowOf(timeMs);
   }
 
+  Job job() {
+    return job;
+  }
+
   Query query() {
     return query;
   }
@@ -326,7 +330,7 @@ public final class TotalsRules {
     return judged(part.group(), bounds, part.basis(), part.reasons(), pace);
   }
 
-  private GroupTotal judged(
+  GroupTotal judged(
       GroupKeyValues key,
       List<ServedBound> bounds,
       Basis inexact,

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.merge.Stragglers;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
@@ -22,7 +23,8 @@ record WindowIndexEntry(
     BoundMissCounts checks,
     Stragglers stragglers,
     WindowEvents events,
-    int corrections) {
+    int corrections,
+    WindowEdges edges) {
 
   static final int BYTES = 128;
 
@@ -32,6 +34,7 @@ record WindowIndexEntry(
   private static final int STRAGGLERS_FOLLOW = 100;
 
   private static final int CORRECTIONS_FOLLOW = 101;
+  private static final int EDGES_FOLLOW = 102;
 
   WindowIndexEntry(
       long positionMs,
@@ -48,12 +51,18 @@ record WindowIndexEntry(
         BoundMissCounts.NONE,
         stragglers,
         WindowEvents.UNKNOWN,
-        0);
+        0,
+        WindowEdges.SOUND);
   }
 
   WindowIndexEntry with(WindowEvents counted) {
     return new WindowIndexEntry(
-        positionMs, late, result, certainty, best, checks, stragglers, counted, corrections);
+        positionMs, late, result, certainty, best, checks, stragglers, counted, corrections, edges);
+  }
+
+  WindowIndexEntry with(WindowEdges cut) {
+    return new WindowIndexEntry(
+        positionMs, late, result, certainty, best, checks, stragglers, events, corrections, cut);
   }
 
   /** Whether it lacks input, and not even the number of those events is known. */
@@ -79,6 +88,9 @@ record WindowIndexEntry(
 
   void write(WireWriter out) {
     out.number(positionMs).flag(late);
+    if (!edges.isSound()) {
+      edges.write(out.number(EDGES_FOLLOW));
+    }
     if (corrections > 0) {
       out.number(CORRECTIONS_FOLLOW).number(corrections);
     }
@@ -101,6 +113,8 @@ record WindowIndexEntry(
     long positionMs = in.number();
     boolean late = in.flag();
     int code = in.integer();
+    WindowEdges edges = code == EDGES_FOLLOW ? WindowEdges.read(in) : WindowEdges.SOUND;
+    code = edges.isSound() ? code : in.integer();
     int corrections = code == CORRECTIONS_FOLLOW ? in.integer() : 0;
     code = corrections > 0 ? in.integer() : code;
     boolean hasStragglers = code == STRAGGLERS_FOLLOW;
@@ -123,8 +137,9 @@ record WindowIndexEntry(
             BoundMissCounts.read(in),
             stragglers,
             WindowEvents.UNKNOWN,
-            corrections)
-        : new WindowIndexEntry(positionMs, late, result, certainty, stragglers);
+            corrections,
+            edges)
+        : new WindowIndexEntry(positionMs, late, result, certainty, stragglers).with(edges);
   }
 
   private static ResultLocation read(WireReader in, ResultTopic topic, int shard, long positionMs) {

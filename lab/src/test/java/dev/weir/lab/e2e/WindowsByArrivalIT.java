@@ -81,7 +81,10 @@ class WindowsByArrivalIT {
 
       List<RawResultRecord> results = site.results(site.topics().results());
       assertThat(Impressions.total(results, "spend")).isEqualTo(counted.spend());
-      assertThat(windows).allMatch(window -> window.reasons().isEmpty());
+      assertThat(results)
+          .extracting(
+              record -> record.json().has("as_cut") ? record.json().get("as_cut") : record.json())
+          .allMatch(asCut -> asCut.get("reasons").isEmpty());
       assertThat(windows.stream().filter(WindowSummary::cutByTimestamps))
           .extracting(WindowSummary::windowStart)
           .contains(missedMs - Site.WINDOW_MS, missedMs);

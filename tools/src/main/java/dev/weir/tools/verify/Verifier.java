@@ -95,7 +95,7 @@ public final class Verifier {
   private final Optional<JobManifest> manifest;
   private final Job job;
   private final InputTopicReader input;
-  private final LateCutFlagAudit cutMarks = new LateCutFlagAudit();
+  private final LateCutFlagAudit cutMarks;
 
   /** The job is the latest version of the one in {@code given}'s namespace, if there is one. */
   public Verifier(KafkaSettings kafka, Job given, Options options) {
@@ -113,6 +113,7 @@ public final class Verifier {
     this.version = version;
     manifest = version.map(JobVersionUnderAudit::manifest);
     job = version.map(JobVersionUnderAudit::job).orElse(given);
+    cutMarks = new LateCutFlagAudit(!job.rules().isBeforeFormat4());
     input = new InputTopicReader(kafka, job, manifest.filter(JobManifest::byArrival).isPresent());
   }
 

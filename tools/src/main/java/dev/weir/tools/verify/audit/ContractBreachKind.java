@@ -28,7 +28,8 @@ public enum ContractBreachKind {
       "A bound is within the target, and has no room for the input that is missing."),
   UNFLAGGED_LOSS("A window lacks events that the log acknowledged, and does not say so."),
   UNFLAGGED_STAMPS("Records have no broker's stamp, and no window that could hold them says so."),
-  UNMARKED_CUT("A window's edge was not read near its boundary, and its result does not say so."),
+  UNMARKED_CUT(
+      "A window's edge was not the log's end at its boundary, and its result does not say so."),
   UNFLAGGED_INVALID("Invalid events were seen, and not flagged 'invalid_input'."),
   UNMARKED_LATE("A result was written after its deadline, and not marked late."),
   UNMARKED_ROW("A result is marked late, and one of its rows is not."),

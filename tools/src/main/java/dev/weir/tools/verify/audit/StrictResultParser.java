@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /**
  * Reads results strictly: every field in the contract must be there, with its type. Other fields
@@ -59,15 +60,60 @@ public final class StrictResultParser {
   public ParsedResultRecord parse(byte[] value) {
     try {
       JsonNode json = mapper.readTree(value == null ? new byte[0] : value);
-      return switch (field(json, "kind", JsonNode::isTextual).asText()) {
-        case "row" -> row(json, heading(json));
-        case "window" -> closing(json, heading(json));
-        case "late" -> mark(json);
-        default -> throw new IOException("unknown kind " + json.get("kind"));
-      };
+      return json.has("as_cut") ? asCut(parse(json), parse(json.get("as_cut"))) : parse(json);
     } catch (IOException e) {
       return new ParsedResultRecord.Malformed(e.getMessage());
     }
+  }
+
+  private ParsedResultRecord parse(JsonNode json) throws IOException {
+    return switch (field(json, "kind", JsonNode::isTextual).asText()) {
+      case "row" -> row(json, heading(json));
+      case "window" -> closing(json, heading(json));
+      case "late" -> mark(json);
+      default -> throw new IOException("unknown kind " + json.get("kind"));
+    };
+  }
+
+  /**
+   * The log shows only what lies between the cuts, so the record about that is the one to judge.
+   * The record around it must be flagged, and promise less.
+   */
+  private static ParsedResultRecord asCut(ParsedResultRecord outer, ParsedResultRecord inner)
+      throws IOException {
+    boolean promisesLess = false;
+    if (outer instanceof ParsedResultRecord.Row wide
+        && inner instanceof ParsedResultRecord.Row cut) {
+      promisesLess =
+          isFlagged(wide.heading(), cut.heading())
+              && wide.group().equals(cut.group())
+              && IntStream.range(0, cut.measures().size())
+                  .allMatch(i -> widens(wide.measures().get(i), cut.measures().get(i)));
+    } else if (outer instanceof ParsedResultRecord.Closing wide
+        && inner instanceof ParsedResultRecord.Closing cut) {
+      promisesLess =
+          isFlagged(wide.heading(), cut.heading())
+              && wide.unlisted().keySet().equals(cut.unlisted().keySet())
+              && cut.unlisted().entrySet().stream()
+                  .allMatch(most -> widens(wide.unlisted().get(most.getKey()), most.getValue()));
+    }
+    if (!promisesLess) {
+      throw new IOException("it has 'as_cut', and is not flagged and wider than that");
+    }
+    return inner;
+  }
+
+  private static boolean isFlagged(Heading wide, Heading cut) {
+    return wide.degraded()
+        && wide.reasons().contains(DegradedReasons.UNCERTAIN_CUT)
+        && wide.reasons().containsAll(cut.reasons());
+  }
+
+  /** Only a sum of 0 can stay exact, in a window that lacks nothing. */
+  private static boolean widens(PublishedBound wide, PublishedBound cut) {
+    return !(wide.low() > cut.low()
+        || wide.high() < cut.high()
+        || (wide.low() == wide.high() && wide.low() != 0));
   }
 
   private ParsedResultRecord mark(JsonNode json) throws IOException {

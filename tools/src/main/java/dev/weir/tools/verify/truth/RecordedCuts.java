@@ -20,7 +20,7 @@ public final class RecordedCuts {
   private static final long NEAR_MS = 500;
 
   /** The offset at every boundary since the partition's cut before. */
-  private record Position(long offset, boolean wasReadNearBoundary) {}
+  private record Position(long offset, boolean wasReadNearBoundary, long offsetsInDoubt) {}
 
   /** One partition's cuts, by boundary; and for each offset in them, its latest boundary. */
   private record Cuts(NavigableMap<Long, Position> byTime, NavigableMap<Long, Long> byOffset) {
@@ -58,7 +58,7 @@ public final class RecordedCuts {
     for (int added = partitions.size(); added < cut.path("partition_count").asInt(); added++) {
       partitions.put(added, new Cuts());
       if (lastMs >= 0) {
-        partitions.get(added).put(lastMs, new Position(0, true));
+        partitions.get(added).put(lastMs, new Position(0, true, 0));
       }
     }
     lastMs = Math.max(lastMs, boundaryMs);
@@ -81,7 +81,9 @@ public final class RecordedCuts {
     long delayMs = cut.path("taken_at").asLong() - boundaryMs;
     boolean isNear = !cut.path("by_timestamps").asBoolean() && delayMs >= 0 && delayMs <= NEAR_MS;
     long least = last == null || truncated ? 0 : last.getValue().offset();
-    cuts.put(boundaryMs, new Position(Math.max(least, offset), isNear));
+    JsonNode doubt = cut.path("doubt").path(Integer.toString(partition));
+    long inDoubt = doubt.path("before").asLong() + doubt.path("after").asLong();
+    cuts.put(boundaryMs, new Position(Math.max(least, offset), isNear, inDoubt));
   }
 
   /** Windows before this have lost their input or their cuts. */
@@ -108,6 +110,14 @@ public final class RecordedCuts {
         .anyMatch(found -> found != null && !found.getValue().wasReadNearBoundary());
   }
 
+  /** How many offsets may lie on the wrong side of a boundary's cuts. */
+  public long offsetsInDoubt(long boundaryMs) {
+    return partitions.values().stream()
+        .map(cuts -> cuts.byTime().ceilingEntry(boundaryMs))
+        .mapToLong(found -> found == null ? 0 : found.getValue().offsetsInDoubt())
+        .sum();
+  }
+
   /** The parts of an acknowledged range, each stamped with its window, and with no checksum. */
   public List<AckedRange> placed(AckedRange range) {
     List<AckedRange> parts = new ArrayList<>();
@@ -125,7 +135,7 @@ public final class RecordedCuts {
     Cuts cuts = partitions.get(partition);
     if (cuts == null) {
       cuts = new Cuts();
-      cuts.put(Math.max(0, lastMs), new Position(0, true));
+      cuts.put(Math.max(0, lastMs), new Position(0, true, 0));
     }
     return cuts;
   }

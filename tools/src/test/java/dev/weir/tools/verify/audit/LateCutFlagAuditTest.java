@@ -13,6 +13,7 @@ class LateCutFlagAuditTest {
   /** The breach that these tests provoke. */
   static final ContractBreachKind BREACH = ContractBreachKind.UNMARKED_CUT;
 
+  private int heldBack;
   private final Run run = new Run();
   private final ObjectNode window = run.first().closing();
 
@@ -35,21 +36,34 @@ class LateCutFlagAuditTest {
     assertThat(audit(false).violations()).isEmpty();
   }
 
+  @Test
+  void catchesAWindowThatStatesLessDoubtThanItsCutsRecord() {
+    heldBack = 5;
+    window.putObject("start_doubt").put("after", 5);
+    window.putObject("end_doubt").put("after", 4);
+    assertThat(audit(false).violations())
+        .extracting(AuditReport.Violation::breach)
+        .containsExactly(BREACH);
+
+    window.putObject("end_doubt").put("after", 5);
+    assertThat(audit(false).violations()).isEmpty();
+  }
+
   private AuditReport audit(boolean endIsByTimestamps) {
     long endMs = run.first().windowEndMs;
     RecordedCuts cuts = new RecordedCuts();
     cuts.add(cut(0, false));
     cuts.add(cut(endMs, endIsByTimestamps));
-    LateCutFlagAudit marks = new LateCutFlagAudit();
+    LateCutFlagAudit marks = new LateCutFlagAudit(true);
     marks.add(JsonRecords.write(window));
     return marks.addTo(run.audit(), cuts);
   }
 
-  private static byte[] cut(long boundaryMs, boolean byTimestamps) {
+  private byte[] cut(long boundaryMs, boolean byTimestamps) {
     return """
     {"version":1,"topic_id":"t","after":0,"boundary":%d,"taken_at":%d,"by_timestamps":%b,
-     "partition_count":1,"partitions":[0],"offsets":[%d]}"""
-        .formatted(boundaryMs, boundaryMs + 10, byTimestamps, boundaryMs)
+     "partition_count":1,"partitions":[0],"offsets":[%d],"doubt":{"0":{"before":0,"after":%d}}}"""
+        .formatted(boundaryMs, boundaryMs + 10, byTimestamps, boundaryMs, heldBack)
         .getBytes(UTF_8);
   }
 }

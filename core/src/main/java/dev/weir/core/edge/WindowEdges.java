@@ -1,0 +1,88 @@
+package dev.weir.core.edge;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.Optional;
+
+/**
+ * How a window, or a run of windows, was cut. Doubt about a cut inside a run only moves events
+ * between its windows, so a run has that of its two ends alone.
+ *
+ * @param byTimestamps whether producers' timestamps placed any of its cuts
+ */
+public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
+  public static final WindowEdges SOUND = new WindowEdges(false, CutDoubt.NONE, CutDoubt.NONE);
+
+  /** For a window that lacks a cut. It may share offsets with its neighbour. */
+  public static final WindowEdges UNKNOWN =
+      new WindowEdges(true, CutDoubt.UNKNOWN, CutDoubt.UNKNOWN);
+
+  /** The reason that results, totals and bills give unless their edges are sound. */
+  public static final String REASON = "uncertain_cut";
+
+  private static final int BY_TIMESTAMPS = 1;
+  private static final int DOUBT_FOLLOWS = 2;
+
+  public boolean isSound() {
+    return start.equals(CutDoubt.NONE) && end.equals(CutDoubt.NONE);
+  }
+
+  public boolean isKnown() {
+    return !start.equals(CutDoubt.UNKNOWN) && !end.equals(CutDoubt.UNKNOWN);
+  }
+
+  /** The most events that arrived in this time, and lie outside its cuts. */
+  public double mayLack() {
+    return isKnown() ? (double) start.before() + (double) end.after() : Double.POSITIVE_INFINITY;
+  }
+
+  /** The most events that lie between its cuts, and arrived at another time. */
+  public double mayHoldExtra() {
+    return isKnown() ? (double) start.after() + (double) end.before() : Double.POSITIVE_INFINITY;
+  }
+
+  /** The edges of this run together with the one that follows it. */
+  public WindowEdges then(WindowEdges next) {
+    return isKnown() && next.isKnown()
+        ? new WindowEdges(byTimestamps || next.byTimestamps, start, next.end)
+        : UNKNOWN;
+  }
+
+  /** The edges of an earlier run, which may have no windows, together with this one. */
+  public Optional<WindowEdges> following(Optional<WindowEdges> earlier) {
+    return Optional.of(earlier.orElse(this).then(this));
+  }
+
+  /**
+   * For a window in event time that draws on this run. It takes only its own events, so the cuts
+   * can keep some from it, but add none.
+   */
+  public WindowEdges inEventTime() {
+    return isKnown()
+        ? new WindowEdges(byTimestamps, CutDoubt.NONE, new CutDoubt(0, end.after()))
+        : this;
+  }
+
+  public WindowEdges withoutDoubt() {
+    return new WindowEdges(byTimestamps, CutDoubt.NONE, CutDoubt.NONE);
+  }
+
+  /** Sound edges are written as the one flag that formats before 4 have. */
+  public void write(WireWriter out) {
+    out.number((byTimestamps ? BY_TIMESTAMPS : 0) | (isSound() ? 0 : DOUBT_FOLLOWS));
+    if (!isSound()) {
+      out.number(start.before()).number(start.after()).number(end.before()).number(end.after());
+    }
+  }
+
+  public static WindowEdges read(WireReader in) {
+    int bits = in.integer();
+    boolean byTimestamps = (bits & BY_TIMESTAMPS) != 0;
+    return (bits & DOUBT_FOLLOWS) == 0
+        ? new WindowEdges(byTimestamps, CutDoubt.NONE, CutDoubt.NONE)
+        : new WindowEdges(
+            byTimestamps,
+            new CutDoubt(in.number(), in.number()),
+            new CutDoubt(in.number(), in.number()));
+  }
+}
