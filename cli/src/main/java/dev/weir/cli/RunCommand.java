@@ -7,6 +7,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.node.Node;
 import dev.weir.gateway.Gateway;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.RepeatedFailure;
 import dev.weir.query.JobFile;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -146,7 +147,7 @@ final class RunCommand implements Callable<Integer> {
       PrometheusMeterRegistry meters, HeapBudget heap, BooleanSupplier isKafkaSound) {
     Gateway gateway = http.listen(meters, heap);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
-    gateway.beUnreadyFor(WorkerThread::obstacles);
+    gateway.beUnreadyFor(RepeatedFailure::obstacles);
     var detector =
         new StuckThreadDetector(StuckThreadDetector.USUAL_LIMIT, isKafkaSound, gateway::markStuck);
     new WorkerThread("stuck-threads", detector, new CompletableFuture<>());

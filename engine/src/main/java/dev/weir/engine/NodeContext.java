@@ -112,7 +112,7 @@ public record NodeContext(
    */
   public Optional<Admin> ownAdminIfFar() {
     return input.description().isTooFarToShare(manifest.shards())
-        ? Optional.of(kafka.admin())
+        ? Optional.of(kafka.ownAdmin())
         : Optional.empty();
   }
 

@@ -2,8 +2,6 @@ package dev.weir.engine;
 
 import dev.weir.kafka.ThreadProgress;
 import java.util.Collections;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,13 +27,6 @@ public final class WorkerThread implements AutoCloseable {
     /** False if other nodes do its work anyway while it is stuck, so that its node may run on. */
     default boolean holdsUpOthers() {
       return true;
-    }
-
-    /**
-     * Why it keeps failing at its work, if it does, so that its node is not ready. For any thread.
-     */
-    default Optional<String> obstacle() {
-      return Optional.empty();
     }
   }
 
@@ -81,11 +72,6 @@ public final class WorkerThread implements AutoCloseable {
   /** All those of this process that have not ended. */
   static Set<WorkerThread> alive() {
     return Collections.unmodifiableSet(ALIVE);
-  }
-
-  /** Every {@link Task#obstacle} in this process. */
-  public static List<String> obstacles() {
-    return ALIVE.stream().flatMap(worker -> worker.task.obstacle().stream()).sorted().toList();
   }
 
   Thread thread() {

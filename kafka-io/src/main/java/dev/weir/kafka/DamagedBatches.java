@@ -29,13 +29,18 @@ public final class DamagedBatches {
     try {
       return consumer.poll(timeout);
     } catch (KafkaException e) {
-      TopicPartition damaged = blamedBy(e, consumer);
-      long offset = consumer.position(damaged);
-      LOG.warn("The record at offset {} of {} is damaged, and is passed over", offset, damaged);
-      consumer.seek(damaged, offset + 1);
-      skipped.accept(damaged, offset);
+      passOver(consumer, blamedBy(e, consumer), skipped);
       return ConsumerRecords.empty();
     }
+  }
+
+  /** Skips the one offset at which a poll has failed. */
+  public static void passOver(
+      Consumer<?, ?> consumer, TopicPartition damaged, ObjLongConsumer<TopicPartition> skipped) {
+    long offset = consumer.position(damaged);
+    LOG.warn("The record at offset {} of {} is damaged, and is passed over", offset, damaged);
+    consumer.seek(damaged, offset + 1);
+    skipped.accept(damaged, offset);
   }
 
   /** The partition whose damage a poll has failed on. Any other failure is thrown again. */

@@ -1,6 +1,7 @@
 package dev.weir.kafka;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.kafka.connect.StockClients;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -46,6 +47,13 @@ public final class KafkaSettings {
   static final int PATIENT_REQUEST_TIMEOUT_MS = 5000;
   private static final int KAFKAS_LINGER_MS = 5;
 
+  private static final SharedClients.Kind<Admin> ADMIN =
+      new SharedClients.Kind<>(KafkaSettings::ownAdmin, admin -> admin.close(Duration.ZERO));
+
+  private static final SharedClients.Kind<Admin> PROMPT_ADMIN =
+      new SharedClients.Kind<>(kafka -> kafka.openAdmin(1000), admin -> admin.close(Duration.ZERO));
+
+  private final SharedClients shared = new SharedClients(this);
   private final String bootstrap;
   private final Map<String, Object> fromUser = new HashMap<>();
 
@@ -88,30 +96,40 @@ public final class KafkaSettings {
     return all;
   }
 
-  public Admin admin() {
-    return admin(5000, 8000);
+  public SharedClients shared() {
+    return shared;
   }
 
-  /** One that soon gives up on a frozen broker, for questions whose answers are needed at once. */
-  public Admin promptAdmin() {
-    return admin(1000, 30_000);
+  /** The admin client that all users of these settings share. Each closes it when it is done. */
+  public Admin admin() {
+    return shared.admin(ADMIN);
+  }
+
+  /** One whose questions wait behind nobody else's. */
+  public Admin ownAdmin() {
+    return openAdmin(PATIENT_REQUEST_TIMEOUT_MS);
   }
 
   /**
-   * An admin client waits an hour for the answer to a connection's first request, whatever its
-   * timeouts, and all calls to that broker fail meanwhile. Only the limit on idleness ends that.
+   * A second shared one. It soon gives up on a frozen broker, for questions whose answers are
+   * needed at once.
    */
-  private Admin admin(int requestTimeoutMs, int idleMs) {
+  public Admin promptAdmin() {
+    return shared.admin(PROMPT_ADMIN);
+  }
+
+  private Admin openAdmin(int requestTimeoutMs) {
     try {
-      return Admin.create(
-          with(
-              Map.of(
-                  "request.timeout.ms",
-                  requestTimeoutMs,
-                  "default.api.timeout.ms",
-                  15_000,
-                  "connections.max.idle.ms",
-                  idleMs)));
+      return StockClients.patient(
+          Admin.create(
+              with(
+                  Map.of(
+                      "request.timeout.ms",
+                      requestTimeoutMs,
+                      "default.api.timeout.ms",
+                      15_000,
+                      "connections.max.idle.ms",
+                      30_000))));
     } catch (KafkaException e) {
       Throwable reason = e.getCause() == null ? e : e.getCause();
       throw new SetupException(
@@ -158,9 +176,10 @@ public final class KafkaSettings {
     settings.putIfAbsent("max.in.flight.requests.per.connection", 1);
     fitDeliveryTimeout(settings);
     if (settings.get("transactional.id") instanceof String id) {
-      return new LabellingProducer(settings, id);
+      return StockClients.patient(new LabellingProducer(settings, id));
     }
-    return new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer());
+    return StockClients.patient(
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
   }
 
   /** Kafka refuses a producer that would give a record up before its first request had ended. */
@@ -178,8 +197,9 @@ public final class KafkaSettings {
 
   /** A consumer of committed records that commits no offsets and creates no topics. */
   public KafkaConsumer<byte[], byte[]> consumer(Map<String, ?> required) {
-    return new KafkaConsumer<>(
-        ofConsumer(required), new ByteArrayDeserializer(), new ByteArrayDeserializer());
+    return StockClients.patient(
+        new KafkaConsumer<>(
+            ofConsumer(required), new ByteArrayDeserializer(), new ByteArrayDeserializer()));
   }
 
   private Map<String, Object> ofConsumer(Map<String, ?> required) {

@@ -1,7 +1,10 @@
 package dev.weir.kafka;
 
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
@@ -11,7 +14,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The failures of something that is tried again and again. One is routine. If they go on, it warns,
- * once a minute, and can say what is wrong. For any thread.
+ * once a minute, and the node is not ready. For any thread.
  */
 public final class RepeatedFailure {
   private static final Logger LOG = LoggerFactory.getLogger(RepeatedFailure.class);
@@ -26,7 +29,10 @@ public final class RepeatedFailure {
 
   private static final long WARN_EVERY_MS = 60_000;
 
+  private static final Set<RepeatedFailure> FAILING = ConcurrentHashMap.newKeySet();
+
   private final String what;
+  private final boolean isVital;
   private final LongSupplier clockMs;
   private Throwable last;
   private long firstMs;
@@ -35,12 +41,28 @@ public final class RepeatedFailure {
 
   /** Takes a sentence such as "Shard 3 cannot be published". */
   public RepeatedFailure(String what) {
-    this(what, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+    this(what, true, RepeatedFailure::steadyMs);
   }
 
-  RepeatedFailure(String what, LongSupplier clockMs) {
+  RepeatedFailure(String what, boolean isVital, LongSupplier clockMs) {
+    this.isVital = isVital;
     this.what = what;
     this.clockMs = clockMs;
+  }
+
+  /** For work that a node can do without: it warns, and the node stays ready. */
+  public static RepeatedFailure tolerated(String what) {
+    return new RepeatedFailure(what, false, RepeatedFailure::steadyMs);
+  }
+
+  /** Why this process is not ready. Usually empty. */
+  public static List<String> obstacles() {
+    FAILING.removeIf(each -> !each.isRecent());
+    return FAILING.stream().flatMap(each -> each.lasting().stream()).sorted().toList();
+  }
+
+  private static long steadyMs() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
   }
 
   public synchronized void failed(Throwable cause) {
@@ -51,6 +73,9 @@ public final class RepeatedFailure {
     }
     last = cause;
     lastMs = nowMs;
+    if (isVital) {
+      FAILING.add(this);
+    }
     if (nowMs >= warnsAtMs) {
       warnsAtMs = nowMs + WARN_EVERY_MS;
       LOG.warn("{}", describe());
@@ -64,13 +89,13 @@ public final class RepeatedFailure {
   }
 
   /** What is wrong, if it has been failing for a while and still is. */
-  public synchronized Optional<String> lasting() {
+  synchronized Optional<String> lasting() {
     return isRecent() && lastMs - firstMs >= LASTING_MS
         ? Optional.of(describe())
         : Optional.empty();
   }
 
-  private boolean isRecent() {
+  private synchronized boolean isRecent() {
     return last != null && clockMs.getAsLong() - lastMs < FORGOTTEN_MS;
   }
 

@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 
 class RepeatedFailureTest {
   private long nowMs;
-  private final RepeatedFailure failure = new RepeatedFailure("It fails", () -> nowMs);
+  private final RepeatedFailure failure = new RepeatedFailure("It fails", true, () -> nowMs);
 
   private void failAt(long... times) {
     for (long timeMs : times) {
@@ -21,7 +21,7 @@ class RepeatedFailureTest {
     failAt(0, 5000);
     assertThat(failure.lasting()).isEmpty();
     failAt(11_000);
-    assertThat(failure.lasting()).contains("It fails: outer: the reason");
+    assertThat(RepeatedFailure.obstacles()).contains("It fails: outer: the reason");
     failure.succeeded();
     assertThat(failure.lasting()).isEmpty();
   }

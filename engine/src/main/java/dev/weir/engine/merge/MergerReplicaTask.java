@@ -11,7 +11,6 @@ import dev.weir.kafka.RepeatedFailure;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.slf4j.Logger;
@@ -73,11 +72,6 @@ final class MergerReplicaTask implements WorkerThread.Task, MergerReplica.Observ
       replica.failed();
       WorkerThread.rest(REST_AFTER_FAILURE_MS);
     }
-  }
-
-  @Override
-  public Optional<String> obstacle() {
-    return failures.lasting();
   }
 
   @Override

@@ -112,7 +112,7 @@ public final class Node implements AutoCloseable {
         JobBootstrap.givenJob(
             options.jobFile(), names -> JobBootstrap.storedHistory(kafka, names, retrier));
     TopicNames topics = new TopicNames(given.namespace());
-    Admin admin = kafka.admin();
+    Admin admin = kafka.ownAdmin(); // Each result waits for an answer from it.
     closers.push(() -> admin.close(Duration.ZERO));
     Job job =
         options.mayChangeJob()

@@ -1,6 +1,7 @@
 package dev.weir.kafka.log;
 
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.connect.PatientSelector;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -98,6 +99,7 @@ public final class BrokerClient implements AutoCloseable {
   private final FetchBufferPool buffers = new FetchBufferPool();
   private final Metadata metadata;
   private final WholeResponseSelector selector;
+  private final PatientSelector connections;
   private final NetworkClient client;
   private final Map<Node, ArrayDeque<Call>> waiting = new HashMap<>();
   private final Map<Integer, Call> inFlight = new HashMap<>();
@@ -129,9 +131,10 @@ public final class BrokerClient implements AutoCloseable {
             ClientUtils.createChannelBuilder(config, time, log),
             buffers,
             log);
+    connections = new PatientSelector(selector, time);
     client =
         new NetworkClient(
-            selector,
+            connections,
             metadata,
             clientId,
             MOST_IN_FLIGHT,
@@ -399,7 +402,7 @@ public final class BrokerClient implements AutoCloseable {
     owing.keySet().removeIf(id -> !client.hasInFlightRequests(id));
     owing.forEach(
         (id, next) -> {
-          int bytes = selector.unfinishedBytes(id);
+          int bytes = selector.unfinishedBytes(connections.channelOf(id));
           if (bytes != next.bytes) {
             next.bytes = bytes;
             next.heardMs = nowMs;

@@ -57,23 +57,26 @@ public final class SoundCopies {
     try {
       consumer.poll(timeout).forEach(records::add);
     } catch (KafkaException e) {
-      TopicPartition damaged = DamagedBatches.blamedBy(e, consumer);
-      long offset = consumer.position(damaged);
-      Optional<Copy> copy = find(damaged, offset);
-      if (copy.isPresent()) {
-        LOG.warn(
-            "Offset {} of {} is damaged on its leader, and is read from a replica",
-            offset,
-            damaged);
-        records.addAll(copy.get().records());
-      } else {
-        lost.accept(damaged, offset);
-        LOG.error(
-            "Offset {} of {} is damaged on every replica, and is passed over", offset, damaged);
-      }
-      consumer.seek(damaged, copy.map(Copy::nextOffset).orElse(offset + 1));
+      return mend(consumer, DamagedBatches.blamedBy(e, consumer));
     }
     return records;
+  }
+
+  /** Gives the records of the batch at which a poll has failed, and moves the consumer past it. */
+  public List<ConsumerRecord<byte[], byte[]>> mend(
+      Consumer<byte[], byte[]> consumer, TopicPartition damaged) {
+    long offset = consumer.position(damaged);
+    Optional<Copy> copy = find(damaged, offset);
+    if (copy.isPresent()) {
+      LOG.warn(
+          "Offset {} of {} is damaged on its leader, and is read from a replica", offset, damaged);
+
+    } else {
+      lost.accept(damaged, offset);
+      LOG.error("Offset {} of {} is damaged on every replica, and is passed over", offset, damaged);
+    }
+    consumer.seek(damaged, copy.map(Copy::nextOffset).orElse(offset + 1));
+    return copy.map(Copy::records).orElse(List.of());
   }
 
   private Optional<Copy> find(TopicPartition partition, long offset) {

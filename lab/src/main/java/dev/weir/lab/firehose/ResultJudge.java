@@ -30,12 +30,12 @@ public final class ResultJudge implements AutoCloseable {
   /** One job's results. */
   private static final class Results {
     final String job;
-    final TopicFollower follower;
+    final JudgedTopicFeed follower;
     final Map<Long, ReceivedWindowRecords> pending = new HashMap<>();
     final Set<Long> judgedWhole = new HashSet<>();
     final Set<String> strays = new LinkedHashSet<>();
 
-    Results(String job, TopicFollower follower) {
+    Results(String job, JudgedTopicFeed follower) {
       this.job = job;
       this.follower = follower;
     }
@@ -48,7 +48,7 @@ public final class ResultJudge implements AutoCloseable {
   private final int pumps;
   private final StrictResultParser parser =
       new StrictResultParser(JobFile.parse(JobFile.defaultText()));
-  private final TopicFollower truthFollower;
+  private final JudgedTopicFeed truthFollower;
   private final List<Results> jobs = new ArrayList<>();
   private final NavigableMap<Long, AckedWindowSums> truths = new TreeMap<>();
   private long nextWindowMs;
@@ -62,10 +62,11 @@ public final class ResultJudge implements AutoCloseable {
   public ResultJudge(KafkaSettings kafka, String topic, List<String> namespaces, int pumps) {
     this.pumps = pumps;
     nextWindowMs = AckedWindowSums.windowOf(System.currentTimeMillis());
-    truthFollower = new TopicFollower(kafka, AckedWindowSums.topicFor(topic), nextWindowMs);
+    truthFollower = new JudgedTopicFeed(kafka, AckedWindowSums.topicFor(topic), nextWindowMs);
     for (String job : namespaces) {
       jobs.add(
-          new Results(job, new TopicFollower(kafka, new TopicNames(job).results(), nextWindowMs)));
+          new Results(
+              job, new JudgedTopicFeed(kafka, new TopicNames(job).results(), nextWindowMs)));
     }
   }
 
@@ -106,7 +107,7 @@ public final class ResultJudge implements AutoCloseable {
     }
   }
 
-  private void hear(Results results, TopicFollower.Arrival arrival) {
+  private void hear(Results results, JudgedTopicFeed.Arrival arrival) {
     ParsedResultRecord result = parser.parse(arrival.value());
     if (result instanceof ParsedResultRecord.Malformed malformed) {
       results.strays.add(results.job + " published a malformed record: " + malformed.problem());

@@ -18,7 +18,7 @@ import org.apache.kafka.common.errors.TimeoutException;
  * A thread that follows a topic's committed records from a time on, and notes when each arrived. It
  * parses nothing, so that no record waits for work on another. The topic need not exist yet.
  */
-final class TopicFollower implements AutoCloseable {
+final class JudgedTopicFeed implements AutoCloseable {
 
   private static final Duration PAUSE = Duration.ofMillis(200);
 
@@ -30,7 +30,7 @@ final class TopicFollower implements AutoCloseable {
   private final Thread thread;
   private volatile RuntimeException failure;
 
-  TopicFollower(KafkaSettings kafka, String topic, long fromMs) {
+  JudgedTopicFeed(KafkaSettings kafka, String topic, long fromMs) {
     thread = new Thread(() -> follow(kafka, topic, fromMs), "follow-" + topic);
     thread.setDaemon(true);
     thread.start();

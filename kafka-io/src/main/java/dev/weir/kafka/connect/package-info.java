@@ -1,0 +1,2 @@
+/** How every Kafka client of the process makes its connections. */
+package dev.weir.kafka.connect;

@@ -1,0 +1,70 @@
+package dev.weir.kafka.follow;
+
+import dev.weir.kafka.DamagedBatches;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.log.SoundCopies;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Takes the records of one of Weir's own topics, under the one rule for those that cannot be used:
+ * a tombstone, another job's record and a damaged batch are passed over, and their offsets told.
+ */
+public record RecordSink(
+    Consumer<ConsumerRecord<byte[], byte[]>> onRecord,
+    Predicate<ConsumerRecord<byte[], byte[]>> isForeign,
+    ObjLongConsumer<TopicPartition> onPassedOver,
+    Damage damage) {
+
+  /** What a batch that is damaged on its leader's disk is worth. */
+  public enum Damage {
+    /** A later record stands in for it, so nothing waits. */
+    PASS_OVER,
+    /** It is read from another replica, and passed over only if all are damaged. */
+    MEND_OR_PASS_OVER,
+    /** It is read from another replica, and the read fails if all are damaged. */
+    MEND_OR_FAIL
+  }
+
+  public static RecordSink of(Consumer<ConsumerRecord<byte[], byte[]>> onRecord) {
+    return new RecordSink(onRecord, record -> false, (partition, offset) -> {}, Damage.PASS_OVER);
+  }
+
+  public RecordSink unless(Predicate<ConsumerRecord<byte[], byte[]>> foreign) {
+    return new RecordSink(onRecord, foreign, onPassedOver, damage);
+  }
+
+  public RecordSink whenPassedOver(ObjLongConsumer<TopicPartition> listener) {
+    return new RecordSink(onRecord, isForeign, listener, damage);
+  }
+
+  public RecordSink onDamage(Damage rule) {
+    return new RecordSink(onRecord, isForeign, onPassedOver, rule);
+  }
+
+  void take(ConsumerRecord<byte[], byte[]> record) {
+    if (record.value() == null || isForeign.test(record)) {
+      onPassedOver.accept(new TopicPartition(record.topic(), record.partition()), record.offset());
+    } else {
+      onRecord.accept(record);
+    }
+  }
+
+  /** Moves a consumer past the damage at which it has stopped, and gives what could be saved. */
+  List<ConsumerRecord<byte[], byte[]>> getPast(
+      KafkaSettings kafka, KafkaConsumer<byte[], byte[]> consumer, TopicPartition damaged) {
+    return switch (damage) {
+      case MEND_OR_FAIL -> new SoundCopies(kafka).mend(consumer, damaged);
+      case MEND_OR_PASS_OVER -> new SoundCopies(kafka, onPassedOver).mend(consumer, damaged);
+      case PASS_OVER -> {
+        DamagedBatches.passOver(consumer, damaged, onPassedOver);
+        yield List.of();
+      }
+    };
+  }
+}
