@@ -28,3 +28,5 @@ They cost about 260 ns an event, which is about half of [a whole sampled event](
 batch's header, commit markers, and the leader epoch at the end of a log. The risk is confined instead.
 `ArchitectureTest` lets no module but `kafka-io` use a non-public class of Kafka's. The load generators'
 batch producers are there for that reason, though no node runs them.
+
+The comparison with the stock consumer, and `weir bench fetch`, were in `lab/alternatives`. The last commit that has that folder is `a85f4f5d`.

@@ -92,3 +92,5 @@ and it needs no broker settings, which matters because Weir runs against any Kaf
 a claim protocol of our own, `Seat`, `TransactionalPublisher` and `ShardLog`, and that most of a takeover is a
 fixed wait: the claim itself took a median of 38 ms. That wait has since given way to
 [pulses](takeover.md), which tell a dead publisher from a slow one.
+
+The mergers on Kafka Streams, and `weir bench mergers`, were in `lab/alternatives`. The last commit that has that folder is `a85f4f5d`.

@@ -116,3 +116,5 @@ only removing a load did.
 But against `5746425`, with [the other savings](fixed-costs.md) too, five runs gave 1.07, 1.01, 1.04, 1.00 and
 1.00 times, so **the aim of 1.2 was missed**, and the rest of a node has grown by about what vectors save.
 LZ4 is now 38% of a sampling node, the peek 18%, and reading the socket 7%.
+
+The peeks that lost, and `weir bench peek`, were in `lab/alternatives`. The last commit that has that folder is `a85f4f5d`.

@@ -16,17 +16,6 @@
       <artifactId>weir-tools</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.kafka</groupId>
-      <artifactId>kafka-streams</artifactId>
-      <exclusions>
-        <!-- A large download, and the one store here is in memory. -->
-        <exclusion>
-          <groupId>org.rocksdb</groupId>
-          <artifactId>rocksdbjni</artifactId>
-        </exclusion>
-      </exclusions>
-    </dependency>
-    <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
       <scope>test</scope>
@@ -50,29 +39,6 @@
       </plugin>
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
-        <!-- Tests that hold nodes to the real deadline run last, with no other test beside them. -->
-        <executions>
-          <execution>
-            <id>default</id>
-            <configuration>
-              <excludedGroups>real-deadline</excludedGroups>
-              <!-- The longest, in sim and faults, start first, so that none runs on alone at the end. -->
-              <runOrder>reversealphabetical</runOrder>
-            </configuration>
-          </execution>
-          <execution>
-            <id>real-deadline</id>
-            <goals>
-              <goal>integration-test</goal>
-              <goal>verify</goal>
-            </goals>
-            <configuration>
-              <groups>real-deadline</groups>
-              <forkCount>1</forkCount>
-              <summaryFile>${project.build.directory}/failsafe-reports/real-deadline.xml</summaryFile>
-            </configuration>
-          </execution>
-        </executions>
       </plugin>
     </plugins>
   </build>

@@ -17,7 +17,6 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import java.util.List;
 import java.util.regex.Pattern;
-import org.apache.kafka.common.utils.Bytes;
 import org.junit.jupiter.api.Test;
 
 /** The layout's rules. This lives in the lab because only the lab can see every module. */
@@ -38,8 +37,7 @@ class ArchitectureTest {
     "org.apache.kafka.common.errors",
     "org.apache.kafka.common.header",
     "org.apache.kafka.common.record",
-    "org.apache.kafka.common.serialization",
-    "org.apache.kafka.streams.."
+    "org.apache.kafka.common.serialization"
   };
 
   private static final JavaClasses WEIR =
@@ -95,10 +93,7 @@ class ArchitectureTest {
         .resideOutsideOfPackage(packages("kafka"))
         .should()
         .dependOnClassesThat(
-            resideInAPackage("org.apache.kafka..")
-                .and(resideOutsideOfPackages(KAFKA_PUBLIC_API))
-                // Its package is not public, but Kafka Streams' public API uses it.
-                .and(DescribedPredicate.not(type(Bytes.class))))
+            resideInAPackage("org.apache.kafka..").and(resideOutsideOfPackages(KAFKA_PUBLIC_API)))
         .check(WEIR);
   }
 

@@ -1,10 +1,6 @@
 package dev.weir.lab.bench;
 
 import dev.weir.core.job.SetupException;
-import dev.weir.lab.alternatives.FetchBench;
-import dev.weir.lab.alternatives.PeekBench;
-import dev.weir.lab.alternatives.merger.FailoverBenchCommand;
-import dev.weir.lab.alternatives.merger.StreamsMergerCommand;
 import dev.weir.lab.bench.uniform.UniformShedderCommand;
 import dev.weir.lab.subscribers.GatewayStartupBenchCommand;
 import dev.weir.lab.subscribers.SubscribersBenchCommand;
@@ -35,11 +31,7 @@ import picocli.CommandLine.Spec;
       PlacementBenchCommand.class,
       UniformShedderCommand.class,
       SubscribersBenchCommand.class,
-      GatewayStartupBenchCommand.class,
-      PeekBench.class,
-      FetchBench.class,
-      FailoverBenchCommand.class,
-      StreamsMergerCommand.class
+      GatewayStartupBenchCommand.class
     })
 public final class BenchCommand {
 
