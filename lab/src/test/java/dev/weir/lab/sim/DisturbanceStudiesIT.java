@@ -23,9 +23,13 @@ class DisturbanceStudiesIT {
   @BeforeAll
   static void runTheStudies() {
     rescues =
-        Stream.of(1, 2, 3, 4).map(seed -> StudyRun.of("rescue --faults 8 --seed " + seed)).toList();
+        Stream.of(1, 2, 3, 4)
+            .parallel()
+            .map(seed -> StudyRun.of("rescue --faults 8 --seed " + seed))
+            .toList();
     stragglers =
         Stream.of("--seed 1", "--seed 2 --parts disturbances", "--seed 3 --parts disturbances")
+            .parallel()
             .map(options -> StudyRun.of("stragglers --disturbances 12 " + options))
             .toList();
   }
