@@ -3,6 +3,7 @@ package dev.weir.lab.faults.rig;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -17,7 +18,7 @@ public final class SkewableHostClock {
 
   private final Path file;
 
-  SkewableHostClock(Path file) {
+  public SkewableHostClock(Path file) {
     this.file = file;
     shift(0);
   }
@@ -27,7 +28,7 @@ public final class SkewableHostClock {
   }
 
   /** The words that run a command by this clock. Its monotonic clock stays true. */
-  List<String> prefix() {
+  public List<String> prefix() {
     return List.of(
         "env",
         "LD_PRELOAD=" + LIBRARY.orElseThrow(),
@@ -39,6 +40,8 @@ public final class SkewableHostClock {
 
   public void shift(double seconds) {
     Shell.run(
-        "echo $2 >\"$1.new\"; mv \"$1.new\" \"$1\"", file, (seconds < 0 ? "" : "+") + seconds);
+        "echo $2 >\"$1.new\"; mv \"$1.new\" \"$1\"",
+        file,
+        String.format(Locale.ROOT, "%+.3f", seconds));
   }
 }

@@ -1,0 +1,186 @@
+package dev.weir.lab.stored;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.lab.faults.rig.SkewableHostClock;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.serialization.StringSerializer;
+
+/** A job on a broker of its own, run by any build of Weir and at any time in the past. */
+final class StoredJob implements AutoCloseable {
+
+  static final ObjectMapper JSON = new ObjectMapper();
+  static final Duration PATIENCE = Duration.ofMinutes(3);
+  static final String INPUT = "events";
+  static final String DISK = "kafka.tar.gz";
+  static final String ANSWERS = "answers.json";
+
+  /** A multiple of every tumbling window's length. */
+  static final long STEP_MS = 10_000;
+
+  /** What a build said of the windows from {@code fromMs} to {@code toMs}, by query. */
+  record Answers(long fromMs, long toMs, long stoppedMs, Map<String, Answer> queries) {}
+
+  /** Each is a line for each group. */
+  record Answer(List<String> totals, List<String> bill) {}
+
+  private final HttpClient http = HttpClient.newHttpClient();
+  private final List<ChildProcess> children = new ArrayList<>();
+  private final Random random = new Random(1);
+  private final int httpPort = FreePorts.free();
+  private final Path folder;
+  private final Path launcher;
+  private final long behindMs;
+  private final SkewableHostClock clock;
+  private final LocalKafka kafka;
+
+  /** The broker is not started. Every process will have a clock that is {@code behindMs} slow. */
+  StoredJob(Path folder, Path launcher, long behindMs) {
+    this.folder = folder;
+    this.launcher = launcher;
+    this.behindMs = behindMs;
+    clock = new SkewableHostClock(folder.resolve("clock"));
+    clock.shift(-behindMs / 1e3);
+    kafka = LocalKafka.in(folder).heap("512m").flushed().prefix(id -> clock.prefix()).build();
+  }
+
+  LocalKafka kafka() {
+    return kafka;
+  }
+
+  long nowMs() {
+    return System.currentTimeMillis() - behindMs;
+  }
+
+  long nextBoundaryMs() {
+    return (nowMs() / STEP_MS + 1) * STEP_MS;
+  }
+
+  void startKafka() {
+    kafka.broker(0).start();
+    kafka.awaitReady();
+  }
+
+  /** Runs {@code tar} with this mode on the broker's files. */
+  void tar(String mode, Path archive) {
+    succeed(start(Stream.of("tar", mode, archive, "-C", folder, "broker-0/data")));
+  }
+
+  ChildProcess startNode(Path jobFile, String roles) {
+    return weir(
+        "run",
+        "--job=" + jobFile,
+        "--roles=" + roles,
+        "--data-dir=" + folder.resolve("node-" + children.size()),
+        "--http-port=" + (roles.contains("gateway") ? httpPort : FreePorts.free()));
+  }
+
+  ChildProcess weir(String command, Object... options) {
+    Stream<Object> words = Stream.of(launcher, command, "--bootstrap", kafka.bootstrap());
+    return start(Stream.of(clock.prefix().stream(), words, Stream.of(options)).flatMap(s -> s));
+  }
+
+  static String succeed(ChildProcess command) {
+    assertThat(command.awaitExit(PATIENCE)).as(command::output).isZero();
+    return command.output();
+  }
+
+  void send(int events) {
+    Map<String, Object> settings =
+        Map.of("bootstrap.servers", kafka.bootstrap(), "max.in.flight.requests.per.connection", 1);
+    try (var producer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+      IntStream.range(0, events)
+          .mapToObj(n -> producer.send(nextEvent()))
+          .toList()
+          .forEach(KafkaFutures::await);
+    }
+  }
+
+  /** It waits until the totals are exact. */
+  Answer answer(String query, long fromMs, long toMs) {
+    JsonNode totals =
+        await()
+            .atMost(PATIENCE)
+            .pollInterval(Duration.ofMillis(500))
+            .ignoreExceptionsInstanceOf(IOException.class)
+            .until(
+                () -> totals(query, fromMs, toMs),
+                seen ->
+                    seen.path("to").asLong() == toMs
+                        && seen.path("windows").asInt()
+                            == seen.path("exact_windows").asInt()
+                                + seen.path("recounted_windows").asInt());
+    String bill = succeed(weir("recount", "--query", query, "--from", fromMs, "--to", toMs));
+    return new Answer(
+        totals.path("rows").valueStream().map(StoredJob::describe).sorted().toList(),
+        bill.lines()
+            .filter(line -> !line.contains(" "))
+            .toList()); // Only its messages have spaces.
+  }
+
+  @Override
+  public void close() {
+    children.forEach(ChildProcess::kill);
+    kafka.close();
+  }
+
+  private JsonNode totals(String query, long fromMs, long toMs)
+      throws IOException, InterruptedException {
+    String url = "http://127.0.0.1:%d/api/queries/%s/totals?from=%d&to=%d";
+    var request = HttpRequest.newBuilder(URI.create(url.formatted(httpPort, query, fromMs, toMs)));
+    return JSON.readTree(http.send(request.build(), BodyHandlers.ofString()).body());
+  }
+
+  private static String describe(JsonNode row) {
+    List<String> words = new ArrayList<>();
+    row.path("group").forEach(value -> words.add(value.asText()));
+    row.path("measures")
+        .forEachEntry(
+            (name, bound) ->
+                words.add(
+                    "%s=%s[%s,%s]"
+                        .formatted(
+                            name, bound.get("estimate"), bound.get("low"), bound.get("high"))));
+    return String.join(" ", words) + " degraded=" + row.get("degraded");
+  }
+
+  private ProducerRecord<String, String> nextEvent() {
+    String campaign = "c" + random.nextInt(1 + random.nextInt(5));
+    String region = random.nextBoolean() ? "eu" : "us";
+    String type = random.nextInt(10) == 0 ? "click" : "impression";
+    String value =
+        "{\"campaign_id\":\"%s\",\"region\":\"%s\",\"type\":\"%s\",\"cost_micros\":%d,\"ts\":%d}"
+            .formatted(campaign, region, type, random.nextInt(5000), nowMs());
+    String key = random.nextBoolean() ? String.join("|", campaign, region, type) : null;
+    return new ProducerRecord<>(INPUT, null, nowMs(), key, value);
+  }
+
+  private ChildProcess start(Stream<?> words) {
+    Path log = folder.resolve(children.size() + ".log");
+    ChildProcess child = ChildProcess.start(words.map(Object::toString).toList(), log);
+    children.add(child);
+    return child;
+  }
+}

@@ -1,0 +1,108 @@
+package dev.weir.lab.stored;
+
+import static dev.weir.lab.stored.StoredJob.succeed;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.InstallDirectory;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.TopicNames;
+import dev.weir.lab.faults.rig.SkewableHostClock;
+import dev.weir.lab.stored.StoredJob.Answer;
+import dev.weir.lab.stored.StoredJob.Answers;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What earlier builds stored opens whole. Each fixture is a broker's disk, from {@link
+ * StoredJobRecorder}, and must never be recorded again. Clocks are set back to just after it was
+ * made, or its topics would have expired.
+ */
+class StoredJobsIT {
+
+  private static final long STOPPED_FOR_MS = 15_000;
+  private static final int NEW_EVENTS = 100;
+
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private Path folder;
+
+  @Test
+  void aJobOfFormat1Resumes() throws IOException {
+    assertResumes("format-1");
+  }
+
+  @Test
+  void aJobOfFormat2Resumes() throws IOException {
+    assertResumes("format-2");
+  }
+
+  @Test
+  void aJobOfFormat3Resumes() throws IOException {
+    assertResumes("format-3");
+  }
+
+  @Test
+  void aComposedJobOfFormat3Resumes() throws IOException {
+    assertResumes("format-3-composed");
+  }
+
+  @Test
+  void aJobByArrivalOfFormat3Resumes() throws IOException {
+    assertResumes("format-3-by-arrival");
+  }
+
+  @Test
+  void aChangedJobOfFormat3Resumes() throws IOException {
+    assertResumes("format-3-changed");
+  }
+
+  private void assertResumes(String name) throws IOException {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    Path fixture = InstallDirectory.path().resolve("lab/src/test/stored").resolve(name);
+    Path jobFile = fixture.resolve("job.yaml");
+    Answers then =
+        StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
+    long behindMs = System.currentTimeMillis() - then.stoppedMs() - STOPPED_FOR_MS;
+    try (var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs)) {
+      job.tar("-xzf", fixture.resolve(StoredJob.DISK));
+      job.startKafka();
+      job.startNode(jobFile, "reader,merger,gateway");
+      assertAnswersAre(then, job);
+
+      job.send(NEW_EVENTS);
+      succeed(job.weir("apply", "--raise-format"));
+      JobManifest raised =
+          JobManifest.read(job.kafka().settings(), new TopicNames("weir")).orElseThrow();
+      assertThat(raised.format()).isEqualTo(JobManifest.FORMAT);
+      long fromMs = Math.max(raised.firstWindowMs(), job.nextBoundaryMs());
+      await().atMost(StoredJob.PATIENCE).until(() -> job.nowMs() > fromMs + 2000);
+      job.send(NEW_EVENTS);
+      Answer since = job.answer("pacing", fromMs, job.nextBoundaryMs());
+      assertThat(eventsIn(since)).isEqualTo(NEW_EVENTS);
+
+      assertAnswersAre(then, job);
+      succeed(job.weir("verify", "--job", jobFile));
+    }
+  }
+
+  private static void assertAnswersAre(Answers then, StoredJob job) {
+    assertThat(then.queries())
+        .isNotEmpty()
+        .allSatisfy(
+            (query, answer) ->
+                assertThat(job.answer(query, then.fromMs(), then.toMs())).isEqualTo(answer));
+  }
+
+  /** The impressions and clicks in a bill of the pacing query. */
+  private static int eventsIn(Answer answer) {
+    return answer.bill().stream()
+        .skip(1)
+        .map(line -> line.split(",", -1))
+        .mapToInt(cells -> Integer.parseInt(cells[3]) + Integer.parseInt(cells[4]))
+        .sum();
+  }
+}
