@@ -9,7 +9,7 @@ from enum import Enum
 from pathlib import Path
 
 LONGEST_BATCH_S = 150
-UNIT_CLASSES_IN_A_BATCH = 30
+UNIT_CLASSES_IN_A_BATCH = 12
 DEADLINE_TAG = "real-deadline"
 
 Seconds = Mapping[str, Mapping[str, float]]

@@ -1,8 +1,8 @@
 package dev.weir.engine;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.kafka.JobIdHeader;
@@ -39,8 +39,6 @@ public final class JobHistory {
 
   /** Says that every window of a version is published, so that no node need run it again. */
   private record Finished(int format, int finished) {}
-
-  private record Stop(int format, @JsonProperty("job_version") int jobVersion, String note) {}
 
   private final Map<Integer, JobManifest> byNumber;
   private final List<JobManifest> versions;
@@ -261,15 +259,9 @@ public final class JobHistory {
     return jobs.summary(version).hash() == job.hashCode() && job(version).equals(job);
   }
 
-  /** The record at which a build before format 3 exits, if it knows so many versions of a job. */
-  public static ProducerRecord<byte[], byte[]> stopRecord(TopicNames topics, int versionsKnown) {
-    var stop = new Stop(JobManifest.FORMAT_WITH_JOB_IDS, versionsKnown + 1, "stops older nodes");
-    return new ProducerRecord<>(topics.job(), 0, null, JsonRecords.write(stop));
-  }
-
   /** The record which says that every window of a version is published. */
   public static ProducerRecord<byte[], byte[]> finishedRecord(TopicNames topics, int version) {
-    byte[] json = JsonRecords.write(new Finished(JobManifest.FORMAT_WITH_VERSIONS, version));
+    byte[] json = JsonRecords.write(new Finished(FormatFeature.VERSIONS.firstFormat(), version));
     return new ProducerRecord<>(topics.job(), 0, null, json);
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
@@ -56,15 +57,10 @@ public record JobManifest(
 
   /**
    * The newest format that this build can take part in. Raise it with any change that an older node
-   * would misread, and go on writing the old records for a version that has the old format. Every
-   * later manifest must keep the members {@code format} and {@code job_version}.
+   * would misread, and name the change in {@link FormatFeature}. Every later manifest must keep the
+   * members {@code format} and {@code job_version}.
    */
   public static final int FORMAT = 4;
-
-  /** The first format in which a job may have more than one version. */
-  public static final int FORMAT_WITH_VERSIONS = 2;
-
-  static final int FORMAT_WITH_JOB_IDS = 3;
 
   /** By job file, since an id is asked for each record and a file may be large. */
   private static final Map<String, String> DIGESTS =
@@ -100,15 +96,11 @@ public record JobManifest(
     return digest(List.of(jobVersion, firstWindowMs, seed, shards, file) + inputId);
   }
 
-  /**
-   * Whether a record in one of this version's own topics is from a node of another job. Older
-   * builds name no job, which shows that they are not running this one only if its format is beyond
-   * them.
-   */
+  /** Whether a record in one of this version's own topics is from a node of another job. */
   public boolean isForeign(ConsumerRecord<byte[], byte[]> record) {
     return JobIdHeader.of(record)
         .map(named -> !named.equals(id()))
-        .orElse(format >= FORMAT_WITH_JOB_IDS);
+        .orElse(FormatFeature.JOB_IDS.isIn(format));
   }
 
   private static String digest(String text) {

@@ -2,6 +2,7 @@ package dev.weir.core.failover;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Optional;
@@ -11,22 +12,19 @@ public record LedgerClaimRecord(String node) {
 
   private static final int VERSION = 1;
 
-  /** The first format of job in which a claim has a version and a checksum. */
-  private static final int FIRST_VERSIONED_FORMAT = 2;
-
   /**
    * The form that every node of a job with this format can read. In format 1 it is the node's bare
    * name.
    */
   public byte[] toBytes(int jobFormat) {
-    return jobFormat < FIRST_VERSIONED_FORMAT
+    return !FormatFeature.SEALED_CLAIMS.isIn(jobFormat)
         ? node.getBytes(UTF_8)
         : new WireWriter().number(VERSION).bytes(node.getBytes(UTF_8)).seal();
   }
 
   /** Empty if it is corrupt, or not of this format. */
   public static Optional<LedgerClaimRecord> parse(byte[] bytes, int jobFormat) {
-    if (jobFormat < FIRST_VERSIONED_FORMAT) {
+    if (!FormatFeature.SEALED_CLAIMS.isIn(jobFormat)) {
       return Optional.ofNullable(bytes).map(name -> new LedgerClaimRecord(new String(name, UTF_8)));
     }
     return WireReader.parse(

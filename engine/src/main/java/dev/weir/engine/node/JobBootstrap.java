@@ -2,6 +2,7 @@ package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
@@ -301,7 +302,6 @@ final class JobBootstrap {
       }
     }
     if (history.isEmpty()) {
-      EarlierJobs earlier = EarlierJobs.find(admin, topics);
       int shards = job.shards() > 0 ? job.shards() : defaultShards();
       long startMs = startMs(options.startMs(), clock.nowMs());
       JobManifest proposal =
@@ -319,7 +319,6 @@ final class JobBootstrap {
         proposal = proposal.withArrival(new JobManifest.Arrival(takesAll));
       }
       await(producer.send(proposal.toRecord(job)));
-      earlier.stopTheirNodes(producer);
     }
     while (history.isEmpty()) {
       history = history();
@@ -339,7 +338,7 @@ final class JobBootstrap {
 
   private void requireRunnable(JobHistory history) {
     for (JobManifest version : history.unfinished()) {
-      if (history.job(version).composes() && version.format() < JobManifest.FORMAT_WITH_VERSIONS) {
+      if (history.job(version).composes() && !FormatFeature.PANES.isIn(version.format())) {
         throw new SetupException(
             ("The job '%s' was begun by a version of Weir that did not add its long windows up from"
                     + " panes, as this one would. Keep that version, or give this one its own namespace.")

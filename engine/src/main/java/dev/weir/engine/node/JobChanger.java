@@ -3,6 +3,7 @@ package dev.weir.engine.node;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.compose.ChangeBoundary;
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.CompiledJobVersions;
@@ -303,7 +304,7 @@ public final class JobChanger {
       JobHistory history,
       JobManifest next,
       Job job) {
-    boolean isFirstOfItsFormat = history.latest().format() < JobManifest.FORMAT_WITH_VERSIONS;
+    boolean isFirstOfItsFormat = !FormatFeature.VERSIONS.isIn(history.latest().format());
     producer.beginTransaction();
     long offset = await(producer.send(next.toRecord(job))).offset();
     if (isFirstOfItsFormat) {

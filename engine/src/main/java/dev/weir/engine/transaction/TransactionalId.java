@@ -2,6 +2,7 @@ package dev.weir.engine.transaction;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import dev.weir.core.format.FormatFeature;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
@@ -68,9 +69,6 @@ public final class TransactionalId {
 
   /** No cluster comes back from a power cut as soon as this. */
   private static final long FRESH_NS = TimeUnit.SECONDS.toNanos(5);
-
-  /** In an older format a changed job keeps the ids that older builds use, so as to fence them. */
-  private static final int FORMAT_WITH_ONE_COORDINATOR = 3;
 
   /** So many digits in base 31 can spell any hash code. */
   private static final int HASH_DIGITS = 7;
@@ -163,7 +161,7 @@ public final class TransactionalId {
   /** All versions share the results topic, which was placed beside the first one's coordinator. */
   static String nameOfMergers(TopicNames topics, int format, int shard) {
     String name = topics.transactionalId(shard);
-    return topics.jobVersion() > 1 && format >= FORMAT_WITH_ONE_COORDINATOR
+    return topics.jobVersion() > 1 && FormatFeature.ONE_COORDINATOR.isIn(format)
         ? withHashOf(topics.ofVersion(1).transactionalId(shard), name + ".")
         : name;
   }

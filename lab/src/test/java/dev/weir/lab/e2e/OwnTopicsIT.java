@@ -2,7 +2,6 @@ package dev.weir.lab.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.local.ChildProcess;
@@ -28,7 +27,6 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.config.ConfigResource;
@@ -118,25 +116,6 @@ class OwnTopicsIT {
     }
     assertThat(node.awaitExit(Site.PATIENCE)).isNotZero();
     assertThat(node.output()).contains("was deleted while this node ran it");
-  }
-
-  /** Such a merger exits at a record that gives the version after its own a later format. */
-  @Test
-  void aNewJobFencesAndStopsTheOlderMergersOfOneThatWasDeleted() throws Exception {
-    try (var old =
-        site.kafka().producer(Map.of("transactional.id", topics.ofVersion(2).transactionalId(0)))) {
-      old.initTransactions();
-      ChildProcess node = site.startNode("--roles", "reader");
-      await().atMost(Site.PATIENCE).until(() -> node.output().contains("is running"));
-
-      old.beginTransaction();
-      var result = old.send(new ProducerRecord<>(topics.results(), 0, null, new byte[1]));
-      assertThatThrownBy(result::get).hasCauseInstanceOf(KafkaException.class);
-    }
-    assertThat(
-            read(topics.job()).stream().skip(50).map(record -> new String(record.value(), UTF_8)))
-        .anyMatch(json -> json.startsWith("{\"format\":3,\"job_version\":3,"));
-    assertThat(JobManifest.read(site.kafka(), topics).orElseThrow().jobVersion()).isOne();
   }
 
   @Test

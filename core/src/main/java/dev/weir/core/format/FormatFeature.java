@@ -1,0 +1,36 @@
+package dev.weir.core.format;
+
+/**
+ * What a job's records have from some format on. A version of a job keeps the format in which it
+ * began, so that its nodes can be replaced one at a time.
+ */
+public enum FormatFeature {
+  /** The job may have more than one version. */
+  VERSIONS(2),
+
+  /** Long windows are added up from panes. */
+  PANES(2),
+
+  /** A claim has a version and a checksum, where it was a node's bare name. */
+  SEALED_CLAIMS(2),
+
+  /** Each record of a version's own topics names that version. */
+  JOB_IDS(3),
+
+  /** A shard's transactional ids have the same coordinator in every version. */
+  ONE_COORDINATOR(3);
+
+  private final int firstFormat;
+
+  FormatFeature(int firstFormat) {
+    this.firstFormat = firstFormat;
+  }
+
+  public int firstFormat() {
+    return firstFormat;
+  }
+
+  public boolean isIn(int format) {
+    return format >= firstFormat;
+  }
+}
