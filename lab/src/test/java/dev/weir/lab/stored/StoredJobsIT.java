@@ -102,7 +102,7 @@ class StoredJobsIT {
     return answer.bill().stream()
         .skip(1)
         .map(line -> line.split(",", -1))
-        .mapToInt(cells -> Integer.parseInt(cells[3]) + Integer.parseInt(cells[4]))
+        .mapToInt(cells -> Integer.parseInt(cells[5]) + Integer.parseInt(cells[6]))
         .sum();
   }
 }
