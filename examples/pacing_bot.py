@@ -153,6 +153,8 @@ class Pacer:
         # The estimate is too low half of the time. "pace" is the upper bound or, while missing input
         # makes that useless, assumes that the group had no more in an open window than in its busiest.
         most = row["pace"][options.measure]
+        if totals.get("past_tolerance") and (most is None or most >= CLOSE_ENOUGH * budget):
+            return self.in_the_dark(low, "in events that were late or invalid")
         if most is None or totals.get("clipped_by_change"):
             return self.in_the_dark(low, "before the job changed today")
         if totals.get("uncounted_windows"):
@@ -164,8 +166,8 @@ class Pacer:
             state += f": {options.field} {options.group} has nothing today, so check its spelling"
         if low >= CLOSE_ENOUGH * budget:
             return 0, f"STOP {state}"
-        # With no upper bound the estimate may lack whole windows, and then it is not worth any risk.
-        bounded = bound["high"] is not None
+        # An estimate that may lack whole windows, or many late or invalid events, is not worth any risk.
+        bounded = bound["high"] is not None and not totals.get("past_tolerance")
         reserve = (1 - options.risk * bounded) * (most - estimate)
         if self.has_waited_enough(totals, most - estimate) and bounded and reserve > MARGIN * budget:
             reserve = MARGIN * budget

@@ -48,6 +48,13 @@ groups:
         annotations:
           summary: "A producer keeps writing invalid events: {{ $labels.subject }}. The dead-letter topic says where."
 
+      - alert: WeirEventsLeftOut
+        expr: max by (job, subject) (weir_trouble{cause="unused_input",severity="alarm"})
+        for: 5m
+        labels: {severity: page}
+        annotations:
+          summary: "Late or invalid events degrade the totals of {{ $labels.subject }}. weir status names the likely cause."
+
       # These say what clients see, whatever the cause.
       - alert: WeirNoResults
         # This suits windows of up to a minute. Widen the range for longer ones.

@@ -273,7 +273,7 @@ class ApiTest {
 
       assertThat(ask("cumulative").path("stale").asText()).isEqualTo("" + stale);
       assertThat(served.get(PACING + "totals?format=csv").text())
-          .contains(",stale\r\n")
+          .contains(",stale,events_invalid,events_late,events_wild\r\n")
           .endsWith("," + stale + "\r\n");
     }
   }

@@ -155,6 +155,8 @@ final class ComposedLog {
             rows.size(),
             "events_missing",
             0,
+            "events",
+            10_000,
             "events_late",
             3,
             "unlisted",

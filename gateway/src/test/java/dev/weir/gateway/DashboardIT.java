@@ -108,6 +108,52 @@ class DashboardIT {
   }
 
   @Test
+  void enterOpensTheNameThatWasTypedThoughTheListIsOldAndALargerCampaignContainsIt() {
+    served.serve(scene.log);
+    served.add(
+        scene
+            .log
+            .window(0, 0)
+            .row("c0", "east", 9_000_000)
+            .row("c170", "east", 8_000_000)
+            .row("c17", "east", 1_000_000)
+            .commit());
+    browser.get(served.gateway.url() + "/#pick=c170");
+    see(".leaders", "3 campaigns");
+
+    browser.findElement(By.cssSelector(".leaders input")).sendKeys(" c17 ", Keys.ENTER);
+
+    eventually(() -> assertThat(text("h1")).isEqualTo("Campaign c17"));
+    see(".headline", "$1.00");
+  }
+
+  @Test
+  void aCampaignWithNoEventsIsNotShownAsAnExactZero() throws IOException {
+    served.serve(scene.log);
+    served.add(scene.log.window(0, 0).row("c17", "east", 1_000_000).commit());
+    browser.get(served.gateway.url() + "/#pick=C17");
+
+    see(".headline", "No such campaign has events in this period");
+    assertThat(text(".headline")).doesNotContain("$0", "Exact");
+    picture("unknown-campaign");
+  }
+
+  @Test
+  void aTotalThatLacksManyLateEventsSaysSo() throws IOException {
+    Log log = new Log(1);
+    ResultStore store = log.store(Long.MAX_VALUE);
+    log.change(store, 1, Log::inEventTime);
+    served.serve(store, Duration.ofMinutes(1));
+    served.add(
+        log.window(1, 0).row("c1", "east", 5_000_000).commit(),
+        log.window(2, 0).with("events_late", 900).commit());
+    browser.get(served.gateway.url() + "/#pick=c1");
+
+    see(".headline", "Degraded", "At least $5.00", "Up to 900 events in the stream came too late");
+    picture("late-events");
+  }
+
+  @Test
   void anIdThatNoDoubleCanHoldIsShownAsItIs() {
     Log log = new Log(1);
     ResultStore store = log.store(Long.MAX_VALUE);

@@ -99,6 +99,14 @@ class PacingBotTest {
   }
 
   @Test
+  void itHoldsWhileEventsThatCouldNotBeUsedMayHaveSpentTheBudget() throws Exception {
+    served.add(log.window(1, 0).with("events_invalid", 500).commit());
+    start(served.gateway.url(), "c1", "1000", "--risk", "1");
+
+    assertThat(says.readLine()).startsWith("HOLD 400 of 1000").endsWith("late or invalid");
+  }
+
+  @Test
   void itStartsWithASmallShareIfLittleIsLeftHoweverLowTheDaysMeanIs() throws Exception {
     for (int nth = 1; nth < 50; nth++) {
       served.add(log.window(nth, 0).commit());

@@ -29,7 +29,8 @@ final class EventTimeDecoder implements Decoder {
 
   private static EventTimeSlotFinder finder(Job job, int field) {
     EventTimeSlotFormula slot = EventTimeSlotFormula.of(job.fields().get(field)).orElseThrow();
-    return new EventTimeSlotFinder(field, slot, job.windowLengthMs());
+    return new EventTimeSlotFinder(
+        field, slot, job.windowLengthMs(), !job.rules().isBeforeFormat4());
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.weir.core.job.Decoder.KafkaRecord;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlotFormula;
+import dev.weir.core.job.LateAge;
 import dev.weir.core.job.WindowSpec;
 import java.util.Arrays;
 
@@ -20,6 +21,7 @@ final class EventTimeSlotFinder {
   private final int timeField;
   private final long sliceMs;
   private final long paneLengthMs;
+  private final boolean agesLateEvents;
 
   // The pane in hand, and the slots of the times in [nearFromMs, nearToMs).
   private final long[] near = new long[NEAR_SLICES];
@@ -27,7 +29,9 @@ final class EventTimeSlotFinder {
   private long nearFromMs;
   private long nearToMs;
 
-  EventTimeSlotFinder(int field, EventTimeSlotFormula slot, long paneLengthMs) {
+  EventTimeSlotFinder(
+      int field, EventTimeSlotFormula slot, long paneLengthMs, boolean agesLateEvents) {
+    this.agesLateEvents = agesLateEvents;
     this.paneLengthMs = paneLengthMs;
     rule = slot.rule(field);
     windows = slot.windows();
@@ -52,8 +56,12 @@ final class EventTimeSlotFinder {
   }
 
   private long slotOf(long timeMs) {
-    return timeMs >= nearFromMs && timeMs < nearToMs
-        ? near[(int) ((timeMs - nearFromMs) / sliceMs)]
-        : rule.slot(windows, timeMs, paneMs, paneLengthMs);
+    long slot =
+        timeMs >= nearFromMs && timeMs < nearToMs
+            ? near[(int) ((timeMs - nearFromMs) / sliceMs)]
+            : rule.slot(windows, timeMs, paneMs, paneLengthMs);
+    return slot == EventTime.LATE && agesLateEvents
+        ? LateAge.slot(timeMs, paneMs - rule.latenessMs())
+        : slot;
   }
 }

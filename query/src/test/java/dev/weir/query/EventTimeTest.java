@@ -9,6 +9,7 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.LateAge;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Random;
@@ -107,6 +108,7 @@ class EventTimeTest {
       long timeMs = paneMs + 250L * random.nextInt(-1600, 200) + random.nextInt(-1, 1);
       decoder.beginBatch(paneMs, new Stamped(0, ""));
       long wanted = rule.slot(query.windows(), timeMs, paneMs, job.windowLengthMs());
+      wanted = wanted == EventTime.LATE ? LateAge.slot(timeMs, paneMs - 3000) : wanted;
 
       assertThat(slot(job, decoder, "\"ts\":" + timeMs, true)).isEqualTo(wanted);
       assertThat(slot(job, decoder, "\"ts\":" + timeMs, false)).isEqualTo(wanted);
@@ -124,7 +126,9 @@ class EventTimeTest {
       decoder.beginBatch(PANE, new Stamped(timeMs, ""));
       slots.add(slot(job, decoder, "\"ts\":null", true));
     }
-    assertThat(slots).containsOnly(EventTime.LATE, -1L, 0L, 1L, 2L, 3L, EventTime.WILD);
+    assertThat(slots).filteredOn(LateAge::isLate).hasSize(4);
+    slots.removeIf(LateAge::isLate);
+    assertThat(slots).containsOnly(-1L, 0L, 1L, 2L, 3L, EventTime.WILD);
   }
 
   @ParameterizedTest
@@ -144,7 +148,7 @@ class EventTimeTest {
           TO_TIMESTAMP(s)                           | "s":"2027-01-15 07:59:59.5"      | -1
           TO_TIMESTAMP(s)                           | "s":"soon"                       | 1000000000
           TO_TIMESTAMP(s, 'dd/MMM/yyyy:HH:mm:ss Z') | "s":"15/Jan/2027:03:00:10 -0500" | 1
-          TO_TIMESTAMP(s, 'yyyyMMdd')               | "s":"20270115"                   | -1000000000
+          TO_TIMESTAMP(s, 'yyyyMMdd')               | "s":"20270115"                   | -999999997
           """)
   void theTimeMayBeAFieldOrComputedAndANullOneHasNoWindow(String time, String member, long slot) {
     Job job = job("", "TUMBLE(" + time + ", INTERVAL '10' SECOND)");

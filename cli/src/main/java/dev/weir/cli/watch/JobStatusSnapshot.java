@@ -12,11 +12,15 @@ import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.HealthEvidence;
 import dev.weir.gateway.health.InputProbeConfig;
 import dev.weir.gateway.health.KafkaHealthReport;
+import dev.weir.gateway.health.RecentUnusedEvents;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.TroubleDetector;
 import dev.weir.gateway.health.WindowHealth;
+import dev.weir.gateway.store.ShardWindowRecord;
+import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.LateMark;
+import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -75,7 +79,8 @@ public record JobStatusSnapshot(
           return Optional.empty();
         });
     long sinceMs = nowMs - Math.max(RECENT_MS, 2 * job.windowLengthMs() + job.deadlineMs());
-    List<WindowSummary> windows = windows(kafka, topics, sinceMs);
+    Map<String, RecentUnusedEvents> unused = new TreeMap<>();
+    List<WindowSummary> windows = windows(kafka, topics, sinceMs, unused);
     List<ClusterState.Member> members = cluster.members(nowMs);
     Query lead = job.mostFrequentQuery();
     HealthEvidence evidence =
@@ -91,6 +96,7 @@ public record JobStatusSnapshot(
                 .toList(),
             composedEndsMs(job, manifest, windows, sinceMs),
             cluster.deadLetters().recent(nowMs),
+            unused,
             false);
     Map<String, WindowSummary> latest = new TreeMap<>();
     windows.forEach(window -> latest.merge(window.query(), window, JobStatusSnapshot::newer));
@@ -184,7 +190,12 @@ public record JobStatusSnapshot(
     return List.copyOf(latest.values());
   }
 
-  private static List<WindowSummary> windows(KafkaSettings kafka, TopicNames topics, long sinceMs) {
+  /** It also adds up, by query, the events that those windows could not use. */
+  private static List<WindowSummary> windows(
+      KafkaSettings kafka,
+      TopicNames topics,
+      long sinceMs,
+      Map<String, RecentUnusedEvents> unused) {
     WindowSummarizer summaries = new WindowSummarizer();
     Set<Map.Entry<String, Long>> marked = new HashSet<>();
     List<WindowSummary> windows =
@@ -195,6 +206,14 @@ public record JobStatusSnapshot(
             (json, ms) -> {
               LateMark.parse(json)
                   .ifPresent(it -> marked.add(Map.entry(it.query(), it.windowEnd())));
+              Optional.ofNullable(json)
+                  .filter(RecordKind.WINDOW::isOf)
+                  .flatMap(window -> JsonRecords.parse(window, ShardWindowRecord.class))
+                  .filter(it -> it.query() != null)
+                  .ifPresent(
+                      it ->
+                          unused.merge(
+                              it.query(), RecentUnusedEvents.of(it), RecentUnusedEvents::plus));
               return RawResultRecord.parse(json, ms).flatMap(summaries::add);
             });
     return windows.stream()

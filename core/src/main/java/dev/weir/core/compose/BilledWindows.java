@@ -5,6 +5,7 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlotFormula;
+import dev.weir.core.job.LateAge;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactTotals;
@@ -152,7 +153,7 @@ final class BilledWindows {
     } else if (slot == EventTime.WILD) {
       return time.isEmpty() ? EventTiming.NO_TIME : EventTiming.AHEAD;
     }
-    return slot == EventTime.LATE ? EventTiming.ofEarlier(timeMs, paneMs) : EventTiming.ELSEWHERE;
+    return LateAge.isLate(slot) ? EventTiming.ofEarlier(timeMs, paneMs) : EventTiming.ELSEWHERE;
   }
 
   private Optional<Long> sliceOf(ComposedQuery ofVersion, long paneMs, Event event) {
@@ -161,7 +162,7 @@ final class BilledWindows {
     }
     int field = ofVersion.eventTime().get().slotField();
     long slot = event.has(field) ? event.number(field) : EventTime.WILD;
-    return slot == EventTime.WILD || slot == EventTime.LATE
+    return slot == EventTime.WILD || LateAge.isLate(slot)
         ? Optional.empty()
         : Optional.of(EventTime.sliceOf(windows, slot, paneMs));
   }

@@ -2,6 +2,7 @@ package dev.weir.core.compose;
 
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.job.LateAge;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.Stragglers;
 import dev.weir.core.recount.RecountResultBuilder;
@@ -19,6 +20,7 @@ import java.util.Optional;
  * @param eventsLate the events since the previous close that came too late for one of their windows
  * @param eventsWild the events since that close whose own time is absent, or too far in the future
  * @param eventsLateError how far either of those may be from the truth; 0 if they are counts
+ * @param lateTimes holds the late events' own times
  * @param obstacle why one of its panes could not be recounted
  */
 public record ComposedWindow(
@@ -30,6 +32,7 @@ public record ComposedWindow(
     long eventsLate,
     long eventsWild,
     long eventsLateError,
+    Optional<LateAge.Times> lateTimes,
     Optional<UnrecountableReason> obstacle) {
 
   public Result.Answer answer() {
@@ -68,6 +71,7 @@ public record ComposedWindow(
         eventsLate,
         eventsWild,
         eventsLateError,
+        lateTimes,
         obstacle);
   }
 

@@ -4,6 +4,7 @@ import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.LateAge;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.Query;
@@ -117,6 +118,7 @@ final class ComposedWindowBuilder {
         Math.round(sinceLast.late),
         Math.round(sinceLast.wild),
         sinceLast.lateError(),
+        LateAge.timesOf(sinceLast.lateAges, endMs - composition.windows().slideMs(), endMs),
         drawnOn.obstacle);
   }
 

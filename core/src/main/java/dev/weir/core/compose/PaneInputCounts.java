@@ -1,6 +1,8 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.edge.WindowEdges;
+import dev.weir.core.job.EventTime;
+import dev.weir.core.job.LateAge;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
 import dev.weir.core.wire.WireReader;
@@ -19,6 +21,8 @@ final class PaneInputCounts {
 
   private static final int MOST_ERROR = Integer.MAX_VALUE >> ERROR_SHIFT;
 
+  private static final int NO_AGE = LateAge.bitOf(EventTime.LATE);
+
   long events;
   long decoded;
   long unopened;
@@ -31,6 +35,9 @@ final class PaneInputCounts {
   // Estimates, if the panes were sampled.
   double late;
   double wild;
+
+  /** The late events' ages, as a set of {@link LateAge#bitOf}. */
+  int lateAges;
 
   /** How far either may be from the truth, but for missing events. At its most, it is unknown. */
   private int lateError;
@@ -121,6 +128,7 @@ final class PaneInputCounts {
     other.edges.ifPresent(this::extendBy);
     obstacle = obstacle.or(() -> other.obstacle);
     reasons.addAll(other.reasons);
+    lateAges |= other.lateAges;
     Arrays.setAll(unlisted, measure -> unlisted[measure] + other.unlisted[measure]);
   }
 
@@ -129,7 +137,9 @@ final class PaneInputCounts {
     out.real(missing).real(late).real(wild);
     edges.orElse(WindowEdges.SOUND).write(out.flag(recounted));
     out.text(obstacle.map(Enum::name).orElse(null));
-    out.number(PaneResult.bitsOf(reasons) | lateError << ERROR_SHIFT);
+    // Before job format 4 no age is known, and the number must fit an int.
+    long ages = lateAges == NO_AGE ? 0 : (long) lateAges << Integer.SIZE;
+    out.number(ages | PaneResult.bitsOf(reasons) | (long) lateError << ERROR_SHIFT);
     Arrays.stream(unlisted).forEach(out::real);
   }
 
@@ -146,7 +156,9 @@ final class PaneInputCounts {
     read.recounted = in.flag();
     read.edges = Optional.of(WindowEdges.read(in));
     read.obstacle = Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf);
-    int bits = in.integer();
+    long saved = in.number();
+    int bits = (int) saved;
+    read.lateAges = Math.max((int) (saved >> Integer.SIZE), read.late > 0 ? NO_AGE : 0);
     read.reasons.addAll(PaneResult.reasonsIn(bits));
     read.lateError = bits >> ERROR_SHIFT;
     Arrays.setAll(read.unlisted, measure -> in.real());

@@ -3,6 +3,7 @@ package dev.weir.core.compose;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
+import dev.weir.core.job.LateAge;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireReader;
@@ -239,11 +240,12 @@ final class QueryComposer {
         continue;
       }
       long sliceMs = EventTime.sliceOf(windows, slot, paneMs);
-      if (slot == EventTime.LATE || isClosed(windows.endAfter(sliceMs), paneMs)) {
+      if (LateAge.isLate(slot) || isClosed(windows.endAfter(sliceMs), paneMs)) {
         counts.late += events.estimate();
+        counts.lateAges |= LateAge.bitOf(slot);
         counts.doubtLateCounts(events.arm());
       }
-      if (slot != EventTime.LATE && !isClosed(windows.lastEndHolding(sliceMs), paneMs)) {
+      if (!LateAge.isLate(slot) && !isClosed(windows.lastEndHolding(sliceMs), paneMs)) {
         bySlice.computeIfAbsent(holderOf(sliceMs, paneMs), ms -> new ArrayList<>()).add(row);
       }
     }

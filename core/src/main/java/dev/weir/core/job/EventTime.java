@@ -7,14 +7,17 @@ package dev.weir.core.job;
  * <p>Readers and mergers see only one more integer field to group by, the event's <i>slot</i>: how
  * many slices its time is ahead of its pane's start. Slots are relative so that the same few recur
  * in every pane, and what is learned of a stratum in one pane serves the next. Times that no window
- * can take share two slots, so however wild they are they make no more groups.
+ * can take share a few slots, so however wild they are they make no more groups.
  *
  * @param slotField the integer field that holds {@link #slot}, and is never null
  * @param earlinessMs how far past its pane's end an event's time may be
  */
 public record EventTime(int slotField, long latenessMs, long earlinessMs) {
 
-  /** The slot of an event that came after all its windows had closed. */
+  /**
+   * The slot of an event that came after all its windows had closed. From job format 4 readers
+   * refine it by its {@link LateAge}.
+   */
   public static final long LATE = -1_000_000_000;
 
   /** The slot of an event whose time is null, or too far ahead of its arrival. */

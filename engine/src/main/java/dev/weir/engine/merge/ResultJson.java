@@ -206,6 +206,10 @@ public final class ResultJson {
     if (window.composition().eventTime().isPresent()) {
       field("events_late").number(window.eventsLate());
       field("events_wild").number(window.eventsWild());
+      if (window.lateTimes().isPresent()) {
+        field("late_from").number(window.lateTimes().get().fromMs());
+        field("late_to").number(window.lateTimes().get().toMs());
+      }
       if (window.eventsLateError() > 0) {
         field("events_late_error").number(window.eventsLateError());
       }

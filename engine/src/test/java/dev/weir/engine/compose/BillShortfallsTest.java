@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.job.LateAge;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.Shortfall;
@@ -68,6 +70,23 @@ class BillShortfallsTest {
         .filteredOn(each -> each.explanation().contains("came too late"))
         .extracting(Shortfall::events)
         .containsExactly(late);
+  }
+
+  @Test
+  void aWindowSaysWhichTimesItsLateEventsHad() {
+    String sql = "SELECT shop, COUNT(*) FROM orders GROUP BY shop, " + TUMBLE;
+    OrderStream stream = new OrderStream(sql, true, 5, 100, 1);
+    List<ComposedWindow> windows = stream.run(60, pane -> OrderStream.Reading.EXACT);
+
+    for (ComposedWindow window : windows.subList(1, windows.size())) {
+      LateAge.Times times = window.lateTimes().orElseThrow();
+      assertThat(stream.orders)
+          .filteredOn(o -> o.paneMs() == window.endMs() && o.timeMs() < window.endMs() - 4000)
+          .hasSize((int) window.eventsLate())
+          .allMatch(order -> times.fromMs() <= order.timeMs() && order.timeMs() < times.toMs());
+    }
+    assertThat(windows)
+        .anyMatch(window -> window.lateTimes().orElseThrow().fromMs() == window.endMs() - 64_000);
   }
 
   @Test

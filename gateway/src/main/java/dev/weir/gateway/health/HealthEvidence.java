@@ -11,6 +11,7 @@ import java.util.Map;
  * @param windows the recent ones of the job's most frequent query, oldest first
  * @param composedEndsMs for each composed query, the end of its latest window if it has one
  * @param deadLetters the most recent first
+ * @param unused by query
  */
 public record HealthEvidence(
     long nowMs,
@@ -21,4 +22,5 @@ public record HealthEvidence(
     List<WindowHealth> windows,
     Map<String, Long> composedEndsMs,
     List<RecentMessagesByKind.Entry<DeadLetter>> deadLetters,
+    Map<String, RecentUnusedEvents> unused,
     boolean auditAlarm) {}

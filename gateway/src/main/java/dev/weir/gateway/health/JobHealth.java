@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
@@ -60,6 +61,7 @@ public final class JobHealth {
             .toList(),
         composedEndsMs(nowMs),
         cluster.deadLetters().recent(nowMs),
+        unused(),
         store.job().queries().stream().anyMatch(this::auditAlarm));
   }
 
@@ -75,6 +77,19 @@ public final class JobHealth {
       }
     }
     return ends;
+  }
+
+  private Map<String, RecentUnusedEvents> unused() {
+    Map<String, RecentUnusedEvents> byQuery = new TreeMap<>();
+    for (Query query : store.job().queries()) {
+      long spanMs = Math.max(RecentUnusedEvents.SPAN_MS, store.schedule(query).slideMs());
+      latestEndMs(query).stream()
+          .flatMap(endMs -> store.held(query, endMs - spanMs).stream())
+          .flatMap(window -> window.shards().stream())
+          .map(result -> RecentUnusedEvents.of(result.summary()))
+          .forEach(each -> byQuery.merge(query.name(), each, RecentUnusedEvents::plus));
+    }
+    return byQuery;
   }
 
   public List<Trouble> troubles(HealthEvidence evidence) {

@@ -19,6 +19,8 @@ public record Trouble(
     NODE,
     NO_INPUT,
     BAD_INPUT,
+    /** A query leaves out more late or invalid events than the job tolerates. */
+    UNUSED_INPUT,
     /** Weir is sampling, as it is designed to. */
     OVERLOAD,
     /** What clients see: results that are overdue, late, short of input or failing their audit. */

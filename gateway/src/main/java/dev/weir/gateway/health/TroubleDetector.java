@@ -75,6 +75,10 @@ public final class TroubleDetector {
       troubles.add(kafkaWorks ? gatewayBehind() : recovering(kafka));
     }
     checkDeadLetters();
+    evidence
+        .unused()
+        .forEach(
+            (query, lately) -> lately.trouble(query, job.tolerance()).ifPresent(troubles::add));
     boolean explained = troubles.stream().anyMatch(TroubleDetector::explainsResults);
     if (evidence.current()) {
       checkResults(

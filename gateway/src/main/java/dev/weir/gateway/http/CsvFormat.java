@@ -9,6 +9,7 @@ import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.ShardRows;
+import dev.weir.gateway.store.UnusedEvents;
 import dev.weir.gateway.store.WindowResult;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;
@@ -72,7 +73,9 @@ public final class CsvFormat {
 
   static ChunkedBody totals(TotalsResponse totals) {
     List<String> names = totals.measures().stream().map(Measure::name).toList();
-    CsvFormat csv = new CsvFormat(totals.by(), names, List.of("stale"));
+    CsvFormat csv =
+        new CsvFormat(
+            totals.by(), names, List.of("stale", "events_invalid", "events_late", "events_wild"));
     RequestedWindowRange range = totals.range();
     return csv.body.then(
         totals.rows().size(),
@@ -82,10 +85,12 @@ public final class CsvFormat {
           csv.finish(
               line,
               total.bounds()::get,
-              total.degradedBy(),
+              total.reasons(),
               totals.counts().late() > 0,
               total.basis());
           line.add(Boolean.toString(totals.staleMs() > 0));
+          UnusedEvents unused = totals.unused().counts();
+          line.add(unused.invalid() + "," + unused.late() + "," + unused.wild());
           out.writeRaw(line.toString());
         });
   }

@@ -72,11 +72,16 @@ interface DashboardSummaryRenderer {
       rows = new byte[totals.size()][];
       withoutRows = render(List.of(), running.withoutRows(new GroupKeyValues()));
       Optional<Long> exactByMs = store.exactByMs(counts, range.toMs());
-      Function<CoverageAudit, byte[]> heading =
-          shown ->
-              bytes(out -> JsonFormat.summaryHeading(out, query, range, counts, shown, exactByMs));
-      fullHeading = heading.apply(audit);
-      limitedHeading = heading.apply(audit.withoutAmounts());
+      Function<Boolean, byte[]> heading =
+          full -> {
+            var unused = ShownUnusedEvents.of(running.unused(), job, full);
+            CoverageAudit shown = full ? audit : audit.withoutAmounts();
+            return bytes(
+                out ->
+                    JsonFormat.summaryHeading(out, query, range, counts, unused, shown, exactByMs));
+          };
+      fullHeading = heading.apply(true);
+      limitedHeading = heading.apply(false);
     }
 
     @Override
@@ -87,7 +92,7 @@ interface DashboardSummaryRenderer {
       var event = new ByteArrayOutputStream(4096);
       event.writeBytes("event: summary\ndata: ".getBytes(UTF_8));
       event.write(heading, 0, heading.length - 1); // Without its closing brace.
-      event.writeBytes(",\"total\":".getBytes(UTF_8));
+      event.writeBytes((",\"pick_seen\":" + (picked != null) + ",\"total\":").getBytes(UTF_8));
       event.writeBytes(picked == null ? withoutRows : row(picked));
       int groups = view.covered().filter().allowedAt(0).isEmpty() ? totals.size() : covered.length;
       event.writeBytes((",\"groups\":" + groups + ",\"leaders\":[").getBytes(UTF_8));

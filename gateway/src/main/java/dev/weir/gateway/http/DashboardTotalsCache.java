@@ -174,7 +174,7 @@ final class DashboardTotalsCache {
           running = addUp(toMs);
           audit = store.totals().audit(query, key.fromMs, toMs);
         } else if (toMs > runningToMs) {
-          running.add(store.totals().span(query, runningToMs, toMs));
+          running.add(store.totals().continuation(query, key.fromMs, runningToMs, toMs));
         }
         runningToMs = Math.max(runningToMs, toMs);
         refreshLater();

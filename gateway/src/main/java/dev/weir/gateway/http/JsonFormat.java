@@ -90,7 +90,7 @@ final class JsonFormat {
               range(out, totals.query(), totals.range());
               out.writeBooleanField("clipped_by_change", totals.clippedByChange());
               staleness(out, totals.staleMs());
-              counts(out, totals.counts());
+              counts(out, totals.counts(), totals.unused());
               out.writeNumberField("confidence", totals.query().stated().confidence());
               out.writeNumberField("groups", totals.groups());
               out.writeArrayFieldStart("rows");
@@ -122,12 +122,13 @@ final class JsonFormat {
       Query query,
       RequestedWindowRange range,
       WindowCountsByCertainty counts,
+      ShownUnusedEvents unused,
       CoverageAudit audit,
       Optional<Long> exactByMs)
       throws IOException {
     out.writeStartObject();
     range(out, query, range);
-    counts(out, counts);
+    counts(out, counts, unused);
     out.writeNumberField("confidence", query.stated().confidence());
     out.writeFieldName("exact_by");
     out.writeNumber(exactByMs.map(String::valueOf).orElse("null"));
@@ -142,13 +143,14 @@ final class JsonFormat {
       long staleMs,
       long stepMs,
       List<Measure> measures,
+      ShownUnusedEvents unused,
       List<CumulativeSeries.Point> points) {
     return ChunkedBody.json(
             out -> {
               out.writeStartObject();
               range(out, query, range);
               staleness(out, staleMs);
-              counts(out, points.get(points.size() - 1).counts());
+              counts(out, points.get(points.size() - 1).counts(), unused);
               out.writeNumberField("confidence", query.stated().confidence());
               out.writeNumberField("step_ms", stepMs);
               out.writeArrayFieldStart("points");
@@ -222,7 +224,9 @@ final class JsonFormat {
     out.writeNumberField("stale_ms", staleMs);
   }
 
-  private static void counts(JsonGenerator out, WindowCountsByCertainty counts) throws IOException {
+  private static void counts(
+      JsonGenerator out, WindowCountsByCertainty counts, ShownUnusedEvents unused)
+      throws IOException {
     out.writeNumberField("windows", counts.all());
     out.writeNumberField("exact_windows", counts.exact());
     out.writeNumberField("recounted_windows", counts.recounted());
@@ -231,6 +235,10 @@ final class JsonFormat {
     out.writeNumberField("missing_windows", counts.missing());
     out.writeNumberField("uncounted_windows", counts.uncounted());
     out.writeNumberField("late_windows", counts.late());
+    out.writeNumberField("events_invalid", unused.counts().invalid());
+    out.writeNumberField("events_late", unused.counts().late());
+    out.writeNumberField("events_wild", unused.counts().wild());
+    out.writeBooleanField("past_tolerance", unused.pastTolerance());
   }
 
   /** All of a total but its group. */
@@ -247,7 +255,7 @@ final class JsonFormat {
       out.writeEndObject();
     }
     out.writeStringField("basis", name(total.basis()));
-    marks(out, total.degradedBy(), counts.late() > 0);
+    marks(out, total.reasons(), counts.late() > 0);
     out.writeBooleanField("invalid_input_seen", total.sawInvalidInput());
   }
 

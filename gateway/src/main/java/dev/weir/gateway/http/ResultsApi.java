@@ -170,6 +170,7 @@ final class ResultsApi {
             range.clipped() && store.beganWithAChange(query),
             staleMs(asked, range, query),
             sum.counts(),
+            ShownUnusedEvents.of(sum.unused(), job, access.readsEveryGroup()),
             byFields,
             measures,
             all.size(),
@@ -212,13 +213,15 @@ final class ResultsApi {
     }
     new TotalsAdder(store, job, selection, range, alone).requireMemory(new int[0]);
     CumulativeSeries series = store.totals().series(query, range.fromMs(), range.toMs(), stepMs);
+    List<CumulativeSeries.Point> points = series.cumulative(selection.filter());
     return JsonFormat.cumulative(
         query,
         range,
         staleMs(asked, range, query),
         stepMs,
         measures,
-        series.cumulative(selection.filter()));
+        ShownUnusedEvents.of(points.get(points.size() - 1).unused(), job, access.readsEveryGroup()),
+        points);
   }
 
   /** It is about all of the query's groups together, so only some readers get its amounts. */

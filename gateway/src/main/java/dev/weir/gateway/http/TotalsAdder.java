@@ -9,6 +9,7 @@ import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.TotalsAccumulator;
 import dev.weir.gateway.store.TotalsOfWholes;
+import dev.weir.gateway.store.UnusedEvents;
 import dev.weir.gateway.store.WindowCountsByCertainty;
 import java.util.List;
 import java.util.Optional;
@@ -26,7 +27,7 @@ record TotalsAdder(
     RequestedWindowRange range,
     boolean alone) {
 
-  record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts) {}
+  record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts, UnusedEvents unused) {}
 
   Sum add(int[] by) {
     requireMemory(by);
@@ -67,8 +68,12 @@ record TotalsAdder(
             totals.recountedWindows(whole, range.fromMs(), range.toMs()),
             totals.recountedWindows(query, range.fromMs(), range.toMs()));
     int missing = (int) windowsOf(query) - pairs.size();
+    UnusedEvents unused = totals.unused(query, range.fromMs(), range.toMs());
     return Optional.of(
-        new Sum(breakdown.get().totals(pairs, missing, selection.filter(), by), countsOf(query)));
+        new Sum(
+            breakdown.get().totals(pairs, missing, unused, selection.filter(), by),
+            countsOf(query),
+            unused));
   }
 
   private Optional<Sum> ofWholes(Query whole, int[] by) {
@@ -86,7 +91,8 @@ record TotalsAdder(
             wholes -> {
               Sum own = sum(query, selection.filter(), by);
               GroupTotal most = restated(whole, wholes).totals.get(0);
-              return new Sum(List.of(wholes.limit(own.totals.get(0), most)), own.counts);
+              return new Sum(
+                  List.of(wholes.limit(own.totals.get(0), most)), own.counts, own.unused);
             });
   }
 
@@ -102,12 +108,12 @@ record TotalsAdder(
   private Sum restated(Query whole, TotalsOfWholes wholes) {
     requireMemory(whole, wholes.filter(), wholes.by());
     Sum sum = sum(whole, wholes.filter(), wholes.by());
-    return new Sum(wholes.restate(sum.totals), sum.counts);
+    return new Sum(wholes.restate(sum.totals), sum.counts, sum.unused);
   }
 
   private Sum sum(Query query, GroupFilter filter, int[] by) {
     TotalsAccumulator sums = store.totals().sum(query, range.fromMs(), range.toMs(), filter, by);
-    return new Sum(sums.totals(), sums.counts());
+    return new Sum(sums.totals(), sums.counts(), sums.unused());
   }
 
   private WindowCountsByCertainty countsOf(Query query) {

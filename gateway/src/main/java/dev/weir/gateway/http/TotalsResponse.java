@@ -20,6 +20,7 @@ record TotalsResponse(
     boolean clippedByChange,
     long staleMs,
     WindowCountsByCertainty counts,
+    ShownUnusedEvents unused,
     List<Field> by,
     List<Measure> measures,
     int groups,

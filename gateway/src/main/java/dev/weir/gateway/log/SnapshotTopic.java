@@ -88,7 +88,9 @@ final class SnapshotTopic {
                 new DaySumsSnapshot(snapshotIndex.results(), snapshotIndex.recounts(), sums));
           }
         }
-        LOG.warn("Passing over a snapshot in {} that no longer fits the log", topics.sums());
+        LOG.warn(
+            "Passing over a snapshot in {} that no longer fits the log or this build",
+            topics.sums());
         trusted = false;
       }
     } catch (AuthorizationException e) {
@@ -118,6 +120,7 @@ final class SnapshotTopic {
         offsets,
         (offset, bytes) ->
             ShardQuarterHourSums.parse(bytes, store::rulesOfSaved, groups::intern)
+                .filter(ShardQuarterHourSums::hasAllCounts)
                 .filter(
                     s ->
                         new SnapshotIndex.Part(s.edition(), offset)

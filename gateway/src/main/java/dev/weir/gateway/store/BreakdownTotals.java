@@ -76,7 +76,7 @@ public final class BreakdownTotals {
    * query.
    */
   public List<GroupTotal> totals(
-      List<Pair> windows, int missingWindows, GroupFilter filter, int... by) {
+      List<Pair> windows, int missingWindows, UnusedEvents unused, GroupFilter filter, int... by) {
     Adding adding = new Adding(filter, by);
     Set<String> reasons = new HashSet<>();
     boolean hasUnseen =
@@ -90,7 +90,11 @@ public final class BreakdownTotals {
     adding.sums.forEach((key, sums) -> ofParts.addCeilings(sums, adding.owedTo(key)));
     return adding.sums.entrySet().stream()
         .map(
-            own -> ofParts.finish(own.getKey(), own.getValue(), reasons, hasUnseen, missingWindows))
+            own -> {
+              var shortfalls = ofParts.allowFor(unused, filter, own.getValue());
+              return ofParts.finish(
+                  own.getKey(), own.getValue(), reasons, shortfalls, hasUnseen, missingWindows);
+            })
         .toList();
   }
 

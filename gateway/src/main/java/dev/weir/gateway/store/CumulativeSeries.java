@@ -7,7 +7,8 @@ import java.util.List;
 public final class CumulativeSeries {
 
   /** The total from the start of the range up to a time, and the windows that are in it. */
-  public record Point(long toMs, GroupTotal total, WindowCountsByCertainty counts) {}
+  public record Point(
+      long toMs, GroupTotal total, WindowCountsByCertainty counts, UnusedEvents unused) {}
 
   private final TotalsRules rules;
   private final List<Long> endsMs;
@@ -25,7 +26,8 @@ public final class CumulativeSeries {
     List<Point> points = new ArrayList<>();
     for (int step = 0; step < steps.size(); step++) {
       running.add(steps.get(step));
-      points.add(new Point(endsMs.get(step), running.totals().get(0), running.counts()));
+      points.add(
+          new Point(endsMs.get(step), running.totals().get(0), running.counts(), running.unused()));
     }
     return points;
   }

@@ -41,14 +41,11 @@ final class DaySums {
     this.horizonMs = RetentionHorizons.ofTotalsMs(job);
   }
 
-  /** Adds a result, unless it is here already. It may still have counts that its entry lacks. */
+  /** Adds a result, unless it is here already. */
   void add(ShardResult result) {
     ShardQuarterHourSums sums = sums(result);
-    Optional<WindowIndexEntry> entry = sums.entry(result.positionMs());
-    if (entry.isEmpty()) {
+    if (sums.entry(result.positionMs()).isEmpty()) {
       put(sums.plus(result));
-    } else if (!entry.get().events().isKnown()) {
-      put(sums.withEventsOf(result));
     }
   }
 
@@ -168,6 +165,43 @@ final class DaySums {
     return QuarterHourSums.counts(windows(fromMs, toMs), shards)
         .plus(reopened(shortIn(fromMs, toMs)))
         .outOf((int) ((toMs - fromMs) / windowMs));
+  }
+
+  /**
+   * The events that were counted here as unused, and that a range of windows may lack. The range
+   * may be of another version.
+   *
+   * <p>In event time a window counts the late and wild events that came while it was the next to
+   * close. A range may lack those that came during it, whose times may be wrong, and those that
+   * came at any time after it with times that may be in it.
+   */
+  UnusedEvents unusedFor(long fromMs, long toMs) {
+    UnusedEvents own = counted(fromMs, toMs);
+    if (!rules.query().isInEventTime() || fromMs == toMs) {
+      return own;
+    }
+    long latenessMs = rules.schedule().latenessMs();
+    UnusedEvents during = counted(fromMs - latenessMs - windowMs + 1, toMs - latenessMs);
+    UnusedEvents after =
+        periods(toMs - latenessMs, Long.MAX_VALUE).stream()
+            .filter(period -> period.unused().late() > 0)
+            .flatMap(period -> period.events(toMs - latenessMs, Long.MAX_VALUE))
+            .filter(events -> events.mayHaveLateEventsOf(fromMs, toMs))
+            .map(WindowEvents::unused)
+            .reduce(UnusedEvents.NONE, UnusedEvents::plus);
+    return new UnusedEvents(
+        own.all(),
+        own.invalid() + counted(toMs, toMs + latenessMs).invalid(),
+        during.late() + after.late(),
+        during.wild(),
+        during.lateError() + after.lateError());
+  }
+
+  /** What the windows that start in a range have counted. */
+  private UnusedEvents counted(long fromMs, long toMs) {
+    return periods(fromMs, toMs).stream()
+        .map(period -> period.unused(fromMs, toMs))
+        .reduce(UnusedEvents.NONE, UnusedEvents::plus);
   }
 
   /** How many windows in a range lack what came before their version, and are not yet recounted. */

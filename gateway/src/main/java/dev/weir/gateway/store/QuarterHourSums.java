@@ -9,6 +9,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Every shard's sums over the windows that start in one quarter of an hour. Immutable. */
 final class QuarterHourSums {
@@ -24,6 +25,7 @@ final class QuarterHourSums {
   // Worked out when first needed, under the store's lock.
   private NavigableMap<Long, List<WindowIndexEntry>> byWindow;
   private RangeContributions whole;
+  private UnusedEvents unused;
 
   QuarterHourSums(TotalsRules rules, int shardCount, long startMs) {
     this(
@@ -82,7 +84,34 @@ final class QuarterHourSums {
 
   /** Whether its sums can stand for its part of a range, since it has no window outside that. */
   boolean fits(long fromMs, long toMs) {
-    return byWindow().lowerKey(fromMs) == null && byWindow().ceilingKey(toMs) == null && hasSums();
+    return isWithin(fromMs, toMs) && hasSums();
+  }
+
+  private boolean isWithin(long fromMs, long toMs) {
+    return byWindow().lowerKey(fromMs) == null && byWindow().ceilingKey(toMs) == null;
+  }
+
+  /** Each shard's counts, for the windows that start in a range. */
+  Stream<WindowEvents> events(long fromMs, long toMs) {
+    return windows(fromMs, toMs).stream().flatMap(List::stream).map(WindowIndexEntry::events);
+  }
+
+  /** What all its windows have counted. */
+  UnusedEvents unused() {
+    if (unused == null) {
+      unused = addUnused(0, Long.MAX_VALUE);
+    }
+    return unused;
+  }
+
+  UnusedEvents unused(long fromMs, long toMs) {
+    return isWithin(fromMs, toMs) ? unused() : addUnused(fromMs, toMs);
+  }
+
+  private UnusedEvents addUnused(long fromMs, long toMs) {
+    return events(fromMs, toMs)
+        .map(WindowEvents::unused)
+        .reduce(UnusedEvents.NONE, UnusedEvents::plus);
   }
 
   /** Covers all of its windows with its rollups. */

@@ -197,6 +197,13 @@ final class QueryAcrossVersions {
         .reduce(WindowCountsByCertainty.NONE, WindowCountsByCertainty::plus);
   }
 
+  /** The unused events that a range may lack. Any version may have counted them. */
+  UnusedEvents unusedFor(long fromMs, long toMs) {
+    return versions.stream()
+        .map(each -> each.periods().unusedFor(fromMs, toMs))
+        .reduce(UnusedEvents.NONE, UnusedEvents::plus);
+  }
+
   /** Covers each range between some window boundaries, in the measures of one version. */
   List<RangeContributions> spans(QueryResultHistory as, List<Long> boundsMs, Rows rows) {
     List<RangeContributions> spans =

@@ -23,6 +23,7 @@ public final class RangeContributions {
   private RangeEvents events = RangeEvents.NONE;
 
   private Optional<WindowEdges> edges = Optional.empty();
+  private UnusedEvents unusedSoFar = UnusedEvents.NONE;
   private long edition;
   private boolean hasBreakdown;
 
@@ -91,6 +92,18 @@ public final class RangeContributions {
 
   RangeEvents events() {
     return events;
+  }
+
+  /**
+   * The unused events of a total that ends with this span. Those of adjoining spans overlap, and so
+   * cannot be added up.
+   */
+  UnusedEvents unusedSoFar() {
+    return unusedSoFar;
+  }
+
+  void setUnusedSoFar(UnusedEvents unused) {
+    unusedSoFar = unused;
   }
 
   void countRestAsMissing(int windows) {

@@ -11,12 +11,10 @@ import java.util.List;
  * @param mostInOpen the same of those that are open
  * @param missing the counted events that open windows lack
  * @param cutByChange how many windows lack the events that came before a change of the job
- * @param isKnown whether every window's events were kept
  */
-record RangeEvents(
-    long mostInClosed, long mostInOpen, double missing, int cutByChange, boolean isKnown) {
+record RangeEvents(long mostInClosed, long mostInOpen, double missing, int cutByChange) {
 
-  static final RangeEvents NONE = new RangeEvents(0, 0, 0, 0, true);
+  static final RangeEvents NONE = new RangeEvents(0, 0, 0, 0);
 
   /** Traffic that is merely rising sets a new record in every window. */
   private static final double ORDINARY_GROWTH = 1.1;
@@ -27,23 +25,21 @@ record RangeEvents(
   }
 
   static RangeEvents ofCutByChange(int windows) {
-    return new RangeEvents(0, 0, 0, windows, true);
+    return new RangeEvents(0, 0, 0, windows);
   }
 
   private static RangeEvents ofWindow(List<WindowIndexEntry> shards) {
     long all = 0;
     long missing = 0;
     boolean isOpen = false;
-    boolean isKnown = true;
     for (WindowIndexEntry shard : shards) {
       all = Math.max(all, shard.events().all());
       missing = Math.max(missing, shard.events().missing());
       isOpen |= shard.certainty() == Certainty.OPEN;
-      isKnown &= shard.events().isKnown();
     }
     // In event time it may also lack what arrived before or after it, which is not in `all`.
     long mostIfOpen = Math.max(all, missing);
-    return new RangeEvents(isOpen ? 0 : all, isOpen ? mostIfOpen : 0, (double) missing, 0, isKnown);
+    return new RangeEvents(isOpen ? 0 : all, isOpen ? mostIfOpen : 0, (double) missing, 0);
   }
 
   RangeEvents plus(RangeEvents other) {
@@ -51,8 +47,7 @@ record RangeEvents(
         Math.max(mostInClosed, other.mostInClosed),
         Math.max(mostInOpen, other.mostInOpen),
         missing + other.missing,
-        cutByChange + other.cutByChange,
-        isKnown && other.isKnown);
+        cutByChange + other.cutByChange);
   }
 
   /**
@@ -67,9 +62,6 @@ record RangeEvents(
 
   /** No fewer than any one window had. It is a power of ten, since the count is for operators. */
   double mostInAWindow() {
-    if (!isKnown) {
-      return Double.POSITIVE_INFINITY;
-    }
     return PowerOfTen.above((double) Math.max(mostInClosed, mostInOpen));
   }
 }

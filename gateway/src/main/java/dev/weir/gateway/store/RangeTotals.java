@@ -50,7 +50,19 @@ public final class RangeTotals {
 
   /** What covers a range whose ends are window boundaries. */
   public RangeContributions span(Query query, long fromMs, long toMs) {
-    return spans(query, List.of(fromMs, toMs)).get(0);
+    return continuation(query, fromMs, fromMs, toMs);
+  }
+
+  /** What takes a total that began at {@code startMs} on from one boundary to another. */
+  public RangeContributions continuation(Query query, long startMs, long fromMs, long toMs) {
+    return spans(query, startMs, List.of(fromMs, toMs)).get(0);
+  }
+
+  /** The late and invalid events that a range may lack. */
+  public UnusedEvents unused(Query query, long fromMs, long toMs) {
+    synchronized (store) {
+      return totalled(query, fromMs).unusedFor(fromMs, toMs);
+    }
   }
 
   public TotalsMemory memory() {
@@ -78,7 +90,7 @@ public final class RangeTotals {
     if (cutMs == fromMs || cutMs >= toMs) {
       return span(query, fromMs, toMs).running(filter, by);
     }
-    List<RangeContributions> parts = spans(query, List.of(fromMs, cutMs, toMs));
+    List<RangeContributions> parts = spans(query, fromMs, List.of(fromMs, cutMs, toMs));
     TotalsAccumulator totals =
         early.running(store.keyOf(query), fromMs, cutMs, parts.get(0), filter, by);
     totals.add(parts.get(1));
@@ -97,16 +109,21 @@ public final class RangeTotals {
     return new CumulativeSeries(
         store.rulesOfSaved(store.keyOf(query)),
         boundsMs.subList(1, boundsMs.size()),
-        spans(query, boundsMs));
+        spans(query, fromMs, boundsMs));
   }
 
   private long roundUp(Query query, long timeMs) {
     return store.scheduleAt(query, timeMs).roundUp(timeMs);
   }
 
-  private List<RangeContributions> spans(Query query, List<Long> boundsMs) {
+  private List<RangeContributions> spans(Query query, long startMs, List<Long> boundsMs) {
     synchronized (store) {
-      return totalled(query, boundsMs.get(0)).spans(catalog.history(query), boundsMs, store::rows);
+      QueryAcrossVersions lineage = totalled(query, boundsMs.get(0));
+      List<RangeContributions> spans = lineage.spans(catalog.history(query), boundsMs, store::rows);
+      for (int index = 0; index < spans.size(); index++) {
+        spans.get(index).setUnusedSoFar(lineage.unusedFor(startMs, boundsMs.get(index + 1)));
+      }
+      return spans;
     }
   }
 

@@ -122,17 +122,9 @@ public final class ShardQuarterHourSums {
     return new ShardQuarterHourSums(totalling, key, more, sums);
   }
 
-  /** Fills in what an older build did not save of a window, from its result. */
-  ShardQuarterHourSums withEventsOf(ShardResult result) {
-    int index = indexOf(result.positionMs());
-    WindowIndexEntry old = entries.get(index);
-    WindowEvents events = totalling.eventsOf(result.summary());
-    if (old.isRecounted()) { // Its result's count may be too low.
-      events = events.countsMissing() ? new WindowEvents(events.all(), 0) : old.events();
-    }
-    List<WindowIndexEntry> changed = new ArrayList<>(entries);
-    changed.set(index, old.with(events));
-    return new ShardQuarterHourSums(totalling, key, changed, rollups);
+  /** False if an older build saved them without counts that totals need. */
+  public boolean hasAllCounts() {
+    return entries.stream().allMatch(entry -> entry.events().isKnown());
   }
 
   boolean canUse(ShardResult recount) {
@@ -207,6 +199,7 @@ public final class ShardQuarterHourSums {
     rollups.values().forEach(rollup -> rollup.write(out));
     // These come last, where older gateways do not look.
     entries.forEach(entry -> entry.events().write(out));
+    entries.forEach(entry -> entry.events().writeUnused(out));
     return out.seal();
   }
 
@@ -245,6 +238,14 @@ public final class ShardQuarterHourSums {
     }
     if (in.remaining() > Integer.BYTES) {
       entries.replaceAll(entry -> entry.with(WindowEvents.read(in)));
+    }
+    if (in.remaining() > Integer.BYTES) {
+      entries.replaceAll(entry -> entry.with(entry.events().readUnused(in)));
+    } else if (totalling.query().isInEventTime()
+        || sums.isEmpty()
+        || sums.values().stream()
+            .anyMatch(each -> each.reasons().contains(GroupTotal.INVALID_INPUT))) {
+      entries.replaceAll(entry -> entry.with(WindowEvents.UNKNOWN));
     }
     return new ShardQuarterHourSums(empty.totalling, empty.key, entries, sums);
   }

@@ -18,12 +18,15 @@ import java.util.OptionalDouble;
  * @param eventsUnopened the events in blocks that were skipped
  * @param eventsMissing null if their number is unknown
  * @param eventsUnread those of the missing events that are counted and safe in the log
+ * @param eventsInvalidEstimate the invalid events, seen or not; 0 if all were seen
  * @param eventsLate in event time, those that came after a window of theirs had closed
  * @param cutBy null, or how the window was cut if no node saw its boundary
  * @param eventsWild in event time, those whose time is null or too far ahead
  * @param eventsLateError how far the late and the wild may each be from the truth
  * @param startDoubt null unless one of its cuts is unsound, and so is {@code endDoubt}
  * @param asCut null, or beside an unsound cut the record of what lies between the cuts
+ * @param lateFromMs the late events' own times are from this until {@code lateToMs}. Both are 0 if
+ *     that is not known
  */
 public record ShardWindowRecord(
     String query,
@@ -35,9 +38,13 @@ public record ShardWindowRecord(
     long eventsUnopened,
     Long eventsMissing,
     long eventsUnread,
+    long eventsInvalid,
+    long eventsInvalidEstimate,
     long eventsLate,
     long eventsWild,
     long eventsLateError,
+    @JsonProperty("late_from") long lateFromMs,
+    @JsonProperty("late_to") long lateToMs,
     Map<String, Ceiling> unlisted,
     List<String> reasons,
     boolean late,

@@ -47,6 +47,7 @@ public final class TotalsAccumulator {
   private Optional<WindowEdges> edges = Optional.empty();
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
   private RangeEvents events = RangeEvents.NONE;
+  private UnusedEvents unused = UnusedEvents.NONE;
 
   /** The sums of a group or a total, with those of open windows kept apart for pacing. */
   private final class Parts {
@@ -91,6 +92,7 @@ public final class TotalsAccumulator {
     copy.hasBreakdown = hasBreakdown;
     copy.counts = counts;
     copy.events = events;
+    copy.unused = unused;
     return copy;
   }
 
@@ -108,6 +110,7 @@ public final class TotalsAccumulator {
   public void add(RangeContributions span) {
     counts = counts.plus(span.counts());
     events = events.plus(span.events());
+    unused = span.unusedSoFar();
     hasBreakdown |= span.hasBreakdown();
     span.edges().ifPresent(next -> edges = next.following(edges));
     span.stretches().forEach(pieces -> pieces.forEach(this::addRows));
@@ -182,6 +185,10 @@ public final class TotalsAccumulator {
     return counts;
   }
 
+  public UnusedEvents unused() {
+    return unused;
+  }
+
   /** In no order. With no fields to keep apart there is exactly one. */
   public List<GroupTotal> totals() {
     Map<GroupKeyValues, Parts> byKey = new HashMap<>();
@@ -208,7 +215,9 @@ public final class TotalsAccumulator {
     BoundAccumulator.addAll(sums, parts.open);
     UnlistedAllowance owed = disclosed(parts.owed);
     owed.addTo(sums);
-    GroupTotal total = rules.finish(parts.key, sums, reasons, hasUnseen, counts.missing());
+    var shortfalls = rules.allowFor(unused, filter, sums);
+    GroupTotal total =
+        rules.finish(parts.key, sums, reasons, shortfalls, hasUnseen, counts.missing());
     return UncertainCutTotal.of(
         rules, rules.withPace(total, toPaceOn(parts, owed)), edges.orElse(WindowEdges.SOUND));
   }
@@ -230,6 +239,7 @@ public final class TotalsAccumulator {
     double[] bounded = parts.bounded.clone();
     owed.addAllowancesTo(bounded);
     crowdedOut.addTo(bounded);
+    rules.allowFor(unused, filter, bounded);
     for (int slot = 0; slot < rules.slots(); slot++) {
       double assumed =
           BoundAccumulator.estimate(parts.open, slot) + counts.open() * parts.peaks[slot];

@@ -10,6 +10,7 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
+import dev.weir.core.recount.ShortfallCause;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -138,7 +139,7 @@ public final class TotalsRules {
   /** A job's first composed windows lack what came before it, as a range that is clipped does. */
   WindowEvents eventsOf(ShardWindowRecord window) {
     return query.composition().filter(its -> its.openMs(window.endMs()) < jobStartMs).isPresent()
-        ? new WindowEvents(window.events(), 0)
+        ? WindowEvents.of(window).withNoneMissing()
         : WindowEvents.of(window);
   }
 
@@ -285,23 +286,41 @@ public final class TotalsRules {
   }
 
   /**
-   * A total inherits its windows' reasons about input, but its accuracy is judged by its own
-   * bounds.
+   * If unused events are past the job's tolerance, this widens a total's sums by each at its worst,
+   * and gives their causes.
+   */
+  List<ShortfallCause> allowFor(UnusedEvents unused, GroupFilter reader, double[] sums) {
+    List<ShortfallCause> causes = unused.causes(job.tolerance());
+    if (!causes.isEmpty()) {
+      UnusedEvents shown = reader.hidesUnlisted() ? unused.roundedUp() : unused;
+      addCeilings(sums, bySlot(slot -> (double) (shown.count() + shown.lateError()) * cap(slot)));
+    }
+    return causes;
+  }
+
+  /**
+   * A total inherits its windows' reasons, but its accuracy is judged by its own bounds, and
+   * invalid input by its share of the whole range.
    */
   GroupTotal finish(
       GroupKeyValues key,
       double[] sums,
       Set<String> windowReasons,
+      List<ShortfallCause> shortfalls,
       boolean hasUnseen,
       int missingWindows) {
     Set<String> reasons = new HashSet<>(windowReasons);
+    boolean sawInvalid =
+        reasons.remove(GroupTotal.INVALID_INPUT)
+            || shortfalls.contains(ShortfallCause.INVALID_INPUT);
+    shortfalls.forEach(cause -> reasons.add(cause.code()));
     if (missingWindows > 0) {
       addCeilings(sums, bySlot(slot -> NO_LIMIT));
       reasons.add(MISSING_INPUT);
     }
     List<ServedBound> bounds = totalled.stream().map(measure -> bound(sums, measure)).toList();
     Basis inexact = hasUnseen || missingWindows > 0 ? Basis.EXTRAPOLATED : Basis.SAMPLED;
-    return judged(key, bounds, inexact, reasons, Map.of());
+    return judged(key, bounds, inexact, reasons, sawInvalid, Map.of());
   }
 
   /** A total of the same events by a query that has all of this one's measures. */
@@ -310,7 +329,8 @@ public final class TotalsRules {
         totalled.stream().map(its.totalled::indexOf).map(total.bounds()::get).toList();
     Map<String, Double> pace = new LinkedHashMap<>(total.pace());
     pace.keySet().retainAll(slotNames());
-    return judged(total.group(), bounds, total.basis(), total.reasons(), pace);
+    return judged(
+        total.group(), bounds, total.basis(), total.reasons(), total.sawInvalidInput(), pace);
   }
 
   /** A total whose sums and counts are no more than those of a total that has all of its events. */
@@ -327,7 +347,7 @@ public final class TotalsRules {
         pace.merge(measure(slot).name(), most, Math::min);
       }
     }
-    return judged(part.group(), bounds, part.basis(), part.reasons(), pace);
+    return judged(part.group(), bounds, part.basis(), part.reasons(), part.sawInvalidInput(), pace);
   }
 
   GroupTotal judged(
@@ -335,6 +355,7 @@ public final class TotalsRules {
       List<ServedBound> bounds,
       Basis inexact,
       Collection<String> inherited,
+      boolean sawInvalid,
       Map<String, Double> pace) {
     Set<String> reasons = new TreeSet<>(inherited);
     reasons.remove(ACCURACY);
@@ -342,7 +363,7 @@ public final class TotalsRules {
       reasons.add(ACCURACY);
     }
     Basis basis = bounds.stream().allMatch(ServedBound::isExact) ? Basis.EXACT : inexact;
-    return new GroupTotal(key, bounds, basis, List.copyOf(reasons), pace);
+    return new GroupTotal(key, bounds, basis, List.copyOf(reasons), sawInvalid, pace);
   }
 
   /** Adds the upper ends of some sums as the pace, which is never more than the upper bound. */
@@ -356,7 +377,13 @@ public final class TotalsRules {
       double high = total.bounds().get(totalled.indexOf(measure(slot))).orZero().high();
       pace.put(measure(slot).name(), Math.min(high, most));
     }
-    return new GroupTotal(total.group(), total.bounds(), total.basis(), total.reasons(), pace);
+    return new GroupTotal(
+        total.group(),
+        total.bounds(),
+        total.basis(),
+        total.reasons(),
+        total.sawInvalidInput(),
+        pace);
   }
 
   private boolean offTarget(ServedBound bound) {

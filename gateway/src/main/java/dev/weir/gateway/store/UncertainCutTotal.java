@@ -31,6 +31,7 @@ final class UncertainCutTotal {
     }
     List<String> reasons = new ArrayList<>(asCut.reasons());
     reasons.add(WindowEdges.REASON);
-    return rules.judged(asCut.group(), bounds, Basis.EXTRAPOLATED, reasons, pace);
+    return rules.judged(
+        asCut.group(), bounds, Basis.EXTRAPOLATED, reasons, asCut.sawInvalidInput(), pace);
   }
 }

@@ -6,34 +6,70 @@ import dev.weir.core.wire.WireWriter;
 /**
  * What one shard's result says of the number of events in its window.
  *
- * @param all those that the log holds, which only shard 0 gives
  * @param missing those that might belong to the shard and were not read
+ * @param lateFromMs the times of the late events that it counts are from this until {@code
+ *     lateToMs}
  */
-record WindowEvents(long all, long missing) {
+record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, long lateToMs) {
 
   private static final long NO_COUNT = -1;
 
-  /** For sums that were saved by a build which kept no such counts. */
+  /** For sums that were saved by a build which did not keep all these counts. */
   static final WindowEvents UNKNOWN = new WindowEvents(NO_COUNT, NO_COUNT);
+
+  private WindowEvents(long all, long missing) {
+    this(missing, new UnusedEvents(all, 0, 0, 0, 0), 0, 0);
+  }
 
   static WindowEvents of(ShardWindowRecord window) {
     Long missing = window.eventsMissing();
-    return new WindowEvents(window.events(), missing == null ? NO_COUNT : missing);
+    boolean lacksTimes = window.eventsLate() > 0 && window.lateToMs() == 0;
+    return new WindowEvents(
+        missing == null ? NO_COUNT : missing,
+        UnusedEvents.of(window),
+        window.lateFromMs(),
+        lacksTimes ? window.startMs() : window.lateToMs());
+  }
+
+  WindowEvents withNoneMissing() {
+    return new WindowEvents(0, unused, lateFromMs, lateToMs);
+  }
+
+  /** Those that the log holds, which only shard 0 gives. */
+  long all() {
+    return unused.all();
   }
 
   boolean isKnown() {
-    return all >= 0;
+    return all() >= 0;
   }
 
   boolean countsMissing() {
     return missing >= 0;
   }
 
+  boolean mayHaveLateEventsOf(long fromMs, long toMs) {
+    return lateFromMs < toMs && fromMs < lateToMs;
+  }
+
   void write(WireWriter out) {
-    out.number(all + 1).number(missing + 1);
+    out.number(all() + 1).number(missing + 1);
   }
 
   static WindowEvents read(WireReader in) {
     return new WindowEvents(in.number() - 1, in.number() - 1);
+  }
+
+  void writeUnused(WireWriter out) {
+    out.number(unused.invalid())
+        .number(unused.late())
+        .number(unused.wild())
+        .number(unused.lateError());
+    out.number(lateFromMs).number(lateToMs);
+  }
+
+  WindowEvents readUnused(WireReader in) {
+    var read = new UnusedEvents(all(), in.number(), in.number(), in.number(), in.number());
+    return new WindowEvents(missing, read, in.number(), in.number());
   }
 }

@@ -26,7 +26,7 @@ record WindowIndexEntry(
     int corrections,
     WindowEdges edges) {
 
-  static final int BYTES = 128;
+  static final int BYTES = 192;
 
   private static final List<Certainty> CERTAINTIES = List.of(Certainty.values());
 

@@ -38,11 +38,11 @@ export class Leaders {
     const input = element('input', {
       type: 'search', placeholder: `Find a ${this.thing}`, 'aria-label': `Find a ${this.thing}`, value: search,
       oninput: () => {
-        search = input.value;
+        search = input.value.trim();
         clearTimeout(this.#typing);
         this.#typing = setTimeout(() => this.#refresh(), TYPING_MS);
       },
-      onkeydown: event => event.key === 'Enter' && this.#list.querySelector('a')?.click(),
+      onkeydown: event => event.key === 'Enter' && !event.isComposing && this.#openBestMatch(),
     });
     const download = () => this.#summary && view.download('totals', { by: view.field, ...this.#range() }, `${view.query.name}-totals`);
     this.node = element('aside.card.leaders', null,
@@ -62,6 +62,18 @@ export class Leaders {
 
   #range() {
     return this.#summary ? { from: this.#summary.from, to: this.#summary.to } : { last: '1m' };
+  }
+
+  /** It asks afresh, since the list may still be that of an earlier search. A whole name beats a longer one that contains it. */
+  async #openBestMatch() {
+    const { query, field, signal } = this.view;
+    const typed = search;
+    if (!typed) return;
+    const ask = params => find(query, { ...this.#range(), search: typed, ...params }, signal).then(found => found.rows, () => []);
+    const lists = await Promise.all([ask({ top: LISTED, ...(sort && { sort }) }), ask({ [`group.${field}`]: typed })]);
+    const values = lists.flat().map(row => String(row.group[field] ?? ''));
+    const pick = values.find(value => value === typed) ?? values.find(value => value.toLowerCase() === typed.toLowerCase()) ?? values[0];
+    if (pick !== undefined && typed === search && !signal.aborted) location.assign(link({ pick, focus: undefined }));
   }
 
   async #refresh() {

@@ -52,17 +52,22 @@ export class RunningTotal {
     }
     this.#summary = summary;
     const { total } = summary;
+    // A name that is misspelt must not look like a campaign that has spent nothing.
+    const unknown = !summary.pick_seen && total.basis === 'exact';
     const bound = total.measures[this.measure.name];
     const quality = words.qualityOfBound(bound, total, this.view.query.target);
     fill(this.#title, `${words.label(this.measure.name)} ${words.period(this.view.period, summary)}`);
-    fill(this.#figure, words.estimate(this.measure, bound));
-    fill(this.#range, words.badge(quality), this.#rangeInWords(bound, summary));
+    fill(this.#figure, unknown ? '–' : words.estimate(this.measure, bound));
+    fill(this.#range, unknown
+      ? `No such ${words.noun(this.view.field)} has events in this period. Check its spelling, capitals included.`
+      : [words.badge(quality), this.#rangeInWords(bound, summary)]);
     const inexact = Object.values(total.measures).some(each => each.low !== each.high);
     fill(this.#outlook, [
-      inexact && words.whenExact(this.view.job, summary),
+      inexact && !summary.past_tolerance && words.whenExact(this.view.job, summary),
+      hasLateEvents(summary) && `Up to ${words.whole(summary.events_late + summary.events_wild)} events in the stream came too late or had no usable time, not necessarily these. They are left out.`,
       total.invalid_input_seen && 'Some events in the stream were malformed, not necessarily these. They add nothing to sums.',
     ].filter(Boolean).join(' '));
-    fill(this.#others, this.otherMeasures.map(measure => element('div', null,
+    fill(this.#others, !unknown && this.otherMeasures.map(measure => element('div', null,
       element('dt', null, words.label(measure.name)), element('dd', null, words.figure(measure, total.measures[measure.name])))));
     fill(this.#makeUp, makeUp(summary));
     fill(this.#audit, words.audit(summary.audit, words.period(this.view.period, summary))).classList.toggle('alarm', summary.audit.alarm);
@@ -79,9 +84,11 @@ export class RunningTotal {
     return words.dwarfs({ ...total.measures[this.measure.name], high: pace }) ? undefined : pace;
   }
 
-  #rangeInWords(bound, { total, confidence, open_windows: open }) {
+  #rangeInWords(bound, summary) {
+    const { total, confidence, open_windows: open } = summary;
     const { full } = this.unit;
-    if (bound.low === bound.high) return 'Every event was counted.';
+    if (summary.past_tolerance) return `At least ${full(bound.low ?? 0)}. Too many events could not be used, so the true figure may be higher.`;
+    if (bound.low === bound.high) return hasLateEvents(summary) ? 'Every event that came in time was counted.' : 'Every event was counted.';
     const proviso = total.basis === 'extrapolated' ? ', if the events that were skipped were like the rest' : '';
     const pace = this.#pace();
     const advice = pace && this.unit.money ? ` Plan on ${full(pace)}.` : '';
@@ -140,6 +147,8 @@ export class RunningTotal {
       element('input', { type: 'number', min: 0, step: 'any', placeholder: 'none', value: localStorage.getItem(this.budgetKey), oninput }));
   }
 }
+
+const hasLateEvents = summary => summary.events_late > 0 || summary.events_wild > summary.events_invalid;
 
 /** How many of the total's windows are of each kind, as a bar and in words. */
 function makeUp(summary) {

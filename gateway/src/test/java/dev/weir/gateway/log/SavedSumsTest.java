@@ -25,7 +25,6 @@ import java.util.Random;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The records of the sums topic, damaged. */
 class SavedSumsTest {
@@ -67,41 +66,52 @@ class SavedSumsTest {
     byte[] beforeTheCountsOfEvents = Arrays.copyOf(old, old.length - Integer.BYTES);
     assertThat(parse(old).orElseThrow().toBytes()).startsWith(beforeTheCountsOfEvents);
     assertThat(sums.toBytes()).startsWith(beforeTheCountsOfEvents);
-    byte[] current = stored("sums-v3-with-counts.bin");
-    assertThat(parse(current).orElseThrow().toBytes()).isEqualTo(current);
-    assertThat(sums.toBytes()).isEqualTo(current);
+    byte[] beforeUnusedEvents = stored("sums-v3-with-counts.bin");
+    assertThat(parse(beforeUnusedEvents).orElseThrow().toBytes())
+        .isEqualTo(sums.toBytes())
+        .startsWith(Arrays.copyOf(beforeUnusedEvents, beforeUnusedEvents.length - Integer.BYTES));
     assertThat(SnapshotIndex.parse(stored("snapshot-v1.bin"), "here", 1)).contains(snapshotIndex);
   }
 
   @Test
-  void anOlderBuildsOpenWindowIsCountedOnceItsResultHasBeenReadAgain() throws IOException {
-    ResultStore store = startedFromOlderSums();
-    results.forEach(store::add);
+  void anOlderBuildsSumsAreUsedOnlyIfNoCountThatTheyLackCanMatter() throws IOException {
+    assertThat(parse(stored("sums-v3.bin")).orElseThrow().hasAllCounts()).isFalse();
+    assertThat(parse(stored("sums-v3-with-counts.bin")).orElseThrow().hasAllCounts()).isTrue();
 
-    assertThat(uncounted(store)).isZero();
-    assertThat(store.snapshot().sums().get(0).toBytes()).isEqualTo(sums.toBytes());
+    byte[] saved = withInvalidEvents().toBytes();
+    int olderLength = saved.length - Integer.BYTES - 6; // One byte for each count of the window.
+    byte[] older = new WireWriter().copy(saved, 0, olderLength).seal();
+    assertThat(parse(older).orElseThrow().hasAllCounts()).isFalse();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: GATEWAY-23, an older build's open windows from over an hour ago",
-      withExceptions = AssertionError.class)
-  void itIsCountedThoughItsResultIsTooOldToBeReadAgain() throws IOException {
-    assertThat(uncounted(startedFromOlderSums())).isZero();
-  }
-
-  private ResultStore startedFromOlderSums() throws IOException {
-    ResultStore store = new ResultStore(Log.JOB, 1, Log.START, Long.MAX_VALUE);
-    var old =
-        ShardQuarterHourSums.parse(stored("sums-v3.bin"), store::rulesOfSaved, group -> group);
+  void aGatewayThatStartsFromSavedSumsKnowsTheirUnusedEvents() {
+    ResultStore store = new ResultStore(Log.JOB, 1, START, Long.MAX_VALUE);
+    var saved =
+        ShardQuarterHourSums.parse(withInvalidEvents().toBytes(), store::rulesOfSaved, g -> g);
     store.restore(
-        new DaySumsSnapshot(snapshot.results(), snapshot.recounts(), List.of(old.orElseThrow())));
+        new DaySumsSnapshot(snapshot.results(), snapshot.recounts(), List.of(saved.orElseThrow())));
     store.loaded(snapshot.results(), 0);
-    return store;
+
+    assertThat(store.totals().unused(PACING, START, START + WINDOW).invalid()).isEqualTo(50);
+    assertThat(
+            store
+                .totals()
+                .span(PACING, START, START + WINDOW)
+                .totals(GroupFilter.ALL)
+                .get(0)
+                .reasons())
+        .contains("invalid_input");
   }
 
-  private static int uncounted(ResultStore store) {
-    return store.totals().counts(Log.PACING, Log.START, Log.START + 3 * Log.WINDOW).uncounted();
+  private ShardQuarterHourSums withInvalidEvents() {
+    ResultStore store = log.store(Long.MAX_VALUE);
+    store.add(
+        log.window(0, 0)
+            .with("events_invalid", 50)
+            .with("reasons", List.of("invalid_input"))
+            .commit());
+    return store.snapshot().sums().get(0);
   }
 
   private static byte[] stored(String name) throws IOException {

@@ -91,7 +91,7 @@ class CoverageTest {
     BreakdownTotals breakdown = BreakdownTotals.of(hour.job, wholes, parts).orElseThrow();
     // The first has half of each group. The last has 1/128, and mostly no row.
     Map<Boolean, List<GroupTotal>> byWhetherFirst =
-        breakdown.totals(windows, 0, GroupFilter.ALL, 0, 2).stream()
+        breakdown.totals(windows, 0, UnusedEvents.NONE, GroupFilter.ALL, 0, 2).stream()
             .collect(Collectors.partitioningBy(total -> "p0".equals(total.group().value(1))));
     score("top " + name, byWhetherFirst.get(true), hour.truth.subList(from, to), 0, 2);
     score("other " + name, byWhetherFirst.get(false), hour.truth.subList(from, to), 0, 2);

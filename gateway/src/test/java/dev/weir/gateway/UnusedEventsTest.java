@@ -1,0 +1,156 @@
+package dev.weir.gateway;
+
+import static dev.weir.gateway.Log.START;
+import static dev.weir.gateway.Log.WINDOW;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.gateway.store.ResultStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Late and invalid events show in every total that may lack them. Each window has 5,000 events. */
+class UnusedEventsTest {
+
+  private final Log log = new Log(1);
+  private final ResultStore store = log.store(Long.MAX_VALUE);
+  private final Served served =
+      new Served(Gateway.Options.local(0)).serve(store, Duration.ofMinutes(1));
+
+  @AfterEach
+  void stop() {
+    served.close();
+  }
+
+  private Log.Draft window(int nth) {
+    return log.window(nth, 0).row("c1", "east", 100);
+  }
+
+  private Log.Draft withInvalid(Log.Draft window, int events) {
+    return window.with("events_invalid", events).with("reasons", List.of("invalid_input"));
+  }
+
+  /** Windows 1 to 29 in event time, of which the twentieth counts something. */
+  private void publishInEventTime(UnaryOperator<Log.Draft> twentieth) {
+    log.change(store, 1, Log::inEventTime);
+    for (int nth = 1; nth < 30; nth++) {
+      served.add((nth == 20 ? twentieth.apply(window(nth)) : window(nth)).commit());
+    }
+  }
+
+  private static String range(int from, int to) {
+    return "from=%d&to=%d".formatted(START + from * WINDOW, START + to * WINDOW);
+  }
+
+  private JsonNode total(int from, int to) throws Exception {
+    return served.get(Served.PACING + "totals?" + range(from, to)).json();
+  }
+
+  private List<Integer> degradedWindows() throws Exception {
+    List<Integer> degraded = new ArrayList<>();
+    for (int nth = 1; nth < 30; nth++) {
+      if (total(nth, nth + 1).at("/rows/0/reasons").toString().contains("late_input")) {
+        degraded.add(nth);
+      }
+    }
+    return degraded;
+  }
+
+  @Test
+  void invalidEventsDegradeATotalOnlyPastTheToleranceButAlwaysShow() throws Exception {
+    served.add(withInvalid(window(0), 10).commit(), window(1).commit());
+
+    JsonNode past = total(0, 1);
+    assertThat(past.get("past_tolerance").asBoolean()).isTrue();
+    assertThat(past.at("/rows/0/reasons").toString()).contains("invalid_input");
+    assertThat(past.at("/rows/0/measures/spend"))
+        .hasToString("{\"estimate\":100,\"low\":100,\"high\":10000100}");
+    assertThat(past.at("/rows/0/pace/spend").asLong()).isEqualTo(10_000_100);
+    JsonNode within = total(0, 2);
+    assertThat(within.get("events_invalid").asInt()).isEqualTo(10);
+    assertThat(within.at("/rows/0/degraded").asBoolean(true)).isFalse();
+    assertThat(within.at("/rows/0/basis").asText()).isEqualTo("exact");
+    assertThat(served.get(Served.PACING + "totals?format=csv&" + range(0, 2)).text())
+        .contains("stale,events_invalid,events_late,events_wild\r\n")
+        .endsWith(",10,0,0\r\n");
+    assertThat(
+            served.get(Served.PACING + "cumulative?step=10s&" + range(0, 2)).json().get("points"))
+        .map(point -> point.get("degraded").asBoolean())
+        .containsExactly(true, false);
+  }
+
+  @Test
+  void aBreakdownThatIsBoundedByItsWholeGroupsAllowsForItsOwnInvalidEvents() throws Exception {
+    served.add(
+        window(0).commit(), withInvalid(log.window(0, 0).phone("c1", Log.exact(60)), 10).commit());
+
+    JsonNode row =
+        served.get(Served.PACING + "breakdown?by=device&" + range(0, 1)).json().at("/rows/0");
+
+    assertThat(row.get("reasons").toString()).contains("invalid_input");
+    assertThat(row.at("/measures/spend/high").asLong()).isGreaterThanOrEqualTo(100);
+    assertThat(total(0, 1).at("/rows/0/basis").asText()).isEqualTo("exact");
+  }
+
+  @Test
+  void lateEventsDegradeTheEarlierWindowsThatMayLackThemAndNoOthers() throws Exception {
+    publishInEventTime(
+        window ->
+            window
+                .with("events_late", 900)
+                .with("late_from", START + 14 * WINDOW)
+                .with("late_to", START + 21 * WINDOW));
+
+    assertThat(degradedWindows())
+        .as("they came during the 21st")
+        .containsExactly(14, 15, 16, 17, 18, 19, 20, 21);
+    assertThat(total(1, 30).get("events_late").asInt()).isEqualTo(900);
+    assertThat(total(15, 17).at("/rows/0/measures/impressions/high").asInt()).isEqualTo(2900);
+  }
+
+  @Test
+  void lateEventsOfNoStatedAgeMayBelongToAnyEarlierWindow() throws Exception {
+    publishInEventTime(window -> window.with("events_late", 900));
+
+    assertThat(degradedWindows()).hasSize(20).endsWith(19, 21);
+  }
+
+  @Test
+  void eventsWithNoUsableTimeCountWhereTheyArrived() throws Exception {
+    publishInEventTime(window -> window.with("events_wild", 900));
+
+    assertThat(degradedWindows()).containsExactly(21);
+  }
+
+  @Test
+  void aTimeInSecondsIsNamedInTheTroublesAndCountedInTheMetrics() throws Exception {
+    publishInEventTime(UnaryOperator.identity());
+    served.add(window(30).with("events_late", 5000).with("late_to", START - 90_000_000).commit());
+    served.add(window(31).commit());
+
+    assertThat(total(31, 32).get("past_tolerance").asBoolean()).isTrue();
+    assertThat(degradedWindows()).isEmpty();
+    assertThat(served.get("/api/cluster").text()).contains("unused_input", "timestamp in seconds");
+    assertThat(served.get("/metrics").text())
+        .contains("weir_query_unused_events{kind=\"late\",query=\"pacing\"} 5000");
+  }
+
+  @Test
+  void aDashboardsRunningTotalCountsEachUnusedEventOnce() throws Exception {
+    served.add(withInvalid(window(0), 100).commit());
+    try (Served.Stream stream = served.follow("dashboard?pick=c1&last=today")) {
+      assertThat(nextSummary(stream).get("events_invalid").asInt()).isEqualTo(100);
+      served.add(withInvalid(window(1), 1).commit());
+      assertThat(nextSummary(stream).get("events_invalid").asInt()).isEqualTo(101);
+    }
+  }
+
+  private static JsonNode nextSummary(Served.Stream stream) throws Exception {
+    Served.Event event = stream.next();
+    return event.name().equals("summary") ? event.data() : nextSummary(stream);
+  }
+}
