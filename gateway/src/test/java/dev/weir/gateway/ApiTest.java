@@ -274,7 +274,7 @@ class ApiTest {
       assertThat(ask("cumulative").path("stale").asText()).isEqualTo("" + stale);
       assertThat(served.get(PACING + "totals?format=csv").text())
           .contains(",stale,events_invalid,events_late,events_wild\r\n")
-          .endsWith("," + stale + "\r\n");
+          .endsWith("," + stale + ",0,0,0\r\n");
     }
   }
 
