@@ -87,6 +87,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 
 ## Testing and measuring
 
+- [A suite that takes a quarter of an hour](suite.md)
+- [Proving that what users stored still opens](stored-jobs.md)
 - [An audit of the promises](audit.md)
 - [How verify judges coverage and lateness](verifier.md)
 - [Random jobs against DuckDB](differential-test.md)
