@@ -83,6 +83,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [A bot that paces](pacing-bot.md)
 - [Telling whoever is on call the cause](on-call.md)
 - [Signing in](sign-in.md)
+- [What a limited token may read, and for how long](limited-tokens.md)
+- [Late and invalid events in totals and bills](unused-events.md)
 - [Serving windows that overlap or select](composed-results.md)
 
 ## Testing and measuring

@@ -5,6 +5,7 @@ import dev.weir.gateway.auth.SignIn;
 import dev.weir.gateway.auth.TokenVerifier;
 import java.net.URI;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -39,6 +40,12 @@ final class AuthOptions {
   private String rolesClaim;
 
   @Option(
+      names = "--jwt-max-hours",
+      paramLabel = "N",
+      description = "Refuse tokens that have longer than this to run. Default: ${DEFAULT-VALUE}.")
+  private int maxHours = TokenVerifier.DEFAULT_MAX_HOURS;
+
+  @Option(
       names = "--oidc-issuer",
       paramLabel = "URL",
       description = "Require access tokens from this OpenID Connect provider.")
@@ -71,6 +78,11 @@ final class AuthOptions {
   private String scope = "";
 
   Optional<TokenVerifier> tokens() {
+    require(maxHours > 0, "Make --jwt-max-hours 1 or more.");
+    return verifier().map(tokens -> tokens.lastingAtMost(Duration.ofHours(maxHours)));
+  }
+
+  private Optional<TokenVerifier> verifier() {
     Path secretFile = token.secretFile().orElse(null);
     require(
         Stream.of(secretFile, jwksFile, jwksUrl, issuer).filter(Objects::nonNull).count() <= 1,

@@ -51,7 +51,7 @@ final class TokenCommand implements Runnable {
   private String subject;
 
   @Option(names = "--hours", paramLabel = "N", description = "How long it lasts. Default: 24.")
-  private int hours = 24;
+  private int hours = TokenVerifier.DEFAULT_MAX_HOURS;
 
   @Override
   public void run() {
@@ -73,6 +73,11 @@ final class TokenCommand implements Runnable {
         throw new SetupException("Write --only as FIELD=VALUE, such as campaign_id=c0042.");
       }
       values.computeIfAbsent(parts[0], field -> new HashSet<>()).add(parts[1]);
+    }
+    if (hours > TokenVerifier.DEFAULT_MAX_HOURS) {
+      spec.commandLine()
+          .getErr()
+          .printf("A gateway accepts this token only with --jwt-max-hours %d or more.%n", hours);
     }
     long expiresMs = System.currentTimeMillis() + Duration.ofHours(hours).toMillis();
     AccessRights access =

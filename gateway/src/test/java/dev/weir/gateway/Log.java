@@ -1,6 +1,7 @@
 package dev.weir.gateway;
 
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
@@ -66,7 +67,11 @@ public final class Log {
 
   /** Changes the job from its nth window on, for a store and for the results drafted from now. */
   public void change(ResultStore store, int nth, UnaryOperator<String> edit) {
-    job = JobFile.parse(edit.apply(text("pacing-breakdown.yaml")));
+    change(store, nth, edit, JobFileRules.CURRENT);
+  }
+
+  public void change(ResultStore store, int nth, UnaryOperator<String> edit, JobFileRules rules) {
+    job = JobFile.parse(edit.apply(text("pacing-breakdown.yaml")), rules);
     store.addJobVersion(++jobVersion, job, firstMs + nth * WINDOW);
   }
 

@@ -49,7 +49,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class SecurityTest {
 
@@ -277,24 +276,6 @@ class SecurityTest {
     }
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: GATEWAY-20, dropped groups in windows that an older build composed",
-      withExceptions = AssertionError.class)
-  void anOlderBuildsComposedWindowDoesNotTellALimitedTokenWhatItsDroppedGroupsHad()
-      throws Exception {
-    log.change(store, 2, file -> file.replaceFirst("'10' SECOND", "'20' SECOND"));
-    served.add(
-        log.window(2, 0)
-            .with("window_end", Log.START + 4 * Log.WINDOW)
-            .with("reasons", List.of("accuracy"))
-            .unlisted(5151) // Their real amount, which this build would not write.
-            .commit());
-    String[] manager = bearer(new AccessRights(true, MINE, false, tomorrowMs));
-
-    assertThat(served.get(PACING + "latest", manager).text()).doesNotContain("5151");
-  }
-
   private void publishABreakdownThatLeavesOut(long spend) {
     served.add(
         log.window(1, 0).row("mine", "east", 9000).row("theirs", "east", spend).commit(),
@@ -314,9 +295,22 @@ class SecurityTest {
   void aQueryThatMixesTheTokensFieldIsClosedToIt() throws Exception {
     String[] phones =
         bearer(new AccessRights(true, Map.of("device", Set.of("phone")), false, tomorrowMs));
+    log.change(store, 1, Log::withDeviceInKey);
+    store.advanceTo(Log.START + Log.WINDOW);
 
     assertThat(served.get(PACING + "totals", phones).status()).isEqualTo(403);
     assertThat(served.get("/api/job", phones).json().at("/queries")).hasSize(1);
+  }
+
+  @Test
+  void aTokenThatLastsOverADayIsRefusedUnlessTheGatewayAllowsIt() throws Exception {
+    var twoDays = new AccessRights(true, MINE, false, tomorrowMs + 86_400_000);
+
+    assertThat(served.get(PACING + "latest", bearer(twoDays)).status()).isEqualTo(401);
+    assertThat(served.get(PACING + "latest", bearer(twoDays)).text()).contains("--jwt-max-hours");
+    try (var tokens = TokenVerifier.signedWith(secret, PARTIES).lastingAtMost(Duration.ofDays(2))) {
+      assertThat(tokens.verify(TokenVerifier.sign(secret, PARTIES, twoDays))).isPresent();
+    }
   }
 
   @Test

@@ -212,7 +212,8 @@ public final class SignIn {
     if (tokens.verify(accessToken).isEmpty()) {
       throw new Refused(
           "The identity provider's access tokens must be JWTs with Weir's audience"
-              + " (--jwt-audience). Please tell your operator.");
+              + " (--jwt-audience), and last no longer than --jwt-max-hours."
+              + " Please tell your operator.");
     }
     Optional<String> next =
         Optional.ofNullable(issued.getRefreshToken()).map(RefreshToken::getValue);

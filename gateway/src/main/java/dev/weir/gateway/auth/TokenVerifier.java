@@ -28,6 +28,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
@@ -40,6 +41,12 @@ import java.util.function.BooleanSupplier;
  * Turns bearer tokens into {@link AccessRights}. {@link ClaimGrants} says what their claims mean.
  */
 public final class TokenVerifier implements AutoCloseable {
+
+  /** No gateway learns that a token was revoked, so none accepts one that lasts longer, unasked. */
+  public static final int DEFAULT_MAX_HOURS = 24;
+
+  /** How far an issuer's clock may be ahead. */
+  private static final Duration CLOCK_SKEW = Duration.ofMinutes(5);
 
   private static final int LEAST_SECRET_BYTES = 32;
 
@@ -63,6 +70,7 @@ public final class TokenVerifier implements AutoCloseable {
   private final Optional<IssuerKeys> publicKeys;
   private final ClaimGrants grants;
   private Optional<SignIn> signIn = Optional.empty();
+  private Duration longestLife = Duration.ofHours(DEFAULT_MAX_HOURS);
 
   private TokenVerifier(IssuerKeys keys, Parties parties) {
     this(
@@ -134,6 +142,12 @@ public final class TokenVerifier implements AutoCloseable {
     return tokens;
   }
 
+  /** Sets how long a token may have left to run. Call it before any is verified. */
+  public TokenVerifier lastingAtMost(Duration life) {
+    longestLife = life;
+    return this;
+  }
+
   public Optional<SignIn> signIn() {
     return signIn;
   }
@@ -148,14 +162,19 @@ public final class TokenVerifier implements AutoCloseable {
     return publicKeys.flatMap(keys -> keys.awaitKeyOf(token));
   }
 
-  /** The access that a token grants, or empty if it is forged, expired or meant for another. */
+  /**
+   * The access that a token grants, or empty if it is forged, expired, too lasting or meant for
+   * another.
+   */
   public Optional<AccessRights> verify(String token) {
     if (TokenHeader.of(token).isEmpty()) {
       return Optional.empty();
     }
+    long nowMs = System.currentTimeMillis();
+    long latestMs = nowMs + longestLife.plus(CLOCK_SKEW).toMillis();
     try {
       return Optional.of(grants.in(processor.process(token, null)))
-          .filter(access -> access.expiresMs() > System.currentTimeMillis());
+          .filter(access -> access.expiresMs() > nowMs && access.expiresMs() <= latestMs);
     } catch (ParseException | BadJOSEException | JOSEException | RuntimeException e) {
       // The parser throws unchecked exceptions too, as for a header that is the JSON value null.
       return Optional.empty();

@@ -46,8 +46,8 @@ record Authenticator(Optional<TokenVerifier> tokens) {
                 new ApiError(
                     401,
                     "unauthorized",
-                    "The token has expired, is wrongly signed, or names another issuer or"
-                        + " audience. Get a new one."));
+                    "The token has expired, is wrongly signed, names another issuer or audience,"
+                        + " or lasts longer than the gateway's --jwt-max-hours. Get a new one."));
   }
 
   /** Tells whether a request's token is still signed by a known key. For one thread at a time. */

@@ -3,7 +3,6 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.core.job.TopN;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupKeyValues;
@@ -27,13 +26,7 @@ record AuthorizedGroupFilter(
    */
   static AuthorizedGroupFilter take(
       Job job, Query query, QueryParameters params, AccessRights access) {
-    if (!mayRead(job, query, access)) {
-      throw ApiError.forbidden(
-          access.reader()
-              ? "Your token is limited by %s, and '%s' mixes or ranks their values. Use another query."
-                  .formatted(access.only().keySet(), query.name())
-              : "Your token grants no groups. Ask for one with a weir_groups claim.");
-    }
+    QueryAccess.require(job, query, access);
     List<Field> fields = fields(job, query);
     GroupFilter filter =
         access.readsEveryGroup() ? GroupFilter.ALL : GroupFilter.ALL.hidingUnlisted();
@@ -75,17 +68,6 @@ record AuthorizedGroupFilter(
     } catch (NumberFormatException e) {
       return value; // It matches no group.
     }
-  }
-
-  static boolean mayRead(Job job, Query query, AccessRights access) {
-    return access.reader() && independentFields(job, query).containsAll(access.only().keySet());
-  }
-
-  /** The fields whose values do not affect each other's rows. A ranking compares all the others. */
-  private static List<String> independentFields(Job job, Query query) {
-    List<Integer> groupBy = query.stated().groupBy();
-    List<Integer> apart = query.ranking().map(TopN::partitionBy).orElse(groupBy);
-    return apart.stream().map(groupBy::indexOf).map(names(job, query)::get).toList();
   }
 
   static List<Field> fields(Job job, Query query) {

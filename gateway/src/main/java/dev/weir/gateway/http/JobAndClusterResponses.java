@@ -93,7 +93,7 @@ final class JobAndClusterResponses {
         currency.map(Currency::getCurrencyCode).orElse(null),
         job.recounts().name().toLowerCase(Locale.ROOT),
         job.queries().stream()
-            .filter(query -> AuthorizedGroupFilter.mayRead(job, query, access))
+            .filter(query -> QueryAccess.mayRead(job, query, access))
             .map(query -> query(job, query, access))
             .toList());
   }

@@ -62,6 +62,7 @@ final class ResultsApi {
     boolean csv = wantsCsv();
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     WindowResult window = store.latest(query).orElseThrow(ResultsApi::noResultsYet);
+    QueryAccess.requireDuring(store, selection, window);
     return csv
         ? CsvFormat.windows(List.of(window), selection.of(window.query()))
         : JsonFormat.window(
@@ -80,6 +81,7 @@ final class ResultsApi {
     List<WindowResult> windows = store.windows(query, range.fromMs(), range.toMs());
     long rows = 0;
     for (WindowResult window : windows) {
+      QueryAccess.requireDuring(store, selection, window); // A HOP reaches back before the range.
       rows += window.sum(result -> result.rows().select(selection.filter()).length);
       if (rows > MOST_HISTORY_ROWS) {
         throw ApiError.badRequest(
@@ -135,7 +137,7 @@ final class ResultsApi {
             other ->
                 other.composition().isEmpty() || !new TotalsRules(job, other).measures().isEmpty())
         .filter(other -> other.isInEventTime() == query.isInEventTime())
-        .filter(other -> AuthorizedGroupFilter.mayRead(job, other, access))
+        .filter(other -> QueryAccess.mayRead(job, other, access))
         .toList();
   }
 
@@ -291,10 +293,13 @@ final class ResultsApi {
   }
 
   private RequestedWindowRange resolve(RequestedWindowRange.Asked asked, Query query) {
-    return asked.within(
-        store.firstPositionMs(query),
-        store.latestEndMs(query).orElseThrow(ResultsApi::noResultsYet),
-        timeMs -> store.scheduleAt(query, timeMs));
+    RequestedWindowRange range =
+        asked.within(
+            store.firstPositionMs(query),
+            store.latestEndMs(query).orElseThrow(ResultsApi::noResultsYet),
+            timeMs -> store.scheduleAt(query, timeMs));
+    QueryAccess.requireDuring(store, query, access, range.fromMs(), range.toMs());
+    return range;
   }
 
   private long windowsIn(RequestedWindowRange range, Query query) {

@@ -95,6 +95,11 @@ final class SseStreams implements AutoCloseable {
             .flatMap(any -> store.latest(selection.query()))
             .map(WindowResult::endMs)
             .orElse(0L);
+    head.latest().ifPresent(window -> QueryAccess.requireDuring(store, selection, window));
+    if (latestEndMs > 0) {
+      long fromMs = dashboard.orElseThrow().view().range(store, latestEndMs).fromMs();
+      QueryAccess.requireDuring(store, selection.query(), selection.access(), fromMs, latestEndMs);
+    }
     // Equal filters go to one stream thread, where they can share an event's bytes.
     SseThread streamThread =
         streamThreads.get(Math.floorMod(selection.filter().hashCode(), streamThreads.size()));

@@ -151,8 +151,12 @@ final class SseSubscriber {
         store.cursors().requireUnchanged(selection.query(), cursor, unchecked.get().asOfMs());
         unchecked = Optional.empty();
       }
+      next.ifPresent(event -> QueryAccess.requireDuring(store, selection, event.window));
     } catch (UnanswerableException cause) {
       end(ApiError.of(cause));
+      return true;
+    } catch (ApiError forbidden) {
+      end(forbidden);
       return true;
     }
     // A window waits for its summary, to share one write, but only until the next sweep.

@@ -33,7 +33,7 @@ record TotalsAdder(
     requireMemory(by);
     List<Query> wholes =
         job.queries().stream()
-            .filter(other -> AuthorizedGroupFilter.mayRead(job, other, selection.access()))
+            .filter(other -> QueryAccess.mayRead(job, other, selection.access()))
             .toList();
     return wholes.stream()
         .flatMap(whole -> withinWholes(whole, by).stream())

@@ -61,6 +61,10 @@ final class QueryAcrossVersions {
         .map(top -> top.partitionBy().stream().map(groupBy::indexOf).collect(Collectors.toSet()));
   }
 
+  List<QueryResultHistory> versions() {
+    return versions;
+  }
+
   private QueryResultHistory last() {
     return versions.get(versions.size() - 1);
   }

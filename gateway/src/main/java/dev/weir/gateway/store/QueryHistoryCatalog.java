@@ -161,6 +161,23 @@ final class QueryHistoryCatalog {
     return lineages.get(key(query));
   }
 
+  List<Query> otherVersionsDuring(Query query, long fromMs, long toMs) {
+    int own = history(query).jobVersion();
+    return lineage(query).versions().stream()
+        .filter(each -> each.jobVersion() != own)
+        .filter(each -> each.firstPositionMs() < toMs && fromMs < reachMs(each))
+        .map(QueryResultHistory::query)
+        .toList();
+  }
+
+  /** A composed window that is open at a change has panes of the version before its own. */
+  private long reachMs(QueryResultHistory history) {
+    int next = history.jobVersion() + 1;
+    return next > versions.size()
+        ? Long.MAX_VALUE
+        : Math.max(history.endPositionMs(), firstWindowMs(next));
+  }
+
   Collection<QueryResultHistory> all() {
     return byKey.values();
   }

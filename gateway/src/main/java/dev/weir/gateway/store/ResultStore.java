@@ -111,6 +111,11 @@ public final class ResultStore {
     return catalog.history(query).job();
   }
 
+  /** The query as it is in the job's other versions that read or published any of a time. */
+  public synchronized List<Query> otherVersionsDuring(Query query, long fromMs, long toMs) {
+    return catalog.otherVersionsDuring(query, fromMs, toMs);
+  }
+
   /** Tells a query apart from those of the same name in other versions. */
   public synchronized String keyOf(Query query) {
     return catalog.key(query);

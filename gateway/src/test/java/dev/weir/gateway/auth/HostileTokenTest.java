@@ -32,7 +32,9 @@ class HostileTokenTest {
   /** Far less than a worker has, so that no depth that fits in a request passes by luck. */
   private static final int STACK_BYTES = 256 * 1024;
 
-  private static final String CLAIMS = "{\"aud\":[\"weir\"],\"exp\":9999999999,\"sub\":\"a\"}";
+  private static final String CLAIMS =
+      "{\"aud\":[\"weir\"],\"exp\":%d,\"sub\":\"a\"}"
+          .formatted(System.currentTimeMillis() / 1000 + 3600);
   private static final String KEY = "{\"kty\":\"RSA\",\"n\":\"AQ\",\"e\":\"AQ\",\"x5c\":[\"%s\"]}";
 
   private ECKey key;

@@ -1,7 +1,6 @@
 package dev.weir.gateway.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import java.lang.reflect.Proxy;
 import java.util.Map;
@@ -14,12 +13,14 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.UnknownServerException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The partition has ten batches of one record each. The one at offset n is stamped n seconds. */
+/**
+ * The partition has a thousand batches of one record each. The one at offset n is stamped n
+ * seconds.
+ */
 class OffsetsByTimeTest {
   private static final TopicPartition RESULTS = new TopicPartition("results", 0);
-  private static final long END = 10;
+  private static final long END = 1000;
   private static final long DAMAGED_ON_THE_LEADER = 4;
 
   private final OffsetsByTime offsets = new OffsetsByTime(admin(), RESULTS.topic(), 1);
@@ -30,12 +31,13 @@ class OffsetsByTimeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: GATEWAY-22, a search by time that lands on a damaged batch fails",
-      withExceptions = AssertionError.class)
   void aSearchThatLandsOnADamagedBatchStartsNoLaterThanThatBatch() {
-    assertThatNoException().isThrownBy(() -> offsets.at(3500));
     assertThat(offsets.at(3500)[0]).isBetween(0L, DAMAGED_ON_THE_LEADER);
+  }
+
+  @Test
+  void itStepsBackOnlyAsFarAsItMust() {
+    assertThat(offsets.at(504_000)).containsExactly(444);
   }
 
   private static Admin admin() {
@@ -60,7 +62,7 @@ class OffsetsByTimeTest {
     return found(offset)
         .thenApply(
             first -> {
-              if (offset == DAMAGED_ON_THE_LEADER) {
+              if (offset % 500 == DAMAGED_ON_THE_LEADER) {
                 throw new UnknownServerException("The broker cannot decompress the batch");
               }
               return first;
