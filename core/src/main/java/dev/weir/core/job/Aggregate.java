@@ -13,7 +13,19 @@ public record Aggregate(int field, Condition filter, Kind kind) {
   public enum Kind {
     SUM,
     MIN,
-    MAX
+    MAX;
+
+    /**
+     * Maps an extreme's values so that the one wanted is always the greatest, and maps them back. A
+     * MIN's are complemented, which unlike negation cannot overflow.
+     */
+    public long oriented(long units) {
+      return switch (this) {
+        case MIN -> ~units;
+        case MAX -> units;
+        case SUM -> throw new IllegalStateException(this + " is no extreme");
+      };
+    }
   }
 
   /** A sum. */
@@ -30,11 +42,6 @@ public record Aggregate(int field, Condition filter, Kind kind) {
     return kind != Kind.SUM;
   }
 
-  /**
-   * Maps an extreme's values so that the one wanted is always the greatest, and maps them back. A
-   * MIN's are complemented, which unlike negation cannot overflow.
-   */
-  public long oriented(long units) {
-    return kind == Kind.MIN ? ~units : units;
-  }
+/** See {@link Kind#oriented}. */
+  public long oriented(long units) { return kind.oriented(units); }
 }

@@ -108,6 +108,10 @@ public final class WireReader {
     return Double.longBitsToDouble(word());
   }
 
+  public double sparseReal() {
+    return Double.longBitsToDouble(Long.reverseBytes(number()));
+  }
+
   public float shortReal() {
     return Float.intBitsToFloat(intAt(skip(Float.BYTES)));
   }

@@ -65,6 +65,11 @@ public final class WireWriter {
     return fixed(Double.doubleToRawLongBits(value), Double.BYTES);
   }
 
+  /** A double that is often 0 or has few significant bits, and is then short. */
+  public WireWriter sparseReal(double value) {
+    return number(Long.reverseBytes(Double.doubleToRawLongBits(value)));
+  }
+
   public WireWriter shortReal(float value) {
     return fixed(Float.floatToRawIntBits(value), Float.BYTES);
   }

@@ -1,0 +1,173 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.estimate.Bound;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.Set;
+
+/**
+ * The rows of one query in one shard's finished window, as flat columns by row number. Whatever
+ * handles many rows should read the columns. As a list, it makes a row's objects on each request.
+ *
+ * <p>It is filled once, and may then be read by any thread.
+ */
+public final class ResultRows extends AbstractList<Result.Row> implements RandomAccess {
+  /** What a row says of itself. An answer has only a few different ones. */
+  public record Flags(Result.Basis basis, Set<Result.Reason> reasons) {}
+
+  private final GroupNames names = new GroupNames();
+  private final List<Flags> distinctFlags = new ArrayList<>();
+  private final byte[] flagCodes;
+
+  // By measure and row. While a measure is exact in every row, its first three are one array.
+  private final double[][] estimates;
+  private final double[][] lows;
+  private final double[][] highs;
+  private final double[][] standardErrors;
+
+  /** The first rows, as far as they were given as objects. */
+  private final List<Result.Row> given = new ArrayList<>();
+
+  /** Has no rows yet, and room for so many. */
+  public ResultRows(int measures, int mostRows) {
+    flagCodes = new byte[mostRows];
+    estimates = new double[measures][mostRows];
+    lows = estimates.clone();
+    highs = estimates.clone();
+    standardErrors = new double[measures][];
+    names.reserve(mostRows, 0);
+  }
+
+  /** Any rows as columns. It costs nothing if they are in columns already. */
+  public static ResultRows of(int measures, List<Result.Row> rows) {
+    if (rows instanceof ResultRows columns) {
+      return columns;
+    }
+    ResultRows columns = new ResultRows(measures, rows.size());
+    rows.forEach(columns::append);
+    return columns;
+  }
+
+  public void append(Result.Row row) {
+    if (given.size() == size()) {
+      given.add(row);
+    }
+    byte[] name = GroupNames.spell(row.group());
+    int number = append(name, 0, name.length, codeOf(new Flags(row.basis(), row.reasons())));
+    for (int measure = 0; measure < measures(); measure++) {
+      setBound(number, measure, row.measures().get(measure));
+    }
+  }
+
+  /** Begins a row, whose measures must then be set, and gives its number. */
+  public int append(byte[] name, int start, int length, int flagCode) {
+    flagCodes[size()] = (byte) flagCode;
+    return names.add(name, start, length);
+  }
+
+  /** The index of some flags in {@link #distinctFlags}, to which they are added if they are new. */
+  public int codeOf(Flags flags) {
+    int code = distinctFlags.indexOf(flags);
+    if (code < 0) {
+      code = Objects.checkIndex(distinctFlags.size(), 1 << Byte.SIZE);
+      distinctFlags.add(flags);
+    }
+    return code;
+  }
+
+  /** Sets a measure to a value that is exact, or to NaN for SQL's null. */
+  public void setExact(int row, int measure, double value) {
+    estimates[measure][row] = lows[measure][row] = highs[measure][row] = value;
+  }
+
+  public void setBound(int row, int measure, Bound bound) {
+    boolean isPoint = bound.isExact() && Double.compare(bound.estimate(), bound.low()) == 0;
+    if (!isPoint && isExact(measure)) {
+      lows[measure] = estimates[measure].clone();
+      highs[measure] = estimates[measure].clone();
+    }
+    estimates[measure][row] = bound.estimate();
+    lows[measure][row] = bound.low();
+    highs[measure][row] = bound.high();
+    if (!Double.isNaN(bound.standardError())) {
+      if (!hasStandardErrors(measure)) {
+        standardErrors[measure] = new double[flagCodes.length];
+        Arrays.fill(standardErrors[measure], Double.NaN);
+      }
+      standardErrors[measure][row] = bound.standardError();
+    }
+  }
+
+  @Override
+  public int size() {
+    return names.size();
+  }
+
+  public int measures() {
+    return estimates.length;
+  }
+
+  /** Each row's values of the GROUP BY fields. */
+  public GroupNames names() {
+    return names;
+  }
+
+  /** Whether a measure's low and high equal its estimate in every row. */
+  public boolean isExact(int measure) {
+    return lows[measure] == estimates[measure];
+  }
+
+  public boolean hasStandardErrors(int measure) {
+    return standardErrors[measure] != null;
+  }
+
+  // These four are as in a Bound.
+
+  public double estimate(int row, int measure) {
+    return estimates[measure][row];
+  }
+
+  public double low(int row, int measure) {
+    return lows[measure][row];
+  }
+
+  public double high(int row, int measure) {
+    return highs[measure][row];
+  }
+
+  public double standardError(int row, int measure) {
+    return hasStandardErrors(measure) ? standardErrors[measure][row] : Double.NaN;
+  }
+
+  /** Every row's flags are among these. */
+  public List<Flags> distinctFlags() {
+    return distinctFlags;
+  }
+
+  /** The index of a row's flags in {@link #distinctFlags}. */
+  public int flagCode(int row) {
+    return Byte.toUnsignedInt(flagCodes[row]);
+  }
+
+  public Flags flags(int row) {
+    return distinctFlags.get(flagCode(row));
+  }
+
+  @Override
+  public Result.Row get(int row) {
+    if (Objects.checkIndex(row, size()) < given.size()) {
+      return given.get(row);
+    }
+    Bound[] bounds = new Bound[measures()];
+    for (int m = 0; m < bounds.length; m++) {
+      bounds[m] = new Bound(estimate(row, m), low(row, m), high(row, m), standardError(row, m));
+    }
+    Flags flags = flags(row);
+    return new Result.Row(names.values(row), Arrays.asList(bounds), flags.basis(), flags.reasons());
+  }
+}
