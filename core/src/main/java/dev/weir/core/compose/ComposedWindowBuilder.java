@@ -101,7 +101,7 @@ final class ComposedWindowBuilder {
     boolean mayLackARow =
         drawnOn.unlisted[0] > 0
             && (!columns.breakdown
-                || columns.extremes.length > 0
+                || columns.others.length > 0
                 || ((selector.selects() || most.isEmpty() || drawnOn.unopened > 0)
                     && selector.mayQualify(ofUnseen, candidates)));
     boolean isOffTarget =

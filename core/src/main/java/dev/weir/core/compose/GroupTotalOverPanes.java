@@ -1,16 +1,18 @@
 package dev.weir.core.compose;
 
+import static dev.weir.core.aggregate.SumTotals.EXACT_BELOW;
+
+import dev.weir.core.aggregate.TotalColumn;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.BoundAccumulator.Kind;
-import dev.weir.core.estimate.MinMaxBounds;
 import dev.weir.core.estimate.PowerOfTen;
-import dev.weir.core.job.Measure;
 import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * One group's measures over some panes. Sums follow the rule of {@link BoundAccumulator}.
@@ -26,48 +28,46 @@ import java.util.List;
  * <p>A term of the first sum is X times the error of a pane's ratio, and those add up as any errors
  * do. The second sum is small unless the ratio drifts. By the Cauchy–Schwarz inequality it is at
  * most the root of Σa · Σa(r − R)², where a is the arm of X, and so three moments of r bound it.
+ *
+ * <p>An instance is a view of one row of {@link PaneTotals}.
  */
 final class GroupTotalOverPanes {
-
-  /** Doubles hold every whole number below this. */
-  private static final double EXACT_BELOW = 0x1p53;
-
-  private static final int MOMENTS = 3;
-
+  private final PaneTotals table;
   private final PaneColumns columns;
-  private final double[] sums;
+  private final int row;
 
-  /** By measure, the largest {@linkplain AbsentGroupAllowance allowance}. */
-  private final double[] allowances;
+  /** Where its first measure is among the table's sums and allowances. */
+  private final int first;
 
-  /** For each ratio: Σa, Σar and Σar². */
-  private final double[] moments;
-
-  private final Bound[] extremes;
-
-  /** The shard whose panes would have the group's rows, or the number of shards if any might. */
-  int shard;
-
-  GroupTotalOverPanes(PaneColumns columns, int shard) {
-    this.columns = columns;
-    this.shard = shard;
-    sums = BoundAccumulator.zero(columns.measures());
-    allowances = new double[columns.measures()];
-    moments = new double[MOMENTS * columns.ratios.size()];
-    extremes = new Bound[columns.extremes.length];
-    Arrays.fill(extremes, Bound.UNDEFINED);
+  GroupTotalOverPanes(PaneTotals table, int row) {
+    this.table = table;
+    this.row = row;
+    columns = table.columns;
+    first = row * columns.measures();
   }
 
-  /** About how much heap an instance takes, with its entry in a map. */
-  static int bytes(PaneColumns columns) {
-    GroupTotalOverPanes any = new GroupTotalOverPanes(columns, 0);
-    return 180
-        + 52 * any.extremes.length
-        + Double.BYTES * (any.sums.length + any.allowances.length + any.moments.length);
+  /** An empty one, in a table of its own. */
+  GroupTotalOverPanes(PaneColumns columns, int shard) {
+    this(new PaneTotals(columns), 0);
+    table.reserve(1);
+    moveTo(shard);
+  }
+
+  PaneTotals table() {
+    return table;
+  }
+
+  /** The shard whose panes would have the group's rows, or the number of shards if any might. */
+  int shard() {
+    return table.shards[row];
+  }
+
+  void moveTo(int shard) {
+    table.shards[row] = shard;
   }
 
   GroupTotalOverPanes copy() {
-    GroupTotalOverPanes copy = new GroupTotalOverPanes(columns, shard);
+    GroupTotalOverPanes copy = new GroupTotalOverPanes(columns, shard());
     copy.add(this);
     return copy;
   }
@@ -77,27 +77,27 @@ final class GroupTotalOverPanes {
    * magnitude. What one whole may lack reaches the bounds of other wholes only in this form.
    */
   GroupTotalOverPanes roundedUp() {
-    GroupTotalOverPanes rounded = new GroupTotalOverPanes(columns, shard);
-    System.arraycopy(extremes, 0, rounded.extremes, 0, extremes.length);
-    System.arraycopy(moments, 0, rounded.moments, 0, moments.length);
+    GroupTotalOverPanes rounded = copy();
+    rounded.table.sums.clear();
     for (int measure : columns.sums) {
-      double ceiling = BoundAccumulator.bound(sums, measure, EXACT_BELOW).high();
-      BoundAccumulator.addCeiling(rounded.sums, measure, PowerOfTen.aboveUnlessZero(ceiling));
-      rounded.allowances[measure] = PowerOfTen.aboveUnlessZero(allowances[measure]);
+      double ceiling = table.sums.bound(first + measure).high();
+      rounded.table.sums.allowForUnseen(measure, PowerOfTen.aboveUnlessZero(ceiling));
+      rounded.table.allowances[measure] = PowerOfTen.aboveUnlessZero(allowance(measure));
     }
     return rounded;
   }
 
   /** Adds one of an answer's rows. */
   void addRow(ShardPaneAnswer answer, Result.Row ofPane) {
-    shard = answer.shard();
-    List<Bound> row = ofPane.measures();
-
-    Arrays.setAll(extremes, i -> extremeWith(i, row.get(columns.extremes[i])));
+    moveTo(answer.shard());
+    List<Bound> bounds = ofPane.measures();
+    for (int i = 0; i < table.others.length; i++) {
+      table.others[i].add(row, bounds.get(columns.others[i]), Kind.WORST_CASE, Double.NaN);
+    }
     for (int measure : columns.sums) {
-      addTerm(
-          measure,
-          row.get(measure),
+      table.sums.add(
+          first + measure,
+          bounds.get(measure),
           answer.kindOf(ofPane, measure),
           answer.armOfVariance(ofPane, measure));
     }
@@ -105,32 +105,24 @@ final class GroupTotalOverPanes {
       PaneColumns.Ratio ratio = columns.ratios.get(i);
       addRatio(
           i,
-          row.get(ratio.measure()),
-          orZero(row, ratio.top()),
-          orZero(row, ratio.bottom()),
+          bounds.get(ratio.measure()),
+          orZero(bounds, ratio.top()),
+          orZero(bounds, ratio.bottom()),
           answer.kindOf(ofPane, ratio.measure()));
     }
   }
 
-  private Bound extremeWith(int index, Bound other) {
-    return MinMaxBounds.combine(extreme(index).numerator().kind(), extremes[index], other);
+  private double allowance(int measure) {
+    return table.allowances[first + measure];
   }
 
-  private Bound extremeWithUnseen(int index) {
-    return extremeWith(index, MinMaxBounds.unseen(columns.job, extreme(index)));
-  }
-
-  private Measure extreme(int index) {
-    return columns.query.measures().get(columns.extremes[index]);
+  /** Where a ratio's moments begin in the table. */
+  private int momentsOf(int ratio) {
+    return PaneTotals.MOMENTS * (row * columns.ratios.size() + ratio);
   }
 
   private static Bound orZero(List<Bound> row, int measure) {
     return Double.isNaN(row.get(measure).low()) ? Bound.exact(0) : row.get(measure);
-  }
-
-  private void addTerm(int measure, Bound term, Kind kind, double armOfVariance) {
-    Kind ofTerm = term.isExact() ? Kind.EXACT : kind;
-    BoundAccumulator.add(sums, measure, term, ofTerm, armOfVariance);
   }
 
   /**
@@ -143,42 +135,43 @@ final class GroupTotalOverPanes {
     double low = top.estimate() - bottom.estimate() * (r - ratio.low());
     double high = top.estimate() + bottom.estimate() * (ratio.high() - r);
     Bound term = isBounded ? new Bound(top.estimate(), low, high) : top;
-    addTerm(columns.ratios.get(index).measure(), term, kind, Double.NaN);
+    table.sums.add(first + columns.ratios.get(index).measure(), term, kind, Double.NaN);
     double arm = Math.max(bottom.estimate() - bottom.low(), bottom.high() - bottom.estimate());
-    moments[MOMENTS * index] += arm;
-    moments[MOMENTS * index + 1] += arm * r;
-    moments[MOMENTS * index + 2] += arm * r * r;
+    table.moments[momentsOf(index)] += arm;
+    table.moments[momentsOf(index) + 1] += arm * r;
+    table.moments[momentsOf(index) + 2] += arm * r * r;
   }
 
   /** Allows for a pane in which the group had no row, and yet may have had events. */
   void allowFor(AbsentGroupAllowance absence) {
-    if (absence.most(0) > 0) {
-      Arrays.setAll(extremes, this::extremeWithUnseen);
+    for (TotalColumn other : table.others) {
+      other.allowForUnseen(row, absence.most(0));
     }
     for (int measure : columns.sums) {
       if (absence.isByChance()) {
-        allowances[measure] = Math.max(allowances[measure], absence.most(measure));
+        table.allowances[first + measure] = Math.max(allowance(measure), absence.most(measure));
       } else {
-        BoundAccumulator.addCeiling(sums, measure, absence.most(measure));
+        table.sums.allowForUnseen(first + measure, absence.most(measure));
       }
     }
-    if (!absence.isByChance()) {
-      Arrays.fill(moments, Double.POSITIVE_INFINITY); // Ratios then come from the sums alone.
+    if (!absence.isByChance()) { // Ratios then come from the sums alone.
+      Arrays.fill(
+          table.moments, momentsOf(0), momentsOf(columns.ratios.size()), Double.POSITIVE_INFINITY);
     }
   }
 
   /** Adds the same group's total over other panes. */
   void add(GroupTotalOverPanes other) {
-    Arrays.setAll(extremes, i -> extremeWith(i, other.extremes[i]));
-    BoundAccumulator.addAll(sums, other.sums);
-    BoundAccumulator.addAll(moments, other.moments);
-    Arrays.setAll(allowances, m -> Math.max(allowances[m], other.allowances[m]));
-  }
-
-  void widen(double factor) {
-    BoundAccumulator.widen(sums, factor);
-    Arrays.setAll(allowances, measure -> factor * allowances[measure]);
-    Arrays.setAll(moments, i -> factor * moments[i]);
+    for (int i = 0; i < table.others.length; i++) {
+      table.others[i].merge(row, other.table.others[i], other.row);
+    }
+    for (int measure = 0; measure < columns.measures(); measure++) {
+      table.sums.merge(first + measure, other.table.sums, other.first + measure);
+      table.allowances[first + measure] = Math.max(allowance(measure), other.allowance(measure));
+    }
+    for (int i = 0; i < PaneTotals.MOMENTS * columns.ratios.size(); i++) {
+      table.moments[momentsOf(0) + i] += other.table.moments[other.momentsOf(0) + i];
+    }
   }
 
   /**
@@ -187,10 +180,10 @@ final class GroupTotalOverPanes {
    * @param eventsMissing of the panes; infinite if even their number is unknown
    */
   List<Bound> bounds(double eventsMissing) {
-    double[] all = sums.clone();
+    double[] all = table.sums.copyOf(first, columns.measures());
     Bound[] bounds = new Bound[columns.measures()];
     for (int measure : columns.sums) {
-      BoundAccumulator.addAllowance(all, measure, allowances[measure]);
+      BoundAccumulator.addAllowance(all, measure, allowance(measure));
       if (Double.isInfinite(eventsMissing)) {
         BoundAccumulator.addCeiling(all, measure, eventsMissing);
       }
@@ -210,9 +203,13 @@ final class GroupTotalOverPanes {
       bounds[ratio.measure()] =
           errTogether ? narrowed(divided, i, all, bottom.estimate()) : divided;
     }
-    for (int i = 0; i < extremes.length; i++) {
-      bounds[columns.extremes[i]] =
-          Double.isInfinite(eventsMissing) ? extremeWithUnseen(i) : extremes[i];
+    for (int i = 0; i < table.others.length; i++) {
+      GroupTotalOverPanes total = this;
+      if (Double.isInfinite(eventsMissing)) {
+        total = copy();
+        total.table.others[i].allowForUnseen(total.row, eventsMissing);
+      }
+      bounds[columns.others[i]] = total.table.others[i].bound(total.row);
     }
     return Arrays.asList(bounds);
   }
@@ -228,13 +225,15 @@ final class GroupTotalOverPanes {
   private Bound narrowed(Bound divided, int index, double[] all, double bottom) {
     PaneColumns.Ratio ratio = columns.ratios.get(index);
     double r = divided.estimate();
-    double arms = moments[MOMENTS * index];
+    double arms = table.moments[momentsOf(index)];
     double spread =
-        moments[MOMENTS * index + 2] - 2 * r * moments[MOMENTS * index + 1] + r * r * arms;
+        table.moments[momentsOf(index) + 2]
+            - 2 * r * table.moments[momentsOf(index) + 1]
+            + r * r * arms;
     double drift = Math.sqrt(arms * Math.max(0, spread));
-    BoundAccumulator.addAllowance(all, ratio.measure(), allowances[ratio.top()]);
+    BoundAccumulator.addAllowance(all, ratio.measure(), allowance(ratio.top()));
     Bound top = BoundAccumulator.bound(all, ratio.measure(), EXACT_BELOW);
-    double below = Math.hypot(top.estimate() - top.low(), r * allowances[ratio.bottom()]) + drift;
+    double below = Math.hypot(top.estimate() - top.low(), r * allowance(ratio.bottom())) + drift;
     double above = top.high() - top.estimate() + drift;
     if (!Double.isFinite(below + above) || below + above == 0) {
       return divided;
@@ -246,22 +245,24 @@ final class GroupTotalOverPanes {
   }
 
   void write(WireWriter out) {
-    out.number(shard);
-    Arrays.stream(extremes).forEach(b -> out.real(b.estimate()).real(b.low()).real(b.high()));
-    for (double[] values : List.of(sums, allowances, moments)) {
-      for (double value : values) {
-        // Most are 0 or have few significant bits, and so are short with their bytes reversed.
-        out.number(Long.reverseBytes(Double.doubleToRawLongBits(value)));
-      }
-    }
+    out.number(shard());
+    Arrays.stream(table.others).forEach(other -> other.write(row, out));
+    IntStream.range(0, columns.measures()).forEach(m -> table.sums.write(first + m, out));
+    Arrays.stream(table.allowances, first, first + columns.measures()).forEach(out::sparseReal);
+    Arrays.stream(table.moments, momentsOf(0), momentsOf(columns.ratios.size()))
+        .forEach(out::sparseReal);
   }
 
-  static GroupTotalOverPanes read(PaneColumns columns, WireReader in) {
-    GroupTotalOverPanes total = new GroupTotalOverPanes(columns, in.integer());
-    Arrays.setAll(total.extremes, i -> new Bound(in.real(), in.real(), in.real()));
-    for (double[] values : List.of(total.sums, total.allowances, total.moments)) {
-      Arrays.setAll(values, i -> Double.longBitsToDouble(Long.reverseBytes(in.number())));
+  /** Becomes what {@link #write} wrote. */
+  void read(WireReader in) {
+    moveTo(in.integer());
+    Arrays.stream(table.others).forEach(other -> other.read(row, in));
+    IntStream.range(0, columns.measures()).forEach(m -> table.sums.read(first + m, in));
+    for (int at = first; at < first + columns.measures(); at++) {
+      table.allowances[at] = in.sparseReal();
     }
-    return total;
+    for (int at = momentsOf(0); at < momentsOf(columns.ratios.size()); at++) {
+      table.moments[at] = in.sparseReal();
+    }
   }
 }

@@ -32,8 +32,8 @@ final class PaneColumns {
   /** The measures that are sums or counts. */
   final int[] sums;
 
-  /** The measures that are a MIN or a MAX. */
-  final int[] extremes;
+  /** The measures that are not made of sums, such as a MIN or a MAX. */
+  final int[] others;
 
   final List<Ratio> ratios = new ArrayList<>();
 
@@ -46,8 +46,10 @@ final class PaneColumns {
     confidence = ConfidenceConstants.stated(query.confidence());
     List<Measure> measures = query.measures();
     sums = IntStream.range(0, measures.size()).filter(m -> measures.get(m).isAdditive()).toArray();
-    extremes =
-        IntStream.range(0, measures.size()).filter(m -> measures.get(m).isExtreme()).toArray();
+    others =
+        IntStream.range(0, measures.size())
+            .filter(m -> measures.get(m).numerator().kind() != Aggregate.Kind.SUM)
+            .toArray();
     for (int m = 0; m < measures.size(); m++) {
       Measure measure = measures.get(m);
       if (measure.denominator().isPresent()) {

@@ -2,17 +2,13 @@ package dev.weir.core.compose;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.PowerOfTen;
-import dev.weir.core.job.GroupMap;
 import dev.weir.core.merge.Result;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The groups' totals for a stretch of a query's time.
@@ -45,8 +41,8 @@ final class SliceTotals {
   private final PaneColumns columns;
   private final long mostBytes;
   private final int bytesPerTotal;
-  private final Map<List<String>, GroupTotalOverPanes> groups = new GroupMap<>();
-  private final Map<List<String>, GroupTotalOverPanes> otherParts = new GroupMap<>();
+  private final PaneTotals groups;
+  private PaneTotals otherParts;
   private final GroupTotalOverPanes[] otherGroups;
   private final int anyShard;
 
@@ -60,7 +56,9 @@ final class SliceTotals {
     this.mostBytes = Math.min(mostBytes, LARGEST_BYTES);
     // Many columns may be computed from few sums. Rows then get twice the room of their totals.
     int halfARow = BYTES_PER_BOUND * columns.composition.columns().size() / 2;
-    bytesPerTotal = Math.max(GroupTotalOverPanes.bytes(columns), halfARow);
+    bytesPerTotal = Math.max(PaneTotals.bytesCharged(columns), halfARow);
+    groups = new PaneTotals(columns);
+    otherParts = new PaneTotals(columns);
     anyShard = shards;
     otherGroups = new GroupTotalOverPanes[shards + 1];
     Arrays.setAll(otherGroups, shard -> new GroupTotalOverPanes(columns, shard));
@@ -90,8 +88,7 @@ final class SliceTotals {
   private GroupTotalOverPanes admit(List<String> group, int shard) {
     GroupTotalOverPanes total = groups.get(group);
     if (total == null && !hasDropped() && makeRoom(group)) {
-      total = withDropped(unmet(wholeOf(group), shard));
-      groups.put(group, total);
+      total = groups.put(group, withDropped(unmet(wholeOf(group), shard)));
     }
     return total;
   }
@@ -121,14 +118,18 @@ final class SliceTotals {
    * The starting total for a group that it does not hold. It does not yet allow for dropped rows.
    */
   private GroupTotalOverPanes unmet(List<String> whole, int shard) {
-    return otherParts.getOrDefault(whole, otherGroups[shard]).copy();
+    GroupTotalOverPanes ofWhole = otherParts.get(whole);
+    return ofWhole != null ? ofWhole : otherGroups[shard];
   }
 
+  /** A total that also allows for dropped rows. The one given is not changed. */
   private GroupTotalOverPanes withDropped(GroupTotalOverPanes total) {
-    if (hasDropped()) {
-      total.allowFor(new AbsentGroupAllowance(columns, this::dropped, false));
+    if (!hasDropped()) {
+      return total;
     }
-    return total;
+    GroupTotalOverPanes wider = total.copy();
+    wider.allowFor(new AbsentGroupAllowance(columns, this::dropped, false));
+    return wider;
   }
 
   /**
@@ -150,17 +151,16 @@ final class SliceTotals {
         chargeToAllWholes(parts);
       }
     }
-    Set<List<String>> present = Collections.newSetFromMap(new GroupMap<>());
-    settled.forEach(row -> present.add(columns.groupOf(row.group())));
-    groups.forEach(
-        (group, total) -> {
-          if ((total.shard == shard || total.shard == anyShard) && !present.contains(group)) {
-            answer.allowForAbsent(wholeOf(group), total);
-          }
-        });
+    BitSet present = groups.numbersOf(settled.stream().map(row -> columns.groupOf(row.group())));
+    for (int n = present.nextClearBit(0); n < groups.size(); n = present.nextClearBit(n + 1)) {
+      GroupTotalOverPanes total = groups.get(n);
+      if (total.shard() == shard || total.shard() == anyShard) {
+        answer.allowForAbsent(wholeOf(groups.key(n)), total);
+      }
+    }
     otherParts.forEach(
         (whole, total) -> {
-          if (total.shard == shard || total.shard == anyShard) {
+          if (total.shard() == shard || total.shard() == anyShard) {
             answer.allowForAbsent(whole, total);
           }
         });
@@ -172,7 +172,9 @@ final class SliceTotals {
   private void chargeToAllWholes(GroupTotalOverPanes parts) {
     GroupTotalOverPanes rounded = parts.roundedUp();
     for (GroupTotalOverPanes total : otherGroups) {
-      if (total.shard == parts.shard || total.shard == anyShard || parts.shard == anyShard) {
+      if (total.shard() == parts.shard()
+          || total.shard() == anyShard
+          || parts.shard() == anyShard) {
         total.add(rounded);
       }
     }
@@ -181,13 +183,13 @@ final class SliceTotals {
   /** Forgets which whole each group belongs to, for a version of the job with other wholes. */
   void forgetWholes() {
     otherParts.values().forEach(this::chargeToAllWholes);
-    otherParts.clear();
+    otherParts = new PaneTotals(columns);
   }
 
   /** Forgets which shard each group is in, since a new version of the job may move it. */
   void forgetShards() {
-    otherParts.values().forEach(total -> total.shard = anyShard);
-    groups.values().forEach(total -> total.shard = anyShard);
+    otherParts.values().forEach(total -> total.moveTo(anyShard));
+    groups.values().forEach(total -> total.moveTo(anyShard));
     for (int shard = 0; shard < anyShard; shard++) {
       otherGroups[shard] = new GroupTotalOverPanes(columns, shard);
       otherGroups[shard].add(otherGroups[anyShard]);
@@ -196,8 +198,9 @@ final class SliceTotals {
 
   /** Lengthens every arm by a factor, for a window that is to state a higher confidence. */
   void widen(double factor) {
-    Stream.of(groups.values(), otherParts.values(), List.of(otherGroups))
-        .forEach(totals -> totals.forEach(total -> total.widen(factor)));
+    groups.widen(factor);
+    otherParts.widen(factor);
+    Arrays.stream(otherGroups).forEach(total -> total.table().widen(factor));
     Arrays.setAll(dropped, measure -> factor * dropped[measure]);
   }
 
@@ -217,33 +220,39 @@ final class SliceTotals {
 
   /** Adds the totals of another stretch of time, which it leaves as they are. */
   void add(SliceTotals other) {
-    other.groups.forEach(
-        (group, theirs) -> {
-          if (!groups.containsKey(group) && !makeRoom(group)) {
-            drop(theirs.bounds(0));
-          } else {
-            groups.computeIfAbsent(group, g -> withDropped(unmet(wholeOf(g), theirs.shard)));
-          }
-        });
-    groups.forEach(
-        (group, total) -> {
-          GroupTotalOverPanes theirs = other.groups.get(group);
-          total.add(
-              theirs != null
-                  ? theirs
-                  : other.withDropped(other.unmet(wholeOf(group), total.shard)));
-        });
+    for (int n = 0; n < other.groups.size(); n++) {
+      if (groups.get(other.groups, n) == null) {
+        List<String> group = other.groups.key(n);
+        GroupTotalOverPanes theirs = other.groups.get(n);
+        if (makeRoom(group)) {
+          groups.put(group, withDropped(unmet(wholeOf(group), theirs.shard())));
+        } else {
+          drop(theirs.bounds(0));
+        }
+      }
+    }
+    for (int n = 0; n < groups.size(); n++) {
+      GroupTotalOverPanes total = groups.get(n);
+      GroupTotalOverPanes theirs = other.groups.get(groups, n);
+      total.add(
+          theirs != null
+              ? theirs
+              : other.withDropped(other.unmet(wholeOf(groups.key(n)), total.shard())));
+    }
     other.otherParts.forEach(
         (whole, theirs) -> {
-          if (otherParts.containsKey(whole) || makeRoom(whole)) {
-            otherParts.computeIfAbsent(whole, w -> otherGroups[theirs.shard].copy());
+          if (otherParts.containsKey(whole)) {
+            return;
+          }
+          if (makeRoom(whole)) {
+            otherParts.put(whole, otherGroups[theirs.shard()]);
           } else {
             chargeToAllWholes(theirs);
           }
         });
-    otherParts.forEach((whole, total) -> total.add(other.unmet(whole, total.shard)));
+    otherParts.forEach((whole, total) -> total.add(other.unmet(whole, total.shard())));
     for (GroupTotalOverPanes total : otherGroups) {
-      total.add(other.otherGroups[total.shard]);
+      total.add(other.otherGroups[total.shard()]);
     }
     Arrays.setAll(dropped, measure -> dropped[measure] + other.dropped[measure]);
   }
@@ -264,15 +273,15 @@ final class SliceTotals {
   }
 
   /** In the order in which they were met. */
-  Map<List<String>, GroupTotalOverPanes> groups() {
+  PaneTotals groups() {
     return groups;
   }
 
   /** Every group that it does not hold is bounded by one of these. */
   List<GroupTotalOverPanes> others() {
     List<GroupTotalOverPanes> others = new ArrayList<>(List.of(otherGroups).subList(0, anyShard));
-    others.addAll(otherParts.values());
-    others.replaceAll(total -> withDropped(total.copy()));
+    otherParts.values().forEach(others::add);
+    others.replaceAll(this::withDropped);
     return others;
   }
 
@@ -288,10 +297,8 @@ final class SliceTotals {
   }
 
   void write(WireWriter out) {
-    for (Map<List<String>, GroupTotalOverPanes> totals : List.of(groups, otherParts)) {
-      out.number(totals.size());
-      totals.forEach((key, total) -> total.write(out.list(key, (value, to) -> to.text(value))));
-    }
+    groups.write(out);
+    otherParts.write(out);
     Arrays.stream(otherGroups).forEach(total -> total.write(out));
     Arrays.stream(dropped).forEach(out::real);
     out.number(bytes);
@@ -299,12 +306,9 @@ final class SliceTotals {
 
   /** Fills an empty slice with what {@link #write} wrote. */
   SliceTotals read(WireReader in) {
-    for (Map<List<String>, GroupTotalOverPanes> totals : List.of(groups, otherParts)) {
-      for (int left = in.count(); left > 0; left--) {
-        totals.put(in.list(WireReader::text), GroupTotalOverPanes.read(columns, in));
-      }
-    }
-    Arrays.setAll(otherGroups, shard -> GroupTotalOverPanes.read(columns, in));
+    groups.read(in);
+    otherParts.read(in);
+    Arrays.stream(otherGroups).forEach(total -> total.read(in));
     Arrays.setAll(dropped, measure -> in.real());
     bytes = in.number();
     return this;

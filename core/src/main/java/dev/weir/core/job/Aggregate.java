@@ -42,6 +42,8 @@ public record Aggregate(int field, Condition filter, Kind kind) {
     return kind != Kind.SUM;
   }
 
-/** See {@link Kind#oriented}. */
-  public long oriented(long units) { return kind.oriented(units); }
+  /** See {@link Kind#oriented}. */
+  public long oriented(long units) {
+    return kind.oriented(units);
+  }
 }

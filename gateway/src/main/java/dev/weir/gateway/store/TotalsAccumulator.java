@@ -1,7 +1,11 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.aggregate.FlatArrays;
+import dev.weir.core.aggregate.SumTotals;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.BoundAccumulator;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,7 +30,16 @@ public final class TotalsAccumulator {
   private final TotalsRules rules;
   private final GroupFilter filter;
   private final int[] by;
-  private final Map<GroupKeyValues, Parts> byGroup = new HashMap<>();
+
+  /** Its groups' numbers. Their names are shared with the rows that the gateway holds. */
+  private final Map<GroupKeyValues, Integer> numbers = new HashMap<>();
+
+  // By group, the columns of its Parts. The first three have a place for each slot.
+  private final SumTotals boundedByGroup = new SumTotals();
+  private final SumTotals openByGroup = new SumTotals();
+  private double[] peaksByGroup = {};
+  private final List<UnlistedAllowance> owedByGroup = new ArrayList<>();
+  private final List<GroupKeyValues> keyByGroup = new ArrayList<>();
 
   /** Whether the filter and the kept fields leave each total just one group. */
   private final boolean isByGroup;
@@ -49,7 +62,7 @@ public final class TotalsAccumulator {
   private RangeEvents events = RangeEvents.NONE;
   private UnusedEvents unused = UnusedEvents.NONE;
 
-  /** The sums of a group or a total, with those of open windows kept apart for pacing. */
+  /** The sums of a total, with those of open windows kept apart for pacing. */
   private final class Parts {
     final GroupKeyValues key;
     final double[] bounded = rules.zero();
@@ -75,14 +88,13 @@ public final class TotalsAccumulator {
 
   TotalsAccumulator copy() {
     TotalsAccumulator copy = new TotalsAccumulator(rules, filter, by);
-    byGroup.forEach(
-        (group, parts) -> {
-          Parts same = copy.partsOf(group);
-          BoundAccumulator.addAll(same.bounded, parts.bounded);
-          BoundAccumulator.addAll(same.open, parts.open);
-          BoundAccumulator.addAll(same.peaks, parts.peaks);
-          same.owed = parts.owed;
-        });
+    copy.numbers.putAll(numbers);
+    copy.reserve();
+    copy.boundedByGroup.addAll(0, boundedByGroup.copyOf(0, numbers.size() * rules.slots()));
+    copy.openByGroup.addAll(0, openByGroup.copyOf(0, numbers.size() * rules.slots()));
+    copy.peaksByGroup = peaksByGroup.clone();
+    copy.owedByGroup.addAll(owedByGroup);
+    copy.keyByGroup.addAll(keyByGroup);
     copy.unlisted = unlisted;
     copy.crowdedOut = crowdedOut;
     copy.reasons.addAll(reasons);
@@ -98,12 +110,12 @@ public final class TotalsAccumulator {
 
   /** The memory that it and its totals take. */
   public long bytes() {
-    long totals = byGroup.values().stream().map(parts -> parts.key).distinct().count();
-    return TotalsMemory.bytesFor(rules, byGroup.size(), totals);
+    long totals = keyByGroup.stream().distinct().count();
+    return TotalsMemory.bytesFor(rules, numbers.size(), totals);
   }
 
   int groups() {
-    return byGroup.size();
+    return numbers.size();
   }
 
   /** Adds a span of the same query that follows those so far. */
@@ -125,20 +137,36 @@ public final class TotalsAccumulator {
         unboundedSlots.set(slot);
       }
     }
-    boolean open = piece.certainty() == Certainty.OPEN;
+    SumTotals totals = piece.certainty() == Certainty.OPEN ? openByGroup : boundedByGroup;
+    double[] sums = rules.zero();
+    double[] peaks = rules.noCeilings();
     for (int row : piece.select(filter)) {
-      Parts parts = partsOf(piece.group(row));
-      piece.addRow(open ? parts.open : parts.bounded, parts.peaks, row);
+      int first = numberOf(piece.group(row)) * rules.slots();
+      Arrays.fill(sums, 0);
+      System.arraycopy(peaksByGroup, first, peaks, 0, peaks.length);
+      piece.addRow(sums, peaks, row);
+      System.arraycopy(peaks, 0, peaksByGroup, first, peaks.length);
+      totals.addAll(first, sums);
     }
   }
 
-  private Parts partsOf(GroupKeyValues group) {
-    Parts parts = byGroup.get(group);
-    if (parts == null) {
-      parts = new Parts(group.project(by));
-      byGroup.put(group, parts);
+  private int numberOf(GroupKeyValues group) {
+    Integer number = numbers.get(group);
+    if (number == null) {
+      number = numbers.size();
+      numbers.put(group, number);
+      keyByGroup.add(group.project(by));
+      owedByGroup.add(unlisted);
+      reserve();
     }
-    return parts;
+    return number;
+  }
+
+  private void reserve() {
+    int places = numbers.size() * rules.slots();
+    boundedByGroup.reserve(places);
+    openByGroup.reserve(places);
+    peaksByGroup = FlatArrays.reserve(peaksByGroup, places);
   }
 
   private void addUnlisted(List<ShardContribution> shards) {
@@ -157,7 +185,9 @@ public final class TotalsAccumulator {
           beside.put(piece.group(row), piece.unlistedBeside(row));
         }
       }
-      byGroup.forEach((group, its) -> its.owed = its.owed.plus(beside.getOrDefault(group, more)));
+      numbers.forEach(
+          (group, n) ->
+              owedByGroup.set(n, owedByGroup.get(n).plus(beside.getOrDefault(group, more))));
     }
   }
 
@@ -195,12 +225,14 @@ public final class TotalsAccumulator {
     if (by.length == 0) {
       byKey.put(new GroupKeyValues(), new Parts(new GroupKeyValues()));
     }
-    for (Parts group : byGroup.values()) {
-      Parts total = byKey.computeIfAbsent(group.key, Parts::new);
-      total.owed = isByGroup ? group.owed : unlisted;
-      BoundAccumulator.addGroup(total.bounded, group.bounded);
-      BoundAccumulator.addGroup(total.open, group.open);
-      BoundAccumulator.addAll(total.peaks, group.peaks);
+    int slots = rules.slots();
+    for (int group : numbers.values()) {
+      int first = group * slots;
+      Parts total = byKey.computeIfAbsent(keyByGroup.get(group), Parts::new);
+      total.owed = isByGroup ? owedByGroup.get(group) : unlisted;
+      BoundAccumulator.addGroup(total.bounded, boundedByGroup.copyOf(first, slots));
+      BoundAccumulator.addGroup(total.open, openByGroup.copyOf(first, slots));
+      BoundAccumulator.addAll(total.peaks, Arrays.copyOfRange(peaksByGroup, first, first + slots));
     }
     return byKey.values().stream().map(this::finish).toList();
   }
