@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.BlockingBatchFetcher;
 import java.nio.ByteBuffer;
@@ -46,7 +47,7 @@ class BatchFetcherIT {
     try (LocalKafka cluster = LocalKafka.in(folder).heap("512m").start();
         Admin admin = cluster.settings().admin();
         BlockingBatchFetcher fetcher =
-            new BlockingBatchFetcher(cluster.settings(), PARTITION.topic())) {
+            new BlockingBatchFetcher(cluster.settings(), InputPartitions.of(PARTITION.topic()))) {
       Map<String, String> configs =
           Map.of("message.timestamp.type", "LogAppendTime", "max.message.bytes", "8000000");
       admin

@@ -96,7 +96,8 @@ public final class BrokerClock implements LogClock {
 
   @Override
   public void step() {
-    List<PartitionInfo> partitions = new ArrayList<>(brokers.partitionsOf(brokers.topic()));
+    List<PartitionInfo> partitions =
+        new ArrayList<>(brokers.partitionsOf(brokers.partitions().at(0).topic()));
     assigner.extraTopics().forEach(topic -> partitions.addAll(brokers.partitionsOf(topic)));
     if (monotonicMs() >= surveyAtMs) {
       boolean changing = assigner.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());

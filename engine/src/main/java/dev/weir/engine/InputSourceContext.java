@@ -1,6 +1,7 @@
 package dev.weir.engine;
 
 import dev.weir.core.job.Job;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import java.util.concurrent.CompletableFuture;
 
@@ -28,5 +29,9 @@ public record InputSourceContext(
   /** Its latest version, which has the same input and namespace as every other. */
   public Job job() {
     return history.get().job(history.get().latest());
+  }
+
+  public InputPartitions partitions() {
+    return history.get().latest().partitions(job());
   }
 }

@@ -9,6 +9,7 @@ import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.SetupException;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
@@ -35,6 +36,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  * @param arrival null unless its windows are by arrival
  * @param jobVersion counts from 1
  * @param pinned whether only a command may replace it with an earlier version's file
+ * @param inputs null in a job that began before this table was stored
  */
 public record JobManifest(
     @JsonProperty("job_file") String jobFile,
@@ -45,7 +47,8 @@ public record JobManifest(
     int format,
     @JsonInclude(JsonInclude.Include.NON_NULL) Arrival arrival,
     @JsonProperty("job_version") int jobVersion,
-    boolean pinned) {
+    boolean pinned,
+    @JsonInclude(JsonInclude.Include.NON_NULL) InputPartitions inputs) {
 
   /**
    * Says that windows are cut at recorded offsets, since brokers did not stamp the input when the
@@ -75,7 +78,7 @@ public record JobManifest(
 
   /** The first version of a new job. */
   public JobManifest(String jobFile, long firstWindowMs, long seed, int shards, String inputId) {
-    this(jobFile, firstWindowMs, seed, shards, inputId, FORMAT, null, 1, false);
+    this(jobFile, firstWindowMs, seed, shards, inputId, FORMAT, null, 1, false, null);
   }
 
   /**
@@ -113,19 +116,33 @@ public record JobManifest(
     return lacksId ? withInputId(null).equals(other.withInputId(null)) : equals(other);
   }
 
+  /**
+   * What the job's partition numbers stand for.
+   *
+   * @param job this version's
+   */
+  public InputPartitions partitions(Job job) {
+    return inputs == null ? InputPartitions.of(job.topic()) : inputs;
+  }
+
+  public JobManifest withInputs(InputPartitions table) {
+    return new JobManifest(
+        jobFile, firstWindowMs, seed, shards, inputId, format, arrival, jobVersion, pinned, table);
+  }
+
   public boolean byArrival() {
     return arrival != null;
   }
 
   public JobManifest withArrival(Arrival how) {
     return new JobManifest(
-        jobFile, firstWindowMs, seed, shards, inputId, format, how, jobVersion, pinned);
+        jobFile, firstWindowMs, seed, shards, inputId, format, how, jobVersion, pinned, inputs);
   }
 
   /** The version that follows this one from a time on. */
   public JobManifest next(String file, long fromMs, int nextFormat, boolean isPinned) {
     return new JobManifest(
-        file, fromMs, seed, shards, inputId, nextFormat, arrival, jobVersion + 1, isPinned);
+        file, fromMs, seed, shards, inputId, nextFormat, arrival, jobVersion + 1, isPinned, inputs);
   }
 
   /** How its file is read. */
@@ -164,7 +181,7 @@ public record JobManifest(
 
   public JobManifest withInputId(String topicId) {
     return new JobManifest(
-        jobFile, firstWindowMs, seed, shards, topicId, format, arrival, jobVersion, pinned);
+        jobFile, firstWindowMs, seed, shards, topicId, format, arrival, jobVersion, pinned, inputs);
   }
 
   /**

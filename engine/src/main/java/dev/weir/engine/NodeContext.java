@@ -1,6 +1,7 @@
 package dev.weir.engine;
 
 import dev.weir.core.job.CompiledJob;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -42,6 +43,10 @@ public record NodeContext(
     WindowCloseTimeRecorder closeTimes,
     MeterRegistry meters,
     CompletableFuture<Void> failure) {
+
+  public InputPartitions partitions() {
+    return manifest.partitions(compiled.job());
+  }
 
   /** The same node, writing through another producer, and with its closes left unreported. */
   public NodeContext withProducer(Producer<byte[], byte[]> other) {

@@ -14,12 +14,12 @@ class JobManifestTest {
   @Test
   void oneFromBeforeFormatsIsRead() {
     assertThat(JobManifest.parse((COMMON + "}").getBytes(UTF_8)))
-        .contains(new JobManifest("topic: t", 10_000, 7, 2, null, 0, null, 1, false));
+        .contains(new JobManifest("topic: t", 10_000, 7, 2, null, 0, null, 1, false, null));
   }
 
   @Test
   void oneOfTheFirstFormatIsRead() {
     assertThat(JobManifest.parse((COMMON + ",\"input_id\":\"id\",\"format\":1}").getBytes(UTF_8)))
-        .contains(new JobManifest("topic: t", 10_000, 7, 2, "id", 1, null, 1, false));
+        .contains(new JobManifest("topic: t", 10_000, 7, 2, "id", 1, null, 1, false, null));
   }
 }

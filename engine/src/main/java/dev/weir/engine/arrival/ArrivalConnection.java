@@ -46,7 +46,7 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
   private Optional<AcceptedCuts> pastCuts = Optional.empty();
 
   ArrivalConnection(InputSourceContext setup, InputOffsetLookups offsets, CutsTopic cuts) {
-    super(new BrokerClient(setup.kafka(), offsets.topic()));
+    super(new BrokerClient(setup.kafka(), offsets.input()));
     this.setup = setup;
     this.offsets = offsets;
     this.cuts = cuts;
@@ -77,7 +77,7 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
       answer.run();
     }
     if (timeoutMs > 0 && Thread.currentThread().isInterrupted()) {
-      throw new InterruptException("Interrupted while reading " + offsets.topic());
+      throw new InterruptException("Interrupted while reading " + offsets.input());
     }
   }
 

@@ -49,7 +49,7 @@ public final class ArrivalWindowInput implements InputSource {
   private void start() {
     Admin admin = setup.kafka().promptAdmin();
     closers.push(() -> admin.close(Duration.ZERO));
-    offsets = new InputOffsetLookups(admin, setup.job().topic());
+    offsets = new InputOffsetLookups(admin, setup.partitions());
     cuts = new CutsTopic(setup);
     try {
       cuts.catchUp(offsets.description().partitions());

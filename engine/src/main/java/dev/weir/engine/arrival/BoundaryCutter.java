@@ -58,7 +58,7 @@ final class BoundaryCutter implements WorkerThread.Task {
     this.offsets = offsets;
     this.cuts = cuts;
     this.awaiting = awaiting;
-    leaders = new CurrentLeaderEpochPoller(setup.kafka(), offsets.topic(), offsets::heardOfLeader);
+    leaders = new CurrentLeaderEpochPoller(setup.kafka(), offsets.input(), offsets::heardOfLeader);
     epochEnds = new EpochEndLookups(leaders.brokers());
     truncation = new TruncationCheck(epochEnds::endOf);
     schedule = cuts.schedule();

@@ -2,6 +2,7 @@ package dev.weir.engine.arrival;
 
 import static java.util.stream.Collectors.toMap;
 
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaFutures;
 import java.util.Collection;
 import java.util.HashMap;
@@ -18,7 +19,6 @@ import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.FencedLeaderEpochException;
 
@@ -44,21 +44,26 @@ final class InputOffsetLookups {
   private static final int ANSWER_MS = 1000;
 
   private final Admin admin;
+  private final InputPartitions input;
+
+  /** Cuts name one topic by its id, so they are of this one alone. */
   private final String topic;
+
   private final Map<Partition, Integer> leaderEpochs = new ConcurrentHashMap<>();
   private volatile Description description;
 
   /** Waits for the topic's description. */
-  InputOffsetLookups(Admin admin, String topic) {
+  InputOffsetLookups(Admin admin, InputPartitions input) {
     this.admin = admin;
-    this.topic = topic;
+    this.input = input;
+    topic = input.at(0).topic();
     description =
         Description.of(
             KafkaFutures.await(admin.describeTopics(List.of(topic)).topicNameValues().get(topic)));
   }
 
-  String topic() {
-    return topic;
+  InputPartitions input() {
+    return input;
   }
 
   Description description() {
@@ -74,8 +79,8 @@ final class InputOffsetLookups {
               admin.listConsumerGroupOffsets(group, soon).partitionsToOffsetAndMetadata())
           .forEach(
               (partition, at) -> {
-                if (at != null && partition.topic().equals(topic)) {
-                  texts.put(partition.partition(), at.metadata());
+                if (at != null && input.topics().contains(partition.topic())) {
+                  texts.put(input.numberOf(partition), at.metadata());
                 }
               });
     } catch (ApiException unanswered) {
@@ -121,11 +126,11 @@ final class InputOffsetLookups {
       Collection<Integer> partitions, OffsetSpec spec, IsolationLevel isolation) {
     ListOffsetsResult result =
         admin.listOffsets(
-            partitions.stream().collect(toMap(p -> new TopicPartition(topic, p), p -> spec)),
+            partitions.stream().collect(toMap(input::at, p -> spec)),
             new ListOffsetsOptions(isolation).timeoutMs(ANSWER_MS));
     Map<Integer, CompletableFuture<ListOffsetsResultInfo>> answers = new HashMap<>();
     for (int partition : partitions) {
-      var answer = result.partitionResult(new TopicPartition(topic, partition));
+      var answer = result.partitionResult(input.at(partition));
       if (spec instanceof OffsetSpec.LatestSpec) {
         answer = answer.thenApply(end -> requireCurrentLeader(partition, end));
       }

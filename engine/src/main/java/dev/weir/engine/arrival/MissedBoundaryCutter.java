@@ -351,7 +351,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
       Map<Integer, ListOffsetsResultInfo> ends, AcceptedCuts accepted) {
     Map<Integer, WindowBoundaryCut.End> checked = new HashMap<>();
     long giveUpNs = System.nanoTime() + CHECK_PATIENCE.toNanos();
-    try (BrokerClient brokers = new BrokerClient(kafka, offsets.topic())) {
+    try (BrokerClient brokers = new BrokerClient(kafka, offsets.input())) {
       TruncationCheck truncation = new TruncationCheck(new EpochEndLookups(brokers)::endOf);
       while (checked.size() < ends.size() && System.nanoTime() < giveUpNs) {
         ends.forEach(
@@ -436,7 +436,7 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   }
 
   private ProducerTimestampReader probe() {
-    probe = probe == null ? new ProducerTimestampReader(kafka, offsets.topic()) : probe;
+    probe = probe == null ? new ProducerTimestampReader(kafka, offsets.input()) : probe;
     return probe;
   }
 

@@ -3,6 +3,7 @@ package dev.weir.engine.arrival;
 import dev.weir.core.cut.BoundaryOffsetSearch;
 import dev.weir.core.cut.BoundaryOffsetSearch.Stamp;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.BlockingBatchFetcher;
 import dev.weir.kafka.log.FetchedBatch;
@@ -24,13 +25,13 @@ public final class ProducerTimestampReader implements AutoCloseable {
   private static final int MOST_READS = 100;
 
   private final KafkaSettings kafka;
-  private final String topic;
+  private final InputPartitions input;
   private final BlockingBatchFetcher fetcher;
 
-  public ProducerTimestampReader(KafkaSettings kafka, String topic) {
+  public ProducerTimestampReader(KafkaSettings kafka, InputPartitions input) {
     this.kafka = kafka;
-    this.topic = topic;
-    fetcher = new BlockingBatchFetcher(kafka, topic);
+    this.input = input;
+    fetcher = new BlockingBatchFetcher(kafka, input);
   }
 
   /**
@@ -53,13 +54,11 @@ public final class ProducerTimestampReader implements AutoCloseable {
   private List<List<Stamp>> oldest() {
     try (var consumer = kafka.consumer(Map.of())) {
       List<TopicPartition> partitions =
-          consumer.partitionsFor(topic).stream()
-              .map(each -> new TopicPartition(topic, each.partition()))
-              .toList();
+          input.upTo(input.count(topic -> consumer.partitionsFor(topic).size()));
       Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
       Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
       return partitions.stream()
-          .map(each -> read(each.partition(), starts.get(each), ends.get(each)))
+          .map(each -> read(input.numberOf(each), starts.get(each), ends.get(each)))
           .toList();
     }
   }

@@ -11,6 +11,7 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.ReaderThreads;
 import dev.weir.engine.warm.JitWarmUp;
+import dev.weir.kafka.InputPartitions;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -154,11 +155,11 @@ public final class GroupMembership implements WorkerThread.Task {
                     (int) POLL_MS,
                     PlacementAssignor.MEMBERSHIP_CONFIG,
                     this));
-    consumer.subscribe(List.of(topic()), new FetchNothing());
+    consumer.subscribe(input().topics(), new FetchNothing());
   }
 
-  String topic() {
-    return context.compiled().job().topic();
+  InputPartitions input() {
+    return context.partitions();
   }
 
   WorkPlacement.Member self() {
@@ -287,18 +288,18 @@ public final class GroupMembership implements WorkerThread.Task {
     gained.removeAll(readerThreads.partitions());
     // Near a close, a dead node's partitions are left to rescuers.
     boolean someWait = context.clock().nowMs() < takeAtMs && gained.retainAll(awaited.keySet());
-    Set<TopicPartition> asked =
-        gained.stream().map(p -> new TopicPartition(topic(), p)).collect(Collectors.toSet());
+    Set<TopicPartition> asked = gained.stream().map(input()::at).collect(Collectors.toSet());
     Map<TopicPartition, OffsetAndMetadata> saved = consumer.committed(asked, Duration.ofSeconds(1));
     applied = !someWait;
     for (TopicPartition partition : asked) {
+      int number = input().numberOf(partition);
       String text = Optional.ofNullable(saved.get(partition)).map(at -> at.metadata()).orElse("");
-      Awaited handover = awaited.get(partition.partition());
+      Awaited handover = awaited.get(number);
       if (handover != null && !handover.isOver(text, context.clock().nowMs())) {
         applied = false;
       } else {
-        awaited.remove(partition.partition());
-        readerThreads.assign(partition.partition(), checkpointIn(text));
+        awaited.remove(number);
+        readerThreads.assign(number, checkpointIn(text));
       }
     }
   }
@@ -351,7 +352,7 @@ public final class GroupMembership implements WorkerThread.Task {
 
   private Map<TopicPartition, OffsetAndMetadata> offsets() {
     Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>();
-    uncommitted.forEach((partition, at) -> offsets.put(new TopicPartition(topic(), partition), at));
+    uncommitted.forEach((partition, at) -> offsets.put(input().at(partition), at));
     return offsets;
   }
 

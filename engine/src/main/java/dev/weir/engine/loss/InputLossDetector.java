@@ -146,7 +146,7 @@ final class InputLossDetector implements AutoCloseable {
   private void findLeaders() {
     brokers.poll(leaders.isEmpty() ? 20 : 0);
     leaders.clear();
-    for (int p = brokers.partitionsOf(brokers.topic()).size() - 1; p >= 0; p--) {
+    for (int p = brokers.partitionCount() - 1; p >= 0; p--) {
       int partition = p;
       brokers.leaderOf(p).ifPresent(leader -> leaders.put(partition, leader));
     }

@@ -82,7 +82,7 @@ public final class PartitionCountWatcher {
   private void dateReplacement(long windowMs, TopicDescription found) {
     Map<TopicPartition, OffsetSpec> oldest = new HashMap<>();
     for (int partition = 0; partition < found.partitions().size(); partition++) {
-      oldest.put(new TopicPartition(topic, partition), OffsetSpec.forTimestamp(0));
+      oldest.put(context.partitions().at(partition), OffsetSpec.forTimestamp(0));
     }
     context
         .admin()

@@ -13,6 +13,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.arrival.ProducerTimestampReader;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
@@ -26,7 +27,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
@@ -306,11 +306,12 @@ final class JobBootstrap {
       long startMs = startMs(options.startMs(), clock.nowMs());
       JobManifest proposal =
           new JobManifest(
-              options.jobFile(),
-              Math.max(0, job.windowOf(startMs) - ComposedQuery.leadInMs(job)),
-              options.seed(),
-              shards,
-              inputId());
+                  options.jobFile(),
+                  Math.max(0, job.windowOf(startMs) - ComposedQuery.leadInMs(job)),
+                  options.seed(),
+                  shards,
+                  inputId())
+              .withInputs(numbering());
       if (byArrival) {
         boolean takesAll =
             options.startMs().isPresent()
@@ -400,21 +401,25 @@ final class JobBootstrap {
 
   private OptionalLong firstEventMs(long sinceMs, long nowMs) {
     if (byArrival) {
-      try (ProducerTimestampReader probe = new ProducerTimestampReader(kafka, job.topic())) {
+      try (ProducerTimestampReader probe = new ProducerTimestampReader(kafka, numbering())) {
         return persist(() -> probe.oldestMs(Math.max(sinceMs, nowMs - OLDEST_BELIEVED.toMillis())));
       }
     }
-    List<TopicPartition> all =
-        IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(job.topic(), p)).toList();
+    List<TopicPartition> all = numbering().upTo(partitions);
     try {
       return persist(() -> new TimeSearch(admin).first(all, sinceMs)).values().stream()
           .mapToLong(TimeSearch.Found::stampMs)
           .min();
     } catch (InvalidRecordException | UnknownServerException stoppedAtAMalformedBatch) {
-      try (ProducerTimestampReader probe = new ProducerTimestampReader(kafka, job.topic())) {
+      try (ProducerTimestampReader probe = new ProducerTimestampReader(kafka, numbering())) {
         return persist(probe::firstMs).stream().map(firstMs -> Math.max(sinceMs, firstMs)).min();
       }
     }
+  }
+
+  /** How a new job numbers its partitions. */
+  private InputPartitions numbering() {
+    return InputPartitions.of(job.topic());
   }
 
   private <T> T persist(Supplier<T> call) {

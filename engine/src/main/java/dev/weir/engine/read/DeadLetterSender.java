@@ -7,6 +7,7 @@ import dev.weir.kafka.BestEffortSender;
 import dev.weir.kafka.JsonRecords;
 import io.micrometer.core.instrument.Counter;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Sends the positions of one reader thread's invalid events to the dead-letter topic, up to a limit
@@ -45,9 +46,9 @@ final class DeadLetterSender implements BatchScanner.Rejects {
     second = now;
     if (sent < PER_SECOND) {
       sent++;
+      TopicPartition source = context.partitions().at(partition);
       Letter letter =
-          new Letter(
-              context.compiled().job().topic(), partition, offset, reason, decoder.illegalValue());
+          new Letter(source.topic(), source.partition(), offset, reason, decoder.illegalValue());
       sender.offer(
           new ProducerRecord<>(context.topics().deadLetters(), JsonRecords.writeVersioned(letter)));
     }

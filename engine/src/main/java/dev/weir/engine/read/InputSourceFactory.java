@@ -29,8 +29,8 @@ public final class InputSourceFactory {
     if (setup.first().byArrival()) {
       return ArrivalWindowInput.open(setup);
     }
-    String topic = setup.job().topic();
     return () ->
-        new KafkaInputLog(new BrokerClient(setup.kafka(), topic), setup.clock(), setup.settings());
+        new KafkaInputLog(
+            new BrokerClient(setup.kafka(), setup.partitions()), setup.clock(), setup.settings());
   }
 }

@@ -8,6 +8,7 @@ import dev.weir.core.recount.EventTiming;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.Shortfall;
 import dev.weir.core.recount.ShortfallCause;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.BlockingBatchFetcher;
@@ -38,7 +39,7 @@ import org.apache.kafka.common.TopicPartition;
 record LateEventSearch(
     KafkaSettings kafka,
     Admin admin,
-    String topic,
+    InputPartitions input,
     long closedMs,
     Supplier<ExactTotals> newTotals) {
 
@@ -87,19 +88,19 @@ record LateEventSearch(
   private Map<Integer, Long> offsets(
       Set<Integer> partitions, OffsetSpec which, IsolationLevel level) {
     Map<TopicPartition, OffsetSpec> asked =
-        partitions.stream().collect(toMap(p -> new TopicPartition(topic, p), p -> which));
+        partitions.stream().collect(toMap(input::at, p -> which));
     return KafkaFutures.await(admin.listOffsets(asked, new ListOffsetsOptions(level)).all())
         .entrySet()
         .stream()
-        .collect(toMap(each -> each.getKey().partition(), each -> each.getValue().offset()));
+        .collect(toMap(each -> input.numberOf(each.getKey()), each -> each.getValue().offset()));
   }
 
   /** Reads tails until none is left. */
   private long count(Queue<Tail> tails) {
     ExactTotals found = newTotals.get();
     Consumer<FetchedBatch> add = batch -> found.add(closedMs, batch);
-    try (var committed = new BlockingBatchFetcher(kafka, topic);
-        var uncommitted = BlockingBatchFetcher.ofUncommitted(kafka, topic)) {
+    try (var committed = new BlockingBatchFetcher(kafka, input);
+        var uncommitted = BlockingBatchFetcher.ofUncommitted(kafka, input)) {
       for (Tail tail = tails.poll(); tail != null; tail = tails.poll()) {
         committed.read(tail.partition, tail.from, tail.stable, PATIENCE, add);
         uncommitted.read(tail.partition, tail.stable, tail.to, PATIENCE, add);

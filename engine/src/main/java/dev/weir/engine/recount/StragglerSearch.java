@@ -5,26 +5,23 @@ import static java.util.stream.Collectors.toMap;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.PublishedOffsetRanges;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TimeSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 
 /** Finds stragglers for a job with {@code recounts: off}, by asking for offsets alone. */
-record StragglerSearch(Admin admin, String topic) {
+record StragglerSearch(Admin admin, InputPartitions input) {
 
   /** How many lie between the previous result's end and the place where a window now begins. */
   long before(long windowMs, PublishedOffsetRanges known) {
-    List<TopicPartition> partitions =
-        IntStream.range(0, known.input().partitions())
-            .mapToObj(partition -> new TopicPartition(topic, partition))
-            .toList();
+    List<TopicPartition> partitions = input.upTo(known.input().partitions());
     // In this order, all that is before an end was searched, and none of it deleted meanwhile.
     var ends = list(partitions, OffsetSpec.latest());
     var found = new TimeSearch(admin).first(partitions, windowMs);
@@ -34,7 +31,7 @@ record StragglerSearch(Admin admin, String topic) {
       long start = found.containsKey(each) ? found.get(each).offset() : ends.get(each).offset();
       if (start > logStarts.get(each).offset()) {
         var extent = new PartitionWindowOffsets(start, start, false);
-        starts.add(new MergeDecision.Used(each.partition(), false, extent, false));
+        starts.add(new MergeDecision.Used(input.numberOf(each), false, extent, false));
       }
     }
     return known.stragglers(windowMs, starts).before();

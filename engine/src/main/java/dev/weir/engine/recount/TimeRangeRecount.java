@@ -171,7 +171,7 @@ public final class TimeRangeRecount {
           ExactTotals totals = addUp(reader, source, clock);
           totals = awaitSchemas(totals, startedMs, clock) ? addUp(reader, source, clock) : totals;
           if (closesEventTime) {
-            new LateEventSearch(kafka, admin, job.topic(), toMs, this::newTotals)
+            new LateEventSearch(kafka, admin, manifest.partitions(job), toMs, this::newTotals)
                 .addTo(totals, readTo, MOST_THREADS);
           }
           return totals;

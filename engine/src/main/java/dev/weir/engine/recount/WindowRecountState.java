@@ -114,7 +114,8 @@ final class WindowRecountState {
           .forEach(p -> wanted.put(p, known.of(windowMs, p)));
     } else if (!version.byArrival()) {
       laterEdges.complete(known);
-      stragglersBefore = new StragglerSearch(context.admin(), job.topic()).before(windowMs, known);
+      stragglersBefore =
+          new StragglerSearch(context.admin(), context.partitions()).before(windowMs, known);
     }
   }
 

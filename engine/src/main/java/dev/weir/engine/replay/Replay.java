@@ -216,7 +216,8 @@ public final class Replay implements AutoCloseable {
   }
 
   private RangeReader openReader() {
-    BlockingBatchFetcher fetcher = new BlockingBatchFetcher(kafka, compiled.job().topic());
+    BlockingBatchFetcher fetcher =
+        new BlockingBatchFetcher(kafka, manifest.partitions(compiled.job()));
     return new RangeReader(
         (p, from, to, each) ->
             fetcher.read(

@@ -3,6 +3,7 @@ package dev.weir.engine.arrival;
 import static org.apache.kafka.common.KafkaFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.kafka.InputPartitions;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,8 @@ class InputOffsetLookupsTest {
 
   private Uuid topicId = new Uuid(1, 1);
   private int answeringEpoch = 8;
-  private final InputOffsetLookups offsets = new InputOffsetLookups(admin(), TOPIC);
+  private final InputOffsetLookups offsets =
+      new InputOffsetLookups(admin(), InputPartitions.of(TOPIC));
 
   @Test
   void theEndThatADeposedLeaderGivesIsNotBelieved() {

@@ -28,7 +28,8 @@ import org.junit.jupiter.api.Test;
 class ShardConsumerTest {
 
   private static final TopicNames TOPICS = new TopicNames("test");
-  private static final JobManifest VERSION = new JobManifest("", 0, 7, 1, "id", 1, null, 1, false);
+  private static final JobManifest VERSION =
+      new JobManifest("", 0, 7, 1, "id", 1, null, 1, false, null);
   private static final Node DEPOSED = new Node(1, "deposed", 9092);
   private static final Node SUCCESSOR = new Node(2, "successor", 9092);
 

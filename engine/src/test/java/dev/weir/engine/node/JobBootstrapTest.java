@@ -12,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class JobBootstrapTest {
 
   private static final String OCTAL = JobFile.defaultText() + "\nrows_per_stratum: 0400\n";
-  private static final JobManifest OLD = new JobManifest(OCTAL, 0, 7, 1, "id", 2, null, 1, false);
+  private static final JobManifest OLD =
+      new JobManifest(OCTAL, 0, 7, 1, "id", 2, null, 1, false, null);
 
   @Test
   void anUpgradedNodeAcceptsTheFileThatItsJobAlreadyHas() {

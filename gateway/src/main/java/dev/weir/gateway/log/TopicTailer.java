@@ -208,7 +208,7 @@ final class TopicTailer implements AutoCloseable {
         && (fetched.outcome() == Outcome.OUT_OF_RANGE || fetched.outcome() == Outcome.DIVERGED)) {
       epochs.forget(partition);
       throw new OffsetOutOfRangeException(
-          "%s-%d has no offset %d".formatted(brokers.topic(), partition, want.offset()));
+          "%s has no offset %d".formatted(brokers.partitions().at(partition), want.offset()));
     }
     if (fetched == null || fetched.outcome() != Outcome.READ) {
       retryMs = nowMs() + BACKOFF_MS;

@@ -3,6 +3,7 @@ package dev.weir.kafka.log;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
@@ -31,8 +32,8 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   private double bytesSeen = 1000;
   private double offsetsSeen = 1;
 
-  public BlockingBatchFetcher(KafkaSettings kafka, String topic) {
-    this(new BrokerClient(kafka, topic), Fetcher::new, false);
+  public BlockingBatchFetcher(KafkaSettings kafka, InputPartitions input) {
+    this(new BrokerClient(kafka, input), Fetcher::new, false);
   }
 
   private BlockingBatchFetcher(
@@ -48,8 +49,8 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   }
 
   /** It also gives the events of transactions that are open or aborted. */
-  public static BlockingBatchFetcher ofUncommitted(KafkaSettings kafka, String topic) {
-    return new BlockingBatchFetcher(new BrokerClient(kafka, topic), Fetcher::ofUncommitted, false);
+  public static BlockingBatchFetcher ofUncommitted(KafkaSettings kafka, InputPartitions input) {
+    return new BlockingBatchFetcher(new BrokerClient(kafka, input), Fetcher::ofUncommitted, false);
   }
 
   /**
@@ -94,7 +95,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
 
   /** A topic that was created again may have fewer partitions. */
   private boolean lacks(int partition) {
-    int partitions = brokers.partitionsOf(brokers.topic()).size();
+    int partitions = brokers.partitionCount();
     return partitions > 0 && partition >= partitions;
   }
 
@@ -146,7 +147,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   }
 
   private String where(int partition) {
-    return brokers.topic() + "-" + partition + " at offset " + position;
+    return brokers.partitions().at(partition) + " at offset " + position;
   }
 
   @Override

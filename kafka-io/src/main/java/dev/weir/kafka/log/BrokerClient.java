@@ -1,10 +1,12 @@
 package dev.weir.kafka.log;
 
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.connect.PatientSelector;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -38,9 +40,10 @@ import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.internals.LogContext;
 
 /**
- * Connections to the brokers of one topic, on Kafka's own network client, which brings TLS, SASL,
- * version negotiation and metadata. {@code KafkaConsumer} sits on the same client, but makes
- * several objects for each record, which doubles the cost of fetching (journal/fetch-client.md).
+ * Connections to the brokers of some numbered partitions, on Kafka's own network client, which
+ * brings TLS, SASL, version negotiation and metadata. {@code KafkaConsumer} sits on the same
+ * client, but makes several objects for each record, which doubles the cost of fetching
+ * (journal/fetch-client.md).
  *
  * <p>Nothing blocks but {@link #poll}, so a frozen broker holds up no other. One thread owns an
  * instance; only {@link #wakeUp} is for others.
@@ -93,7 +96,7 @@ public final class BrokerClient implements AutoCloseable {
 
   final SharedLink link = SharedLink.OF_THIS_PROCESS;
 
-  private final String topic;
+  private final InputPartitions partitions;
   private final Time time = Time.SYSTEM;
   private final Metrics metrics = new Metrics();
   private final FetchBufferPool buffers = new FetchBufferPool();
@@ -114,8 +117,12 @@ public final class BrokerClient implements AutoCloseable {
   private int leadersVersion = -1;
 
   public BrokerClient(KafkaSettings kafka, String topic) {
-    this.topic = topic;
-    topics.add(topic);
+    this(kafka, InputPartitions.of(topic));
+  }
+
+  public BrokerClient(KafkaSettings kafka, InputPartitions partitions) {
+    this.partitions = partitions;
+    topics.addAll(partitions.topics());
     AdminClientConfig config = new AdminClientConfig(kafka.with(Map.of()));
     String clientId = kafka.clientId() + "-fetch";
     LogContext log = new LogContext("[" + clientId + "] ");
@@ -163,8 +170,13 @@ public final class BrokerClient implements AutoCloseable {
         answer -> handler.accept(answer.isPresent()));
   }
 
-  public String topic() {
-    return topic;
+  public InputPartitions partitions() {
+    return partitions;
+  }
+
+  /** How many numbered partitions there are, as far as is known. */
+  public int partitionCount() {
+    return partitions.count(name -> partitionsOf(name).size());
   }
 
   Uuid topicId(String name) {
@@ -173,7 +185,7 @@ public final class BrokerClient implements AutoCloseable {
 
   /** A partition's leader. If none is known, this starts a metadata refresh. */
   public Optional<Leader> leaderOf(int partition) {
-    return leaderOf(new TopicPartition(topic, partition));
+    return leaderOf(partitions.at(partition));
   }
 
   /**
@@ -186,7 +198,8 @@ public final class BrokerClient implements AutoCloseable {
       leaders.clear();
     }
     Optional<Leader> leader = leaders.computeIfAbsent(partition, this::lookUp);
-    if (leader.isEmpty() && (partition.topic().equals(topic) || topics.add(partition.topic()))) {
+    if (leader.isEmpty()
+        && (partitions.topics().contains(partition.topic()) || topics.add(partition.topic()))) {
       refresh();
     }
     return leader;
@@ -248,21 +261,25 @@ public final class BrokerClient implements AutoCloseable {
    * client asks over an idle connection if it has one, so this keeps one open to every replica.
    */
   public void refreshFromReplicas() {
-    for (PartitionInfo partition : metadata.fetch().partitionsForTopic(topic)) {
-      for (Node replica : partition.replicas()) {
-        if (!replica.isEmpty()) {
-          client.ready(replica, time.milliseconds());
-        }
-      }
-    }
+    replicas().forEach(replica -> client.ready(replica, time.milliseconds()));
     refresh();
+  }
+
+  /** The brokers that hold any of the numbered partitions. */
+  List<Node> replicas() {
+    return partitions.topics().stream()
+        .flatMap(name -> partitionsOf(name).stream())
+        .flatMap(partition -> Arrays.stream(partition.replicas()))
+        .distinct()
+        .filter(replica -> !replica.isEmpty())
+        .toList();
   }
 
   /** Asks one broker who leads, and forgets any leader that it knows to have been replaced. */
   public void consult(Node broker, Runnable onAnswer) {
     send(
         broker,
-        new MetadataRequest.Builder(List.of(topic), false),
+        new MetadataRequest.Builder(partitions.topics(), false),
         MetadataResponse.class,
         response ->
             response.ifPresent(

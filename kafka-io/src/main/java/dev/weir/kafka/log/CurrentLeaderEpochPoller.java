@@ -1,8 +1,8 @@
 package dev.weir.kafka.log;
 
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -29,8 +29,8 @@ public final class CurrentLeaderEpochPoller implements AutoCloseable {
   private final Listener listener;
   private final Set<Node> asked = new HashSet<>();
 
-  public CurrentLeaderEpochPoller(KafkaSettings kafka, String topic, Listener listener) {
-    brokers = new BrokerClient(kafka, topic);
+  public CurrentLeaderEpochPoller(KafkaSettings kafka, InputPartitions input, Listener listener) {
+    brokers = new BrokerClient(kafka, input);
     this.listener = listener;
   }
 
@@ -42,13 +42,8 @@ public final class CurrentLeaderEpochPoller implements AutoCloseable {
   /** Asks once, and returns after the given time. A later call hears the slower answers. */
   public void watch(long forMs) {
     long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(forMs);
-    List<Node> replicas =
-        new ArrayList<>(
-            brokers.partitionsOf(brokers.topic()).stream()
-                .flatMap(partition -> Arrays.stream(partition.replicas()))
-                .distinct()
-                .filter(broker -> !broker.isEmpty() && !asked.contains(broker))
-                .toList());
+    List<Node> replicas = new ArrayList<>(brokers.replicas());
+    replicas.removeAll(asked);
     Collections.shuffle(replicas);
     replicas.stream().limit(BROKERS_ASKED).forEach(this::ask);
     for (long leftMs = forMs; leftMs > 0; leftMs = (untilNs - System.nanoTime()) / 1_000_000) {
@@ -63,7 +58,7 @@ public final class CurrentLeaderEpochPoller implements AutoCloseable {
     asked.add(broker);
     brokers.send(
         broker,
-        new MetadataRequest.Builder(List.of(brokers.topic()), false),
+        new MetadataRequest.Builder(brokers.partitions().topics(), false),
         MetadataResponse.class,
         response -> {
           asked.remove(broker);
@@ -75,7 +70,8 @@ public final class CurrentLeaderEpochPoller implements AutoCloseable {
     for (var topic : response.topicMetadata()) {
       String topicId = topic.topicId().toString();
       for (var told : topic.partitionMetadata()) {
-        told.leaderEpoch.ifPresent(epoch -> listener.heard(topicId, told.partition(), epoch));
+        int number = brokers.partitions().numberOf(told.topicPartition);
+        told.leaderEpoch.ifPresent(epoch -> listener.heard(topicId, number, epoch));
       }
     }
   }

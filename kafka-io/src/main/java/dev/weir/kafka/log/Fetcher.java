@@ -3,6 +3,7 @@ package dev.weir.kafka.log;
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
 import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.kafka.InputPartitions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -19,6 +20,7 @@ import java.util.function.Consumer;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.errors.CorruptRecordException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.AbortedTransaction;
@@ -37,7 +39,7 @@ public final class Fetcher {
   private static final int PARTITION_BYTES = 2 << 20;
 
   private final BrokerClient brokers;
-  private final String topicName;
+  private final InputPartitions partitions;
   private final IsolationLevel isolation;
   private final SharedLink link;
   private final RecordIterator iterator = new RecordIterator();
@@ -50,7 +52,7 @@ public final class Fetcher {
   private Fetcher(BrokerClient brokers, IsolationLevel isolation, SharedLink link) {
     this.link = link;
     this.brokers = brokers;
-    topicName = brokers.topic();
+    partitions = brokers.partitions();
     this.isolation = isolation;
   }
 
@@ -124,11 +126,15 @@ public final class Fetcher {
       boolean isPatient,
       Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
     Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
+    Map<Uuid, String> names = new HashMap<>();
     for (Want want : wants) {
+      TopicPartition partition = partitions.at(want.partition());
+      Uuid topicId = brokers.topicId(partition.topic());
+      names.put(topicId, partition.topic());
       data.put(
-          new TopicPartition(topicName, want.partition()),
+          partition,
           new FetchRequest.PartitionData(
-              brokers.topicId(topicName),
+              topicId,
               want.offset(),
               FetchRequest.INVALID_LOG_START_OFFSET,
               Math.min(
@@ -148,7 +154,11 @@ public final class Fetcher {
         response -> {
           Map<Integer, Fetched<FetchedBatch>> answers = new HashMap<>();
           for (var topic : response.map(r -> r.data().responses()).orElse(List.of())) {
-            topic.partitions().forEach(part -> answers.put(part.partitionIndex(), parse(part)));
+            // Newer versions of the response name a topic by its id alone.
+            String name = topic.topic().isEmpty() ? names.get(topic.topicId()) : topic.topic();
+            for (var part : topic.partitions()) {
+              answers.put(partitions.numberOf(name, part.partitionIndex()), parse(part));
+            }
           }
           handler.accept(answers);
         });
@@ -157,7 +167,7 @@ public final class Fetcher {
   private Fetched<FetchedBatch> parse(FetchResponseData.PartitionData data) {
     Errors error = Errors.forCode(data.errorCode());
     if (error == Errors.TOPIC_AUTHORIZATION_FAILED) {
-      throw error.exception("Not authorised to read " + topicName);
+      throw error.exception("Not authorised to read " + partitions);
     } else if (error == Errors.OFFSET_OUT_OF_RANGE) {
       return Fetched.failed(Outcome.OUT_OF_RANGE);
     } else if (error != Errors.NONE) {

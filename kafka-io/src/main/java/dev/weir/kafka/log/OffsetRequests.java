@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toMap;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.TimeSearch;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,31 +42,33 @@ public final class OffsetRequests {
   private record Reach(long offset, long stampMs, long visibleEnd) {}
 
   private final BrokerClient brokers;
-  private final String topicName;
+  private final InputPartitions partitions;
   private final IsolationLevel isolation;
 
   public OffsetRequests(BrokerClient brokers) {
-    this(brokers, brokers.topic());
+    this(brokers, brokers.partitions(), IsolationLevel.READ_COMMITTED);
   }
 
   public OffsetRequests(BrokerClient brokers, String topicName) {
-    this(brokers, topicName, IsolationLevel.READ_COMMITTED);
+    this(brokers, InputPartitions.of(topicName), IsolationLevel.READ_COMMITTED);
   }
 
-  private OffsetRequests(BrokerClient brokers, String topicName, IsolationLevel isolation) {
+  private OffsetRequests(
+      BrokerClient brokers, InputPartitions partitions, IsolationLevel isolation) {
     this.brokers = brokers;
-    this.topicName = topicName;
+    this.partitions = partitions;
     this.isolation = isolation;
   }
 
   /** Also sees what lies behind an open transaction. */
   public static OffsetRequests ofUncommitted(BrokerClient brokers) {
-    return new OffsetRequests(brokers, brokers.topic(), IsolationLevel.READ_UNCOMMITTED);
+    return new OffsetRequests(brokers, brokers.partitions(), IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** The same in another topic. */
   public static OffsetRequests ofUncommitted(BrokerClient brokers, String topicName) {
-    return new OffsetRequests(brokers, topicName, IsolationLevel.READ_UNCOMMITTED);
+    return new OffsetRequests(
+        brokers, InputPartitions.of(topicName), IsolationLevel.READ_UNCOMMITTED);
   }
 
   /** How far each partition can be read. */
@@ -171,7 +174,8 @@ public final class OffsetRequests {
           if (doubted.isEmpty()) {
             handler.accept(places);
           } else {
-            ofUncommitted(brokers, topicName).searchAgain(broker, doubted, places, handler);
+            new OffsetRequests(brokers, partitions, IsolationLevel.READ_UNCOMMITTED)
+                .searchAgain(broker, doubted, places, handler);
           }
         });
   }
@@ -222,26 +226,28 @@ public final class OffsetRequests {
       Node broker,
       List<Question> questions,
       Consumer<Map<Integer, ListOffsetsPartitionResponse>> handler) {
-    ListOffsetsTopic topic = new ListOffsetsTopic().setName(topicName);
-    for (Question question : questions) {
-      topic
-          .partitions()
-          .add(
-              new ListOffsetsPartition()
-                  .setPartitionIndex(question.partition())
-                  .setCurrentLeaderEpoch(question.leaderEpoch())
-                  .setTimestamp(question.timeMs()));
-    }
+    List<ListOffsetsTopic> topics = new ArrayList<>();
+    partitions
+        .byTopic(
+            questions,
+            Question::partition,
+            (question, index) ->
+                new ListOffsetsPartition()
+                    .setPartitionIndex(index)
+                    .setCurrentLeaderEpoch(question.leaderEpoch())
+                    .setTimestamp(question.timeMs()))
+        .forEach(
+            (name, parts) -> topics.add(new ListOffsetsTopic().setName(name).setPartitions(parts)));
     brokers.send(
         broker,
-        ListOffsetsRequest.Builder.forConsumer(true, isolation).setTargetTimes(List.of(topic)),
+        ListOffsetsRequest.Builder.forConsumer(true, isolation).setTargetTimes(topics),
         ListOffsetsResponse.class,
         response -> {
           Map<Integer, ListOffsetsPartitionResponse> offsets = new HashMap<>();
           for (var answered : response.map(ListOffsetsResponse::topics).orElse(List.of())) {
             for (var part : answered.partitions()) {
               if (part.errorCode() == Errors.NONE.code()) {
-                offsets.put(part.partitionIndex(), part);
+                offsets.put(partitions.numberOf(answered.name(), part.partitionIndex()), part);
               } else {
                 brokers.refresh();
               }
@@ -263,9 +269,9 @@ public final class OffsetRequests {
   public void logEnds(Node broker, List<Question> questions, Consumer<Map<Integer, Long>> handler) {
     DescribeProducersRequest.Builder barrier =
         new DescribeProducersRequest.Builder(new DescribeProducersRequestData());
-    barrier
-        .addTopic(topicName)
-        .setPartitionIndexes(questions.stream().map(Question::partition).toList());
+    partitions
+        .byTopic(questions, Question::partition, (question, index) -> index)
+        .forEach((name, indexes) -> barrier.addTopic(name).setPartitionIndexes(indexes));
     Set<Integer> waitedOut = new HashSet<>();
     brokers.send(
         broker,
@@ -275,7 +281,9 @@ public final class OffsetRequests {
           for (var topic : response.map(r -> r.data().topics()).orElse(List.of())) {
             topic.partitions().stream()
                 .filter(part -> part.errorCode() == Errors.NONE.code())
-                .forEach(part -> waitedOut.add(part.partitionIndex()));
+                .forEach(
+                    part ->
+                        waitedOut.add(partitions.numberOf(topic.name(), part.partitionIndex())));
           }
         });
     epochEnds(
@@ -299,16 +307,19 @@ public final class OffsetRequests {
       List<Question> questions,
       ToIntFunction<Question> epochOf,
       Consumer<Map<Integer, Long>> handler) {
-    List<OffsetForLeaderPartition> partitions = new ArrayList<>();
-    for (Question question : questions) {
-      partitions.add(
-          new OffsetForLeaderPartition()
-              .setPartition(question.partition())
-              .setCurrentLeaderEpoch(question.leaderEpoch())
-              .setLeaderEpoch(epochOf.applyAsInt(question)));
-    }
     OffsetForLeaderTopicCollection topics = new OffsetForLeaderTopicCollection();
-    topics.add(new OffsetForLeaderTopic().setTopic(topicName).setPartitions(partitions));
+    partitions
+        .byTopic(
+            questions,
+            Question::partition,
+            (question, index) ->
+                new OffsetForLeaderPartition()
+                    .setPartition(index)
+                    .setCurrentLeaderEpoch(question.leaderEpoch())
+                    .setLeaderEpoch(epochOf.applyAsInt(question)))
+        .forEach(
+            (name, parts) ->
+                topics.add(new OffsetForLeaderTopic().setTopic(name).setPartitions(parts)));
     brokers.send(
         broker,
         OffsetsForLeaderEpochRequest.Builder.forConsumer(topics),
@@ -322,10 +333,11 @@ public final class OffsetRequests {
                       .forEach(
                           topic -> {
                             for (var part : topic.partitions()) {
+                              int number = partitions.numberOf(topic.topic(), part.partition());
                               if (part.errorCode() == Errors.NONE.code() && part.endOffset() >= 0) {
-                                ends.put(part.partition(), part.endOffset());
+                                ends.put(number, part.endOffset());
                               } else if (part.errorCode() == Errors.NOT_LEADER_OR_FOLLOWER.code()) {
-                                ends.put(part.partition(), InputLog.FOLLOWER);
+                                ends.put(number, InputLog.FOLLOWER);
                               }
                             }
                           }));

@@ -99,7 +99,7 @@ class ChangeIT {
         var producer = site.kafka().producer(Map.of())) {
       site.createInput(1, "LogAppendTime");
       String octal = site.jobText() + "rows_per_stratum: 0400\n";
-      var stored = new JobManifest(octal, 0, 7, 1, "id", 2, null, 1, false);
+      var stored = new JobManifest(octal, 0, 7, 1, "id", 2, null, 1, false, null);
       admin.createTopics(List.of(new NewTopic(site.topics().job(), 1, (short) 1))).all().get();
       producer.send(stored.toRecord(stored.job())).get();
 

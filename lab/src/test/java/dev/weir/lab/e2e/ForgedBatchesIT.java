@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.engine.arrival.ProducerTimestampReader;
+import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.produce.ProduceConnection;
 import dev.weir.query.JobFile;
 import java.io.ByteArrayOutputStream;
@@ -94,7 +95,8 @@ class ForgedBatchesIT {
   void aSearchByProducersTimestampsNeedNotPassAnAbortedTransaction() throws Exception {
     try (Site site = new Site(folder);
         var producer = Impressions.producer(Map.of("transactional.id", site.input()));
-        var timestamps = new ProducerTimestampReader(site.kafka(), site.input())) {
+        var timestamps =
+            new ProducerTimestampReader(site.kafka(), InputPartitions.of(site.input()))) {
       site.createInput(1, "CreateTime");
       producer.initTransactions();
       producer.beginTransaction();
