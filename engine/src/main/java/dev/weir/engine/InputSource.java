@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.edge.WindowEdges;
 
 /**
@@ -22,9 +23,9 @@ public interface InputSource extends AutoCloseable {
     return WindowEdges.SOUND;
   }
 
-  /** The same for any run of windows that has been read, whatever the job's format can record. */
-  default WindowEdges edgesOfRange(long fromMs, long toMs) {
-    return WindowEdges.SOUND;
+  /** How far a past boundary's cuts may be from where the log then ended. */
+  default CutDoubt doubtAt(long boundaryMs) {
+    return CutDoubt.NONE;
   }
 
   /**

@@ -172,6 +172,19 @@ public final class ComposedWindowBill {
     return billed.get(billed.size() - 1).toMs();
   }
 
+  /** The boundaries on the log's clock at which any of its sums begins or ends. */
+  public List<Long> edgesByArrivalMs() {
+    if (newest.query().isInEventTime()) {
+      return List.of();
+    }
+    return addsUp()
+        ? List.of(fromMs(), toMs())
+        : billed.get(0).each().stream()
+            .flatMap(window -> Stream.of(window.fromMs(), window.toMs()))
+            .distinct()
+            .toList();
+  }
+
   public List<Field> groupFields() {
     return newest.job().groupFields(newest.query().stated());
   }

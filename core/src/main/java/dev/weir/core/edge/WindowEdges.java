@@ -17,9 +17,6 @@ public record WindowEdges(boolean byTimestamps, CutDoubt start, CutDoubt end) {
   public static final WindowEdges UNKNOWN =
       new WindowEdges(true, CutDoubt.UNKNOWN, CutDoubt.UNKNOWN);
 
-  /** The reason that results, totals and bills give unless their edges are sound. */
-  public static final String REASON = "uncertain_cut";
-
   private static final int BY_TIMESTAMPS = 1;
   private static final int DOUBT_FOLLOWS = 2;
 

@@ -85,13 +85,13 @@ public final class ArrivalWindowInput implements InputSource {
 
   @Override
   public WindowEdges edgesOfRecount(long windowMs, long windowEndMs) {
-    return asRecorded(windowMs, edgesOfRange(windowMs, windowEndMs));
+    AcceptedCuts accepted = cuts.await(now -> now.reaches(windowEndMs), PATIENCE_MS);
+    return asRecorded(windowMs, edges(accepted, windowMs, windowEndMs, this::doubtAt));
   }
 
   @Override
-  public WindowEdges edgesOfRange(long fromMs, long toMs) {
-    return edges(
-        cuts.await(now -> now.reaches(toMs), PATIENCE_MS), fromMs, toMs, cuts.past()::doubtAt);
+  public CutDoubt doubtAt(long boundaryMs) {
+    return cuts.past().doubtAt(boundaryMs);
   }
 
   private static WindowEdges edges(

@@ -32,8 +32,9 @@ public final class ComposedRangeRecount {
                 .formatted(Instant.ofEpochMilli(part.toMs())));
       }
     }
+    BillEdges edges = new BillEdges(bill.edgesByArrivalMs());
     return parts.stream()
-        .map(part -> new TimeRangeRecount(kafka, history, part, PATIENCE_MS).run())
+        .map(part -> new TimeRangeRecount(kafka, history, part, PATIENCE_MS).run(edges))
         .toList();
   }
 }

@@ -123,7 +123,8 @@ public final class RecountRangeByJobVersion {
     return parts.stream()
         .map(
             p ->
-                new TimeRangeRecount(kafka, history, billed(p.query()), p.fromMs(), p.toMs()).run())
+                new TimeRangeRecount(kafka, history, billed(p.query()), p.fromMs(), p.toMs())
+                    .run(new BillEdges(List.of(fromMs(), toMs()))))
         .reduce(ExactTotals::absorb)
         .orElseThrow();
   }

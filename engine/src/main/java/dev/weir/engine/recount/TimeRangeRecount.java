@@ -147,6 +147,11 @@ public final class TimeRangeRecount {
    * @throws Refusal if it cannot be sure that the totals are complete
    */
   public ExactTotals run() {
+    return run(new BillEdges(List.of(fromMs, toMs)));
+  }
+
+  /** The same for one part of a longer bill. */
+  ExactTotals run(BillEdges edges) {
     try (Admin admin = kafka.admin();
         JobTopicRangeReader reader = new JobTopicRangeReader(kafka, admin)) {
       requireCutsTopic(reader);
@@ -170,6 +175,7 @@ public final class TimeRangeRecount {
           long startedMs = clock.nowMs();
           ExactTotals totals = addUp(reader, source, clock);
           totals = awaitSchemas(totals, startedMs, clock) ? addUp(reader, source, clock) : totals;
+          edges.shortfalls(source, fromMs, toMs).forEach(totals::note);
           if (closesEventTime) {
             new LateEventSearch(kafka, admin, manifest.partitions(job), toMs, this::newTotals)
                 .addTo(totals, readTo, MOST_THREADS);

@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.edge.EdgeAllowance;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.Measure;
@@ -30,7 +31,7 @@ final class UncertainCutTotal {
       pace.computeIfPresent(measure.name(), (name, most) -> most + allowance.above(measure));
     }
     List<String> reasons = new ArrayList<>(asCut.reasons());
-    reasons.add(WindowEdges.REASON);
+    reasons.add(ShortfallCause.UNCERTAIN_CUT.code());
     return rules.judged(
         asCut.group(), bounds, Basis.EXTRAPOLATED, reasons, asCut.sawInvalidInput(), pace);
   }
