@@ -26,6 +26,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Disturbing one node near a close](disturbances.md)
 - [When is a window closed?](window-clock.md)
 - [Windows by arrival, for a topic that producers stamp](windows-by-arrival.md)
+- [When is a cut exact?](uncertain-cuts.md)
+- [Numbering the partitions of several topics](partition-numbers.md)
 - [The peek: probe for names instead of walking the event](peek.md)
 - [The scan's data: a gate beside each key](scan-layout.md)
 - [A fetch client of Weir's own](fetch-client.md)

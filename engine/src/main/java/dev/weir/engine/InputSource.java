@@ -2,6 +2,7 @@ package dev.weir.engine;
 
 import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.edge.WindowEdges;
+import dev.weir.core.merge.MergeDecision;
 
 /**
  * A job's input topic, divided into windows either by its brokers' stamps or by recorded cuts.
@@ -14,7 +15,7 @@ public interface InputSource extends AutoCloseable {
    * What a result should say of its window's cuts. It waits a moment for a cut that another node
    * has seen first.
    */
-  default WindowEdges edgesOfResult(long windowMs, long windowEndMs) {
+  default WindowEdges edgesOfResult(MergeDecision result, long windowEndMs) {
     return WindowEdges.SOUND;
   }
 

@@ -1,6 +1,7 @@
 package dev.weir.core.cut;
 
 import dev.weir.core.edge.CutDoubt;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.sample.EventBatch;
 import java.util.ArrayList;
 import java.util.List;
@@ -106,6 +107,20 @@ public record AcceptedCuts(
         .map(cuts -> cuts.doubtAt(boundaryMs))
         .reduce(CutDoubt::plus)
         .orElse(CutDoubt.UNKNOWN);
+  }
+
+  /**
+   * The same for the end of a result. One that was made before its cuts were heard of may have
+   * offsets that they give to the next window, and then they say nothing about it.
+   */
+  public CutDoubt doubtAtEndOf(List<MergeDecision.Used> result, long boundaryMs) {
+    for (MergeDecision.Used used : result) {
+      long cut = of(used.partition()).offsetAt(boundaryMs).orElse(Long.MAX_VALUE);
+      if (!used.lossy() && used.extent().to() > cut) {
+        return CutDoubt.UNKNOWN;
+      }
+    }
+    return doubtAt(boundaryMs);
   }
 
   /** Whether every partition's end is known to have been read near a boundary. */

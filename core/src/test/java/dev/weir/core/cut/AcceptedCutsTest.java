@@ -5,6 +5,9 @@ import static dev.weir.core.cut.Cuts.read;
 import static dev.weir.core.cut.Cuts.table;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.edge.CutDoubt;
+import dev.weir.core.merge.MergeDecision;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,6 +31,20 @@ class AcceptedCutsTest {
 
     assertThat(table.of(0).offsetAt(window(2))).hasValue(10);
     assertThat(table.lossMs()).isZero();
+  }
+
+  @Test
+  void aCutSaysNothingOfAResultThatRacedWithItAndReachedFurther() {
+    AcceptedCuts table = table(read(0, 0), read(1, 10));
+
+    assertThat(table.doubtAtEndOf(resultUpTo(10), window(1))).isEqualTo(CutDoubt.NONE);
+    assertThat(table.doubtAtEndOf(resultUpTo(11), window(1))).isEqualTo(CutDoubt.UNKNOWN);
+    assertThat(table.doubtAtEndOf(resultUpTo(10), window(2))).isEqualTo(CutDoubt.UNKNOWN);
+  }
+
+  private static List<MergeDecision.Used> resultUpTo(long offset) {
+    var extent = new PartitionWindowOffsets(0, offset, false);
+    return List.of(new MergeDecision.Used(0, false, extent, false));
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.weir.engine.arrival;
 import dev.weir.core.cut.AcceptedCuts;
 import dev.weir.core.edge.CutDoubt;
 import dev.weir.core.edge.WindowEdges;
+import dev.weir.core.merge.MergeDecision;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.InputSource;
 import dev.weir.engine.InputSourceContext;
@@ -76,11 +77,14 @@ public final class ArrivalWindowInput implements InputSource {
   }
 
   @Override
-  public WindowEdges edgesOfResult(long windowMs, long windowEndMs) {
+  public WindowEdges edgesOfResult(MergeDecision result, long windowEndMs) {
+    long windowMs = result.windowMs();
     long dueMs = cuts.schedule().missedMs(windowEndMs) + CUT_PROPAGATION_MS;
     long waitMs = Math.min(CUT_PROPAGATION_MS, dueMs - setup.clock().nowMs());
     AcceptedCuts accepted = cuts.await(now -> now.reaches(windowEndMs), waitMs);
-    return asRecorded(windowMs, edges(accepted, windowMs, windowEndMs, accepted::doubtAt));
+    LongFunction<CutDoubt> doubtAt =
+        ms -> ms == windowMs ? accepted.doubtAt(ms) : accepted.doubtAtEndOf(result.used(), ms);
+    return asRecorded(windowMs, edges(accepted, windowMs, windowEndMs, doubtAt));
   }
 
   @Override

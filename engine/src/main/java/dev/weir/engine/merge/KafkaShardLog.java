@@ -344,7 +344,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       int shards = context.manifest().shards();
       Job job = context.compiled().job();
       long windowMs = decision.windowMs();
-      WindowEdges cut = context.source().edgesOfResult(windowMs, windowMs + job.windowLengthMs());
+      WindowEdges cut = context.source().edgesOfResult(decision, windowMs + job.windowLengthMs());
       Result marked = result.withEdges(cut);
       rendered =
           new Rendered(
