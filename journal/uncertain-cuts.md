@@ -44,6 +44,13 @@ The first fix gave no bounds to a result whose cut was unknown when it was writt
 result is drafted first, and the writer then waits up to 0.1 s for the cut. If that came and lay before what the draft had counted, the
 result had finite bounds, and a total counted those events twice. The writer now compares the draft's offsets with the cut (`AcceptedCuts.doubtAtEndOf`).
 
+## Cuts that never caught up
+
+`aResultThatRacedWithItsCutCostsNoBill` failed twice on crowded cores. The guess was that it killed its node before any end had been read, so it was made to
+wait for one. It then waited for two minutes: all 59 windows were cut by timestamps, and 53 were `missing_input`. A node whose readers have not seen a
+partition gives others 1.5 s to cut a missed boundary. With 2 s windows, that cut came 2.4 s after its boundary, so the next one was missed too, and so on
+for ever. A node that has read the end at a boundary now waits for nobody.
+
 ## What was deleted, and what was not
 
 `DeletedStretch` went. The plan also expected the rule to replace four more classes. By reading, it does not:

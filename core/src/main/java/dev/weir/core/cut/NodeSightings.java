@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 
 /**
  * How far a node's readers saw each partition reach before its next boundary. They may have put all
@@ -38,14 +39,17 @@ public class NodeSightings {
    * Those that this node may cut now.
    *
    * @param missedMs for every partition that has missed a boundary, the oldest such
+   * @param wasRead whether this node read a partition's end there. It then waits for nobody: with
+   *     short windows, the wait would make it miss the next boundary too, and so on for ever.
    */
-  public List<Integer> mayCut(Map<Integer, Long> missedMs, long nowMs) {
+  public List<Integer> mayCut(Map<Integer, Long> missedMs, IntPredicate wasRead, long nowMs) {
     missedSinceMs.keySet().retainAll(missedMs.keySet());
     missedMs.keySet().forEach(partition -> missedSinceMs.putIfAbsent(partition, nowMs));
     return missedMs.keySet().stream()
         .filter(
             p ->
-                before(p, missedMs.get(p)).isPresent()
+                wasRead.test(p)
+                    || before(p, missedMs.get(p)).isPresent()
                     || nowMs - missedSinceMs.get(p) >= HEAD_START_MS)
         .toList();
   }

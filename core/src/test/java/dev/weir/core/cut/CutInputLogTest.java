@@ -105,8 +105,10 @@ class CutInputLogTest {
     assertThat(sightings.before(0, window(1)).orElseThrow())
         .isBetween(used(0).extent().to(), 1000L);
     Map<Integer, Long> missedMs = Map.of(0, window(1), 1, window(1));
-    assertThat(sightings.mayCut(missedMs, log.nowMs)).containsExactly(0);
-    assertThat(sightings.mayCut(missedMs, log.nowMs + 1500)).containsExactlyInAnyOrder(0, 1);
+    assertThat(sightings.mayCut(missedMs, p -> false, log.nowMs)).containsExactly(0);
+    assertThat(sightings.mayCut(missedMs, p -> p == 1, log.nowMs)).containsExactlyInAnyOrder(0, 1);
+    assertThat(sightings.mayCut(missedMs, p -> false, log.nowMs + 1500))
+        .containsExactlyInAnyOrder(0, 1);
   }
 
   @Test

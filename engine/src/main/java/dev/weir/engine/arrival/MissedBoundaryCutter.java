@@ -37,6 +37,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -316,7 +317,8 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
     IntStream.range(0, topic.partitions())
         .forEach(p -> missedMs.put(p, schedule.nextBoundaryMs(accepted.of(p))));
     missedMs.values().removeIf(boundaryMs -> boundaryMs > lastMs);
-    List<Integer> ownTurn = cuts.sightings().mayCut(missedMs, clock.nowMs());
+    IntPredicate wasRead = p -> awaiting.at(topic.topicId(), missedMs.get(p), p).isPresent();
+    List<Integer> ownTurn = cuts.sightings().mayCut(missedMs, wasRead, clock.nowMs());
     return missedMs.keySet().stream()
         .filter(p -> isStarting || accepted.of(p).isEmpty() || ownTurn.contains(p))
         .filter(topic.leaders()::containsKey)

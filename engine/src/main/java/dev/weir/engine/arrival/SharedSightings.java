@@ -4,6 +4,7 @@ import dev.weir.core.cut.NodeSightings;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.IntPredicate;
 
 /** The sightings that a node's reader threads and its cutter share. */
 final class SharedSightings extends NodeSightings {
@@ -19,7 +20,8 @@ final class SharedSightings extends NodeSightings {
   }
 
   @Override
-  public synchronized List<Integer> mayCut(Map<Integer, Long> missedMs, long nowMs) {
-    return super.mayCut(missedMs, nowMs);
+  public synchronized List<Integer> mayCut(
+      Map<Integer, Long> missedMs, IntPredicate wasRead, long nowMs) {
+    return super.mayCut(missedMs, wasRead, nowMs);
   }
 }

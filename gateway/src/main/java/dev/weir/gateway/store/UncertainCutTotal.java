@@ -1,10 +1,10 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.recount.ShortfallCause;
 import dev.weir.core.edge.EdgeAllowance;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.Measure;
 import dev.weir.core.merge.Result.Basis;
+import dev.weir.core.recount.ShortfallCause;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
