@@ -35,6 +35,20 @@ A late event is counted when it comes, in a later window than the one that lacks
 
 A range also counts the late events that came during it. Otherwise a time in seconds, which lies in 1970, would belong to no range that anybody asks for.
 
+## The result itself, after a stall
+
+**Wrong guess:** that totals and bills were enough. With them mended, the stalled broker's trial still gave one result of 50 for a true 248, with no flag. Its other 198 events were appended just after its close.
+
+| Option | Verdict |
+|---|---|
+| Wait for the next pane, which counts them | It misses the deadline |
+| Publish the stalled panes as `missing_input` | They are whole, and queries by arrival would be flagged too |
+| Flag a window whose last panes were late and empty | So are they when Weir restarts on a quiet topic |
+| **Flag it if a broker took no write from its end until its close** | Chosen |
+
+Nodes already write to brokers to read their clocks, so the evidence costs no request (`BrokerStalls`). The composer that publishes decides, as it does for `late`, and notes that in its ledger for replay.
+Bounds stay as they are, since nothing limits what producers hold back. A total does not inherit the flag: a window later it has the real count, and a stall that delayed nothing should not degrade a day.
+
 ## What a bot sees
 
 Past the tolerance, `high` and `pace` take each unused event at the field's `max`. A null `pace` would hold every campaign, even one far below its budget. The example bot holds once that figure nears the budget,

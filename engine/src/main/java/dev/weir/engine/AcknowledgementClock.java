@@ -37,6 +37,7 @@ public final class AcknowledgementClock implements LogClock {
   private final SuspensionDetector suspension =
       new SuspensionDetector(System::currentTimeMillis, ClockOffsetEstimator::monotonicMs);
   private volatile int readingCount;
+  private final BrokerStalls stalls = new BrokerStalls();
   private volatile long recoveredMs;
   private boolean failing;
   private long dueAtMs = Long.MIN_VALUE;
@@ -59,6 +60,11 @@ public final class AcknowledgementClock implements LogClock {
   public long nowMs() {
     suspension.await(() -> {});
     return offsetEstimator.nowMs();
+  }
+
+  @Override
+  public BrokerStalls stalls() {
+    return stalls;
   }
 
   @Override
@@ -87,6 +93,7 @@ public final class AcknowledgementClock implements LogClock {
     }
     long suspectedAtMs = suspension.suspectedAtMs();
     long sentAtMs = monotonicMs();
+    stalls.asked(0, offsetEstimator.nowMs());
     try {
       long stampMs =
           KafkaFutures.await(producer.send(new ProducerRecord<>(topic, 0, null, null))).timestamp();
@@ -99,6 +106,7 @@ public final class AcknowledgementClock implements LogClock {
             (stampMs - offsetEstimator.nowMs()) / 1000);
       }
       suspension.settle(suspectedAtMs);
+      stalls.answered(0, Math.min(stampMs, offsetEstimator.nowMs()));
       if (failing || monotonicMs() - sentAtMs > SILENCE_MS) {
         recoveredMs = offsetEstimator.nowMs();
       }

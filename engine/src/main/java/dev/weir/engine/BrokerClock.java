@@ -1,6 +1,7 @@
 package dev.weir.engine;
 
 import static dev.weir.engine.ClockOffsetEstimator.monotonicMs;
+import static java.util.stream.Collectors.toSet;
 
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.kafka.KafkaSettings;
@@ -11,8 +12,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
@@ -44,8 +47,10 @@ public final class BrokerClock implements LogClock {
   private final ClockOffsetEstimator offsetEstimator =
       new ClockOffsetEstimator(System.currentTimeMillis() - monotonicMs());
   private final SuspensionDetector suspension;
+  private final BrokerStalls stalls = new BrokerStalls();
   private volatile long recoveredMs;
   private volatile long windowMs;
+  private Set<Integer> inputLeaders = Set.of();
   private long surveyAtMs = Long.MIN_VALUE / 2;
 
   public BrokerClock(
@@ -72,6 +77,11 @@ public final class BrokerClock implements LogClock {
   public long nowMs() {
     suspension.await(this::wakeUp);
     return offsetEstimator.nowMs();
+  }
+
+  @Override
+  public BrokerStalls stalls() {
+    return stalls;
   }
 
   @Override
@@ -102,7 +112,8 @@ public final class BrokerClock implements LogClock {
     if (monotonicMs() >= surveyAtMs) {
       boolean changing = assigner.mend(partitions, brokers.partitionsOf(inputTopic), monotonicMs());
       surveyAtMs = monotonicMs() + (changing ? QUICK_SURVEY_MS : SILENCE_MS);
-      if (changing) {
+      noteInputLeaders();
+      if (changing || stalls.anyGoesOn(offsetEstimator.nowMs())) {
         brokers.refresh();
       }
     }
@@ -127,6 +138,18 @@ public final class BrokerClock implements LogClock {
     }
     long restMs = Math.min(surveyAtMs - monotonicMs(), lastEndMs + windowMs + RETRY_MS - nowMs);
     brokers.poll(settled ? Math.max(0, restMs) : RETRY_MS);
+  }
+
+  private void noteInputLeaders() {
+    Set<Integer> leaders =
+        brokers.partitionsOf(inputTopic).stream()
+            .flatMap(partition -> Stream.ofNullable(partition.leader()))
+            .map(Node::id)
+            .collect(toSet());
+    if (!leaders.isEmpty()) { // A client that reaches no broker forgets them all.
+      inputLeaders = leaders;
+      stalls.onlyTheseLead(leaders, offsetEstimator.nowMs());
+    }
   }
 
   @Override
@@ -159,6 +182,9 @@ public final class BrokerClock implements LogClock {
       long sentAtMs = monotonicMs();
       if (!reading && sentAtMs - doneAtMs >= RETRY_MS) {
         reading = true;
+        if (inputLeaders.contains(broker)) {
+          stalls.asked(broker, offsetEstimator.nowMs());
+        }
         clockProbe.ask(partition, stamp -> done(sentAtMs, stamp));
       }
     }
@@ -176,6 +202,7 @@ public final class BrokerClock implements LogClock {
         offsetEstimator.failed(broker);
         surveyAtMs = Math.min(surveyAtMs, doneAtMs + QUICK_SURVEY_MS);
       }
+      stamp.ifPresent(ms -> stalls.answered(broker, Math.min(ms, offsetEstimator.nowMs())));
       failing = stamp.isEmpty();
       reading = false;
     }

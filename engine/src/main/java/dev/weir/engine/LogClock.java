@@ -8,6 +8,9 @@ public interface LogClock extends WorkerThread.Task {
   /** A time that a broker's own clock is known to have passed, or 0. For any thread. */
   long passedMs(int broker);
 
+  /** When brokers took none of its writes. */
+  BrokerStalls stalls();
+
   /** When a broker last answered after a silence. For any thread. */
   long recoveredMs();
 

@@ -120,6 +120,13 @@ class UnusedEventsTest {
   }
 
   @Test
+  void aStallThatMadeNoEventLateDegradesNoTotal() throws Exception {
+    publishInEventTime(window -> window.with("reasons", List.of("late_input")));
+
+    assertThat(degradedWindows()).isEmpty();
+  }
+
+  @Test
   void eventsWithNoUsableTimeCountWhereTheyArrived() throws Exception {
     publishInEventTime(window -> window.with("events_wild", 900));
 

@@ -8,8 +8,11 @@ import dev.weir.core.merge.Stragglers;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
 import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A composed query's final result for one window.
@@ -61,11 +64,36 @@ public record ComposedWindow(
     return obstacle.equals(Optional.of(UnrecountableReason.AFTER_STRAGGLERS));
   }
 
+  /** The same, flagged because events that were sent in time may have reached the log too late. */
+  public ComposedWindow withLateInput() {
+    Result.Answer answer = answer();
+    List<Result.Row> rows =
+        answer.rows().stream()
+            .map(
+                row ->
+                    new Result.Row(row.group(), row.measures(), row.basis(), late(row.reasons())))
+            .toList();
+    var flagged =
+        new Result.Answer(
+            answer.query(), rows, answer.unlisted(), late(answer.reasons()), answer.absentParts());
+    return with(result.withAnswers(List.of(flagged)));
+  }
+
+  private static Set<Result.Reason> late(Set<Result.Reason> others) {
+    Set<Result.Reason> reasons = EnumSet.of(Result.Reason.LATE_INPUT);
+    reasons.addAll(others);
+    return reasons;
+  }
+
   ComposedWindow withStragglers(Stragglers found) {
+    return with(result.withStragglers(found));
+  }
+
+  private ComposedWindow with(Result other) {
     return new ComposedWindow(
         composition,
         endMs,
-        result.withStragglers(found),
+        other,
         uncertain,
         leastUnlisted,
         eventsLate,

@@ -16,9 +16,9 @@ import java.util.stream.Stream;
  *
  * @param closedMs every window that closes by this time is published
  * @param notes for replay, on the windows that closed at that time: the name of each query whose
- *     window was marked late, a fingerprint of each window that may have lacked a pane, and one of
- *     each window's bounds. They share a list because older builds refuse a longer record, and pass
- *     over what names no query.
+ *     window was marked late, each window that was flagged for late input, a fingerprint of each
+ *     window that may have lacked a pane, and one of each window's bounds. They share a list
+ *     because older builds refuse a longer record, and pass over what names no query.
  */
 public record ComposerLedger(long closedMs, List<String> notes) {
 
@@ -35,12 +35,25 @@ public record ComposerLedger(long closedMs, List<String> notes) {
             .filter(window -> window.result().eventsMissing().isEmpty())
             .map(ComposerLedger::fingerprintOf);
     Stream<String> bounds = windows.stream().map(ComposerLedger::boundsOf);
+    Stream<String> lateInput =
+        windows.stream()
+            .filter(window -> window.answer().reasons().contains(Result.Reason.LATE_INPUT))
+            .map(ComposerLedger::lateInputOf);
     return new ComposerLedger(
-        closedMs, Stream.of(late, fingerprints, bounds).flatMap(some -> some).toList());
+        closedMs, Stream.of(late, fingerprints, bounds, lateInput).flatMap(some -> some).toList());
   }
 
   public boolean marksLate(ComposedWindow window) {
     return notes.contains(window.query());
+  }
+
+  /** A window that is composed again, with the flag that only its publisher could know of. */
+  public ComposedWindow asFlagged(ComposedWindow window) {
+    return notes.contains(lateInputOf(window)) ? window.withLateInput() : window;
+  }
+
+  private static String lateInputOf(ComposedWindow window) {
+    return FINGERPRINT + nameOf(window) + "late_input";
   }
 
   /** False if the published window lacked a pane that this one, composed again, has. */

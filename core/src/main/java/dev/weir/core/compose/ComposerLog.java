@@ -27,6 +27,11 @@ public interface ComposerLog {
   /** The time by the log's clock, as well as this node knows it. */
   long nowMs();
 
+  /** Whether a broker is known to have kept writers waiting from before one time until another. */
+  default boolean wasStalled(long beforeMs, long untilMs) {
+    return false;
+  }
+
   /** Delivers all that the ledger has so far, and gives the latest snapshot. */
   Optional<byte[]> open(Listener listener);
 

@@ -357,6 +357,7 @@ public final class ComposerReplica {
    */
   private void publish() {
     long beganMs = log.nowMs();
+    inHand = inHand.stream().map(this::flaggedIfStalled).toList();
     ComposerLedger ledger = ledgerAt(beganMs);
     long showsMs = beganMs;
     while (true) {
@@ -376,6 +377,20 @@ public final class ComposerReplica {
     observer.published(inHand, ledger);
     records.published(ledger);
     log.confirm();
+  }
+
+  /**
+   * A stall that outlasts the lateness makes even punctual events late. They are counted only after
+   * their window is final, so the stall itself must flag it.
+   */
+  private ComposedWindow flaggedIfStalled(ComposedWindow window) {
+    boolean mayBeFlagged =
+        !setup.ofRecounts()
+            && window.composition().eventTime().isPresent()
+            && !setup.versions().at(inHandClosedMs - 1).compiled().job().rules().isBeforeFormat4();
+    return mayBeFlagged && log.wasStalled(window.endMs(), window.closeMs())
+        ? window.withLateInput()
+        : window;
   }
 
   private ComposerLedger ledgerAt(long commitMs) {

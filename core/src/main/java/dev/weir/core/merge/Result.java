@@ -93,7 +93,8 @@ public record Result(
     ACCURACY,
     MISSING_INPUT,
     INVALID_INPUT,
-    UNCERTAIN_CUT
+    UNCERTAIN_CUT,
+    LATE_INPUT
   }
 
   /** What a row's bounds rest on, from the strongest to the weakest. */

@@ -114,6 +114,11 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   @Override
+  public boolean wasStalled(long beforeMs, long untilMs) {
+    return context.clock().stalls().mayHaveHeldUp(beforeMs, untilMs, nowMs());
+  }
+
+  @Override
   public Optional<byte[]> open(Listener listener) {
     Optional<byte[]> snapshot = consumer.latestSnapshot();
     context

@@ -139,7 +139,10 @@ final class ComposedReplay {
             startMs,
             "query '" + window.query() + "' may have been composed by another version of Weir");
       } else {
-        listener.replayed(startMs, 0, ResultJson.composed(job, window, ledger.marksLate(window)));
+        listener.replayed(
+            startMs,
+            0,
+            ResultJson.composed(job, ledger.asFlagged(window), ledger.marksLate(window)));
       }
     }
   }

@@ -299,8 +299,8 @@ public final class TotalsRules {
   }
 
   /**
-   * A total inherits its windows' reasons, but its accuracy is judged by its own bounds, and
-   * invalid input by its share of the whole range.
+   * A total inherits its windows' reasons, but its accuracy is judged by its own bounds, and late
+   * or invalid input by its share of the whole range.
    */
   GroupTotal finish(
       GroupKeyValues key,
@@ -313,6 +313,7 @@ public final class TotalsRules {
     boolean sawInvalid =
         reasons.remove(GroupTotal.INVALID_INPUT)
             || shortfalls.contains(ShortfallCause.INVALID_INPUT);
+    reasons.remove(ShortfallCause.LATE_INPUT.code());
     shortfalls.forEach(cause -> reasons.add(cause.code()));
     if (missingWindows > 0) {
       addCeilings(sums, bySlot(slot -> NO_LIMIT));

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
+import dev.weir.cli.local.LocalKafka;
 import dev.weir.cli.watch.WindowSummary;
 import dev.weir.kafka.JsonRecords;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
@@ -39,7 +41,39 @@ class LateEventsIT {
 
   private final int port = FreePorts.free();
 
-  /** As when a broker stalls: they reach the log after their window has closed. */
+  @Test
+  void aBrokerThatStallsPastTheLatenessFlagsTheResultItselfAndReplayAgrees() throws Exception {
+    try (LocalKafka own = LocalKafka.in(folder).heap("256m").start();
+        Site site = new Site(folder, "2s", JOB, own.settings());
+        var producer =
+            Impressions.producer(Map.of("bootstrap.servers", own.settings().bootstrap()))) {
+      long calmMs = start(site, "LogAppendTime");
+      send(site, producer, System.currentTimeMillis());
+
+      ChildProcess broker = own.brokers().get(0).process();
+      broker.signal("STOP");
+      long soldMs = System.currentTimeMillis();
+      var sent = CompletableFuture.runAsync(() -> send(site, producer, soldMs));
+      await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > soldMs + 9000);
+      broker.signal("CONT");
+      sent.join();
+
+      long windowMs = soldMs / Site.WINDOW_MS * Site.WINDOW_MS;
+      List<WindowSummary> windows = site.awaitWindowsPast(windowMs);
+      assertThat(windows)
+          .filteredOn(window -> window.reasons().contains("late_input"))
+          .map(WindowSummary::windowStart)
+          .contains(windowMs)
+          .doesNotContain(calmMs);
+      awaitDegraded(windowMs, windowMs + 1);
+      assertRefused(site, windowMs, windowMs + 1, "20 events are left out");
+      site.run("replay", "--into", "again", "--from", windowMs, "--to", windowMs + 1);
+      assertThat(site.results("again"))
+          .isNotEmpty()
+          .allMatch(record -> record.reasons().contains("late_input"));
+    }
+  }
+
   @Test
   void eventsThatComeAfterTheirWindowDegradeItsTotalAndRefuseItsBill() throws Exception {
     try (Site site = new Site(folder, "30s", JOB);

@@ -9,7 +9,9 @@ final class DegradedReasons {
   static final String MISSING_INPUT = "missing_input";
   static final String INVALID_INPUT = "invalid_input";
   static final String UNCERTAIN_CUT = "uncertain_cut";
-  static final Set<String> ALL = Set.of(UNCERTAIN_CUT, ACCURACY, MISSING_INPUT, INVALID_INPUT);
+  static final String LATE_INPUT = "late_input";
+  static final Set<String> ALL =
+      Set.of(LATE_INPUT, UNCERTAIN_CUT, ACCURACY, MISSING_INPUT, INVALID_INPUT);
 
   private DegradedReasons() {}
 }
