@@ -94,15 +94,12 @@ class ComposerTest {
   void aWindowThatIsRecountedBeforeItsStragglersShowLacksThemAndTheNextSaysSo() {
     CountingJob job = new CountingJob(WindowSpec.tumble(1000));
     Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
-    List<ComposedWindow> closed = new ArrayList<>();
-    for (long before : List.of(0L, 5L)) {
-      Result result = job.result(composer.nextPaneMs(), 0, List.of("a"), Bound.exact(1));
-      var pane = PaneResult.ofRecount(result.withStragglers(new Stragglers(before, 0)));
-      closed.addAll(composer.add(List.of(pane)));
-    }
+    Result first = job.result(composer.nextPaneMs(), 0, List.of("a"), Bound.exact(1));
+    assertThat(composer.add(List.of(PaneResult.ofRecount(first))).get(0).unrecountable()).isEmpty();
 
-    assertThat(closed.get(0).unrecountable()).isEmpty();
-    assertThat(closed.get(1).followsStragglers()).isTrue();
+    Result next = job.result(composer.nextPaneMs(), 0, List.of("a"), Bound.exact(1));
+    PaneResult pane = PaneResult.of(next.withStragglers(new Stragglers(5, 0)));
+    assertThat(composer.add(List.of(pane)).get(0).followsStragglers()).isTrue();
   }
 
   @Test
