@@ -14,12 +14,13 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.late.ReceiptWriter;
-import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.merge.TransactionalPublisher;
 import dev.weir.engine.recount.LeadInReader;
 import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.recount.WrittenPaneRecounts;
+import dev.weir.engine.transaction.Ledger;
+import dev.weir.engine.transaction.Ledger.CopyFinder;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.JobIdHeader;
@@ -29,7 +30,6 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
 import dev.weir.kafka.Transactions;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,6 +37,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.producer.Producer;
@@ -45,7 +46,6 @@ import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 
 /**
  * A composer's topics in Kafka. All its replicas use one transactional id, so Kafka lets only the
@@ -53,8 +53,6 @@ import org.apache.kafka.common.header.Header;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A commit fails if any send did.
 final class KafkaComposerLog implements ComposerLog, AutoCloseable {
-
-  private static final long FIRST_LOOK_BACK_MS = 600_000;
 
   /** On the last record of each window: the ledger that was committed with it. */
   private static final String LEDGER_HEADER = "weir.composed";
@@ -66,6 +64,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private final WrittenPaneRecounts recounted;
   private final ComposerTopics topics;
   private final ComposerConsumer consumer;
+  private final Ledger<ComposerLedger> ledger;
   private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
   private final RecountsTopicWatch outputWatch;
@@ -94,7 +93,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     recounted = recounting.newWrittenPaneRecounts();
     this.topics = topics;
 
-    consumer = new ComposerConsumer(context.kafka(), topics, context.history());
+    consumer = ComposerConsumer.open(context.kafka(), topics, context.history());
+    ledger = consumer.ledger();
     receipts = new ReceiptWriter(context.kafka(), topics.output(), this::nowMs);
     ownAdmin = context.ownAdminIfFar();
     Admin admin = ownAdmin.orElse(context.admin());
@@ -229,9 +229,12 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     isLedgerChecked = false;
     holdsClaim = true;
     consumer.readLedgerToClaim(offset, listener);
-    long closedMs = consumer.latestClosedMs();
-    if (producer != null && consumer.ledgerIsInDoubt()) {
-      ComposerLedger recovered = recoverLedger();
+    long closedMs = ledger.last().map(ComposerLedger::closedMs).orElse(0L);
+    if (producer != null && ledger.isInDoubt()) {
+      long knownMs = Math.max(closedMs, context.history().get().first().firstWindowMs());
+      ComposerLedger recovered =
+          lastCopyIn(topics.decisions(), CopyFinder.ofKey(topics.decisionKey()), knownMs)
+              .orElse(new ComposerLedger(knownMs, List.of()));
       closedMs = recovered.closedMs();
       listener.published(recovered);
       restore(recovered);
@@ -255,10 +258,10 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     producer.beginTransaction();
     if (isReplaced) {
       var first = new ComposerLedger(outputWatch.panesGoneByMs(), List.of());
-      send(topics.ledger(), ComposerConsumer.RESTART_KEY, topicId.getBytes(UTF_8));
-      send(topics.ledger(), ComposerConsumer.LEDGER_KEY, first.toBytes());
+      producer.send(ledger.record(ComposerConsumer.RESTART_KEY, topicId.getBytes(UTF_8)));
+      producer.send(ledger.stateRecord(first.toBytes()));
     }
-    var last = send(topics.ledger(), ComposerConsumer.OUTPUT_KEY, topicId.getBytes(UTF_8));
+    var last = producer.send(ledger.record(ComposerConsumer.OUTPUT_KEY, topicId.getBytes(UTF_8)));
     Transactions.commit(producer);
     consumer.readLedgerTo(KafkaFutures.await(last).offset() + 1, listener);
   }
@@ -285,9 +288,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     return !mayHaveThem[0];
   }
 
-  private void restore(ComposerLedger ledger) {
+  private void restore(ComposerLedger state) {
     producer.beginTransaction();
-    send(topics.ledger(), ComposerConsumer.LEDGER_KEY, ledger.toBytes());
+    producer.send(ledger.stateRecord(state.toBytes()));
     Transactions.commit(producer);
   }
 
@@ -296,31 +299,19 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
    * for those windows in the output. If they are there, it restores the ledger and resigns.
    */
   private void requireUnpublished(long closedMs) {
-    var tail =
-        new PartitionTail(PartitionTail.consumersOf(context.kafka()), topics.output(), closedMs);
-    Optional<ComposerLedger> published =
-        lastLedgerIn(tail, IsolationLevel.READ_UNCOMMITTED, closedMs)
-            .flatMap(perhapsAborted -> lastLedgerIn(tail, IsolationLevel.READ_COMMITTED, closedMs));
+    var published = lastCopyIn(topics.output(), CopyFinder.ofHeader(LEDGER_HEADER), closedMs);
     if (published.isPresent()) {
       restore(published.get());
       throw new KafkaException("The composer's ledger was behind its output, and is restored");
     }
   }
 
-  private Optional<ComposerLedger> lastLedgerIn(
-      PartitionTail tail, IsolationLevel level, long fromClosedMs) {
-    List<ComposerLedger> found = new ArrayList<>();
-    tail.read(
-        level,
-        record -> {
-          Header header = record.headers().lastHeader(LEDGER_HEADER);
-          if (header != null && !context.history().get().isForeign(record)) {
-            ComposerLedger.parse(header.value()).ifPresent(found::add);
-          }
-          return !found.isEmpty();
-        });
-    return found.stream()
-        .filter(ledger -> ledger.closedMs() >= fromClosedMs)
+  private Optional<ComposerLedger> lastCopyIn(
+      TopicPartition witness, CopyFinder finder, long fromClosedMs) {
+    var tail = new PartitionTail(PartitionTail.consumersOf(context.kafka()), witness, fromClosedMs);
+    Predicate<ComposerLedger> isNews = copy -> copy.closedMs() >= fromClosedMs;
+    return ledger.copiesIn(tail, finder, isNews).stream()
+        .filter(isNews)
         .max(Comparator.comparingLong(ComposerLedger::closedMs));
   }
 
@@ -330,71 +321,49 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     producer.initTransactions();
     id.requireCurrent(producerId);
     producer.beginTransaction();
-    var claim = send(topics.ledger(), ComposerConsumer.CLAIM_KEY, context.node().getBytes(UTF_8));
+    var claim = producer.send(ledger.claimRecord(context.node().getBytes(UTF_8)));
     Transactions.commit(producer);
     return KafkaFutures.await(claim).offset();
   }
 
-  /**
-   * Finds the last copy of the ledger in the decisions topic, for when the ledger's own topic is
-   * new or its last record is unreadable.
-   */
-  private ComposerLedger recoverLedger() {
-    long knownMs =
-        Math.max(consumer.latestClosedMs(), context.history().get().first().firstWindowMs());
-    try (var decisions = DecisionsTopicReader.ofShard(context.kafka(), context.topics(), 0)) {
-      for (long backMs = FIRST_LOOK_BACK_MS; ; backMs *= 8) {
-        long fromMs = Math.max(knownMs, nowMs() - backMs);
-        Map.Entry<Long, ComposerLedger> last =
-            decisions.composed(topics.ofRecounts(), fromMs).lastEntry();
-        if (last != null && last.getKey() >= knownMs) {
-          return last.getValue();
-        } else if (fromMs == knownMs) {
-          return new ComposerLedger(knownMs, List.of());
-        }
-      }
-    }
-  }
-
   @Override
-  public long write(List<ComposedWindow> windows, ComposerLedger ledger) {
+  public long write(List<ComposedWindow> windows, ComposerLedger state) {
     if (!isLedgerChecked) {
-      requireUnpublished(ledger.closedMs());
+      requireUnpublished(state.closedMs());
       isLedgerChecked = true;
     }
     unmarkedDueMs =
         windows.stream()
-            .mapToLong(window -> unmarkedDueMs(window, ledger))
+            .mapToLong(window -> unmarkedDueMs(window, state))
             .reduce(Transactions.NO_DEADLINE, Math::min);
-    return patience.timing(() -> sendAll(windows, ledger));
+    return patience.timing(() -> sendAll(windows, state));
   }
 
-  private long unmarkedDueMs(ComposedWindow window, ComposerLedger ledger) {
-    return topics.ofRecounts() || ledger.marksLate(window)
+  private long unmarkedDueMs(ComposedWindow window, ComposerLedger state) {
+    return topics.ofRecounts() || state.marksLate(window)
         ? Transactions.NO_DEADLINE
         : window.dueMs();
   }
 
-  private long sendAll(List<ComposedWindow> windows, ComposerLedger ledger) {
+  private long sendAll(List<ComposedWindow> windows, ComposerLedger state) {
     receipts.begin();
     producer.beginTransaction();
-    send(topics.decisions(), topics.decisionKey(), ledger.toBytes());
-    Future<RecordMetadata> last =
-        send(topics.ledger(), ComposerConsumer.LEDGER_KEY, ledger.toBytes());
-    JobManifest version = context.history().get().at(ledger.closedMs() - 1);
+    producer.send(ledger.recordIn(topics.decisions(), topics.decisionKey(), state.toBytes()));
+    Future<RecordMetadata> last = producer.send(ledger.stateRecord(state.toBytes()));
+    JobManifest version = context.history().get().at(state.closedMs() - 1);
     Job job = context.history().get().job(version);
     for (ComposedWindow window : windows) {
       List<byte[]> records =
           topics.ofRecounts()
               ? ResultJson.composedRecount(job, window)
-              : ResultJson.composed(job, window, ledger.marksLate(window));
+              : ResultJson.composed(job, window, state.marksLate(window));
       for (int i = 0; i < records.size(); i++) {
         var output =
             new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, records.get(i));
         long dueMs = Transactions.NO_DEADLINE;
         if (i == records.size() - 1) {
-          dueMs = unmarkedDueMs(window, ledger);
-          JobIdHeader.mark(output, version.id()).headers().add(LEDGER_HEADER, ledger.toBytes());
+          dueMs = unmarkedDueMs(window, state);
+          JobIdHeader.mark(output, version.id()).headers().add(LEDGER_HEADER, state.toBytes());
         }
         last = receipts.send(producer, JobVersionHeader.mark(output, version.jobVersion()), dueMs);
       }
@@ -426,13 +395,11 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     producer.beginTransaction();
     int number = 0;
     for (byte[] fragment : MessageFragments.split(snapshot)) {
-      send(topics.snapshots(), Integer.toString(number++).getBytes(UTF_8), fragment);
+      producer.send(
+          ledger.recordIn(
+              topics.snapshots(), Integer.toString(number++).getBytes(UTF_8), fragment));
     }
     Transactions.commit(producer);
-  }
-
-  private Future<RecordMetadata> send(TopicPartition to, byte[] key, byte[] value) {
-    return producer.send(new ProducerRecord<>(to.topic(), to.partition(), key, value));
   }
 
   @Override

@@ -1,26 +1,24 @@
 package dev.weir.engine.merge;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.transaction.Ledger;
+import dev.weir.engine.transaction.LedgerConsumer;
 import dev.weir.engine.transaction.TransactionalId;
-import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
 import dev.weir.kafka.TopicNames;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 
 /**
@@ -34,8 +32,6 @@ import org.apache.kafka.clients.producer.RecordMetadata;
  * to its own claim, which it cannot do until the seal is committed or aborted.
  */
 public final class JobVersionSealer {
-
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   /** A shard's ledger, and the offset that the next record will have unless another comes first. */
   private record Reading(PublicationLedger ledger, long nextOffset) {}
@@ -65,16 +61,17 @@ public final class JobVersionSealer {
   }
 
   private Reading read(int shard) {
-    try (ShardConsumer consumer = ShardConsumer.open(kafka, topics, shard, version)) {
-      long nextOffset = consumer.readLedger(PATIENCE);
-      PublicationLedger ledger =
-          consumer.lastLedger().orElse(PublicationLedger.startingAt(version.firstWindowMs()));
-      if (consumer.ledgerIsInDoubt()) {
-        ledger =
+    Ledger<PublicationLedger> ledger = ShardLedgers.of(topics, version, shard);
+    try (var consumer = new LedgerConsumer<>(ledger, kafka.consumer(Map.of()))) {
+      consumer.readLedgerTo(consumer.ledgerEnd(), state -> {});
+      PublicationLedger last =
+          ledger.last().orElse(PublicationLedger.startingAt(version.firstWindowMs()));
+      if (ledger.isInDoubt()) {
+        last =
             new LedgerRecovery(PartitionTail.consumersOf(kafka), version, job, shard)
-                .recover(ledger, true);
+                .recover(last, true);
       }
-      return new Reading(ledger, nextOffset);
+      return new Reading(last, consumer.ledgerPosition());
     }
   }
 
@@ -98,8 +95,6 @@ public final class JobVersionSealer {
     String nextLedger = topics.ofVersion(next.jobVersion()).ledger();
     List.of(topics.ledger(), nextLedger).forEach(producer::partitionsFor);
     KafkaFutures.await(admin.fenceProducers(publishers).all());
-    byte[] ledgerKey = TransactionalPublisher.LEDGER_KEY.getBytes(UTF_8);
-    byte[] claimKey = TransactionalPublisher.CLAIM_KEY.getBytes(UTF_8);
     // The claim tells the publisher that it is fenced, so that it claims again before a close.
     byte[] claim = new LedgerClaimRecord(topics.changeTransactionalId()).toBytes(version.format());
     List<Future<RecordMetadata>> seals = new ArrayList<>();
@@ -110,19 +105,14 @@ public final class JobVersionSealer {
       byte[] begun =
           (keepsOutliers ? ledger.passedOnAt(fromMs) : PublicationLedger.startingAt(fromMs))
               .toBytes();
-      seals.add(producer.send(record(version, shard, ledgerKey, sealed)));
-      producer.send(record(version, shard, claimKey, claim));
-      producer.send(record(next, shard, ledgerKey, begun));
+      Ledger<PublicationLedger> old = ShardLedgers.of(topics, version, shard);
+      seals.add(producer.send(old.stateRecord(sealed)));
+      producer.send(old.claimRecord(claim));
+      producer.send(ShardLedgers.of(topics, next, shard).stateRecord(begun));
     }
     producer.flush();
     return IntStream.range(0, readings.size())
         .allMatch(s -> KafkaFutures.await(seals.get(s)).offset() == readings.get(s).nextOffset());
-  }
-
-  private ProducerRecord<byte[], byte[]> record(
-      JobManifest of, int shard, byte[] key, byte[] value) {
-    String ledger = topics.ofVersion(of.jobVersion()).ledger();
-    return JobIdHeader.mark(new ProducerRecord<>(ledger, shard, key, value), of.id());
   }
 
   /** What bounds have learned is filed by each query's place in the job, and by its sums. */

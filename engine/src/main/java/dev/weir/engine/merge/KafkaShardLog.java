@@ -215,7 +215,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   private PublicationLedger checkedLedger() {
-    boolean inDoubt = consumer.ledgerIsInDoubt();
+    boolean inDoubt = consumer.ledger().isInDoubt();
     if (inDoubt) {
       context.history().refresh(); // The lost ledger may have been sealed, or be another job's.
     }
@@ -229,7 +229,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
                 context.manifest(),
                 context.compiled().job(),
                 shard)
-            .recover(consumer.lastLedger().orElse(recovered).union(recovered), inDoubt);
+            .recover(consumer.ledger().last().orElse(recovered).union(recovered), inDoubt);
     long endMs = context.endMs();
     return endMs == JobHistory.OPEN_END ? recovered : recovered.sealedAt(endMs);
   }

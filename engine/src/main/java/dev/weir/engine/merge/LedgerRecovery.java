@@ -4,7 +4,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
-import dev.weir.kafka.JobIdHeader;
+import dev.weir.engine.transaction.Ledger.CopyFinder;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.PartitionTail;
@@ -14,7 +14,6 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -22,20 +21,21 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.header.Header;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Checks a shard's ledger against what the shard has written, and adds what it lacks. The ledger is
- * only an index: its topic may be deleted, damaged, or lose its tail and leave no sign of that.
+ * Checks a shard's ledger against what the shard has written, and adds what it lacks.
  *
  * <p>The last record of each result, pane and decision lists the published windows in a header, so
- * the end of any of those topics says all. What older builds wrote is read back window by window.
+ * the end of any of those topics says all. A job that was stored before there was such a header is
+ * read back window by window.
  */
 final class LedgerRecovery {
 
   static final String HEADER = "weir.published";
+
+  private static final int FORMAT_WITH_HEADER = 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRecovery.class);
 
@@ -43,7 +43,6 @@ final class LedgerRecovery {
 
   private final Function<IsolationLevel, Consumer<byte[], byte[]>> consumers;
   private final JobManifest version;
-  private final String jobId;
   private final Job job;
   private final TopicNames topics;
   private final int shard;
@@ -57,7 +56,6 @@ final class LedgerRecovery {
     this.version = version;
     this.job = job;
     this.shard = shard;
-    jobId = version.id();
     topics = new TopicNames(job.namespace());
   }
 
@@ -68,35 +66,10 @@ final class LedgerRecovery {
    * @param inDoubt whether there is any sign that it is not the latest
    */
   PublicationLedger recover(PublicationLedger known, boolean inDoubt) {
-    PublicationLedger all = known;
-    OptionalLong trimmedAtMs = OptionalLong.empty();
-    boolean foundAny = false;
-    for (String topic : witnesses()) {
-      var tail =
-          new PartitionTail(consumers, new TopicPartition(topic, shard), known.settledBeforeMs());
-      Findings found = new Findings(known, tail, IsolationLevel.READ_UNCOMMITTED);
-      if (!found.ledger().equals(known)) {
-        found = new Findings(known, tail, IsolationLevel.READ_COMMITTED);
-      }
-      all = all.union(found.ledger());
-      if (topic.equals(topics.panes()) && found.lastOffset > found.lastListingOffset) {
-        continue; // An older build wrote the last panes, and only the other topics say which.
-      }
-      if (found.areComplete) {
-        trimmedAtMs = OptionalLong.empty();
-        break;
-      } else if (!foundAny && !found.windowsMs.isEmpty()) {
-        foundAny = true;
-        trimmedAtMs = tail.trimmedAtMs();
-      }
-      if (!inDoubt) {
-        break;
-      }
-    }
-    if (trimmedAtMs.isPresent()) {
-      // Earlier windows may have had results that have expired: better none than two.
-      all = all.including(job.windowOf(trimmedAtMs.getAsLong()), List.of(), job.windowLengthMs());
-    }
+    PublicationLedger all =
+        listed(known, inDoubt)
+            .orElseGet(
+                () -> version.format() < FORMAT_WITH_HEADER ? unlisted(known, inDoubt) : known);
     if (!all.equals(known)) {
       LOG.warn(
           "The ledger of shard {} is lost, damaged or behind. It is rebuilt, and the oldest window still owed is {}",
@@ -106,11 +79,59 @@ final class LedgerRecovery {
     return all;
   }
 
-  /** The topics to ask. The first is one that every commit writes to. */
-  private List<String> witnesses() {
-    return job.composes()
-        ? List.of(topics.panes(), topics.results(), topics.decisions())
-        : List.of(topics.results(), topics.decisions());
+  /** The first topic that it asks is one that every commit writes to. */
+  private Optional<PublicationLedger> listed(PublicationLedger known, boolean inDoubt) {
+    List<String> witnesses =
+        job.composes()
+            ? List.of(topics.panes(), topics.results(), topics.decisions())
+            : List.of(topics.results(), topics.decisions());
+    var ledger = ShardLedgers.of(topics, version, shard);
+    for (String topic : inDoubt ? witnesses : witnesses.subList(0, 1)) {
+      List<PublicationLedger> copies =
+          ledger.copiesIn(
+              tail(topic, known),
+              CopyFinder.ofHeader(HEADER),
+              copy -> !known.union(copy).equals(known));
+      if (!copies.isEmpty()) {
+        return Optional.of(copies.stream().reduce(known, PublicationLedger::union));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private PublicationLedger unlisted(PublicationLedger known, boolean inDoubt) {
+    SortedSet<Long> windowsMs = new TreeSet<>();
+    long settledBeforeMs = 0;
+    for (String topic : List.of(topics.results(), topics.decisions()).subList(0, inDoubt ? 2 : 1)) {
+      boolean isFirstToShowAny = windowsMs.isEmpty();
+      PartitionTail tail = tail(topic, known);
+      tail.read(IsolationLevel.READ_UNCOMMITTED, any -> true); // So that the next reads to the end.
+      tail.read(
+          IsolationLevel.READ_COMMITTED,
+          record -> {
+            Optional<Long> windowMs = ownWindowOf(record);
+            windowMs.ifPresent(windowsMs::add);
+            return windowMs.filter(known::has).isPresent();
+          });
+      if (windowsMs.stream().anyMatch(known::has)) {
+        settledBeforeMs = 0;
+        break;
+      } else if (isFirstToShowAny && !windowsMs.isEmpty()) {
+        // Earlier windows may have had results that have expired: better none than two.
+        settledBeforeMs = job.windowOf(tail.trimmedAtMs().orElse(0));
+      }
+    }
+    return known.including(settledBeforeMs, List.copyOf(windowsMs), job.windowLengthMs());
+  }
+
+  private PartitionTail tail(String topic, PublicationLedger known) {
+    return new PartitionTail(consumers, new TopicPartition(topic, shard), known.settledBeforeMs());
+  }
+
+  private Optional<Long> ownWindowOf(ConsumerRecord<byte[], byte[]> record) {
+    return version.isForeign(record) || JobVersionHeader.of(record) != version.jobVersion()
+        ? Optional.empty()
+        : windowOf(record).filter(w -> w >= version.firstWindowMs() && w == job.windowOf(w));
   }
 
   private Optional<Long> windowOf(ConsumerRecord<byte[], byte[]> record) {
@@ -129,52 +150,5 @@ final class LedgerRecovery {
   private boolean isPlainQuery(String name) {
     return job.queries().stream()
         .anyMatch(query -> query.name().equals(name) && query.composition().isEmpty());
-  }
-
-  /** What the end of one topic says. */
-  private final class Findings {
-    private final PublicationLedger known;
-    private final SortedSet<Long> windowsMs = new TreeSet<>();
-    private PublicationLedger listed;
-    private long lastOffset = -1;
-    private long lastListingOffset = -1;
-
-    /** Whether it got back to a commit of which it knows all that came before. */
-    private boolean areComplete;
-
-    Findings(PublicationLedger known, PartitionTail tail, IsolationLevel level) {
-      this.known = known;
-      listed = known;
-      tail.read(level, this::take);
-    }
-
-    private boolean take(ConsumerRecord<byte[], byte[]> record) {
-      if (JobIdHeader.isForeign(record, jobId)) {
-        return false;
-      }
-      lastOffset = Math.max(lastOffset, record.offset());
-      Optional<PublicationLedger> inHeader =
-          Optional.ofNullable(record.headers().lastHeader(HEADER))
-              .map(Header::value)
-              .flatMap(PublicationLedger::parse);
-      if (inHeader.isPresent()) {
-        listed = listed.union(inHeader.get());
-        lastListingOffset = Math.max(lastListingOffset, record.offset());
-        areComplete = true;
-      } else if (JobVersionHeader.of(record) == version.jobVersion()) {
-        windowOf(record)
-            .filter(w -> w >= version.firstWindowMs() && w == job.windowOf(w))
-            .ifPresent(
-                windowMs -> {
-                  windowsMs.add(windowMs);
-                  areComplete |= known.has(windowMs);
-                });
-      }
-      return areComplete;
-    }
-
-    PublicationLedger ledger() {
-      return listed.including(0, List.copyOf(windowsMs), job.windowLengthMs());
-    }
   }
 }

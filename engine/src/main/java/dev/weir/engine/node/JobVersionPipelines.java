@@ -11,8 +11,8 @@ import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.group.GroupMembership;
-import dev.weir.engine.merge.LedgerReader;
 import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.merge.ShardLedgers;
 import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.transaction.TransactionalId;
 import java.math.BigInteger;
@@ -216,7 +216,9 @@ final class JobVersionPipelines implements WorkerThread.Task, AutoCloseable {
       return false;
     }
     lookedMs = nowMs;
-    return LedgerReader.latest(context.kafka(), context.topics()).values().stream()
+    return ShardLedgers.latest(context.kafka(), context.topics(), context.manifest())
+            .values()
+            .stream()
             .filter(ledger -> ledger.settledBeforeMs() >= endMs)
             .count()
         == context.manifest().shards();

@@ -14,8 +14,8 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.SchemaArchive;
 import dev.weir.engine.merge.DecisionsTopicReader;
-import dev.weir.engine.merge.LedgerReader;
 import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.merge.ShardLedgers;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BlockingBatchFetcher;
@@ -93,7 +93,7 @@ public final class Replay implements AutoCloseable {
     TopicNames topics = new TopicNames(compiled.job().namespace(), manifest.jobVersion());
     ledgers =
         // The ledger is read first, so that every window in it already has its decision.
-        LedgerReader.latest(kafka, topics);
+        ShardLedgers.latest(kafka, topics, manifest);
     decisions = new DecisionsTopicReader(kafka, topics);
   }
 

@@ -34,7 +34,7 @@ class LedgerRecoveryTest {
   private static final long WINDOW_MS = 10_000;
   private static final long FIRST_MS = 1_800_000_000_000L;
   private static final JobManifest VERSION =
-      new JobManifest(JobFile.defaultText(), FIRST_MS, 7, 1, "id");
+      new JobManifest(JobFile.defaultText(), FIRST_MS, 7, 1, "id", 2, null, 1, false);
   private static final TopicPartition RESULTS = new TopicPartition("weir.results", 0);
   private static final TopicPartition PANES = new TopicPartition("weir.panes", 0);
   private static final String COMPOSED_QUERY =
@@ -53,7 +53,7 @@ class LedgerRecoveryTest {
 
   @Test
   void aLedgerThatIsUpToDateIsCheckedByTheLastFewRecords() {
-    IntStream.range(0, 100).forEach(this::publishAsAnOlderBuild);
+    IntStream.range(0, 100).forEach(this::publishInOrder);
     PublicationLedger known = ledgerOf(IntStream.range(0, 100));
 
     assertThat(recover(known, false)).isEqualTo(known);
@@ -107,12 +107,12 @@ class LedgerRecoveryTest {
   }
 
   @Test
-  void whatAnOlderBuildPublishedAfterARollbackIsNotHiddenByAnEarlierPanesHeader() {
-    publish(0, VERSION.id(), ledgerOf(IntStream.of(0)));
-    publishAsAnOlderBuild(1);
+  void aComposedJobsLedgerIsFoundInItsPanesWhenItsResultsHaveExpired() {
+    IntStream.range(0, 2).forEach(this::publishInOrder);
     for (var result : results) {
       panes.add(record(PANES, result.offset(), result.timestamp(), "pane", result.headers()));
     }
+    logStart = results.size();
     Job composing = JobFile.parse(JobFile.defaultText() + COMPOSED_QUERY);
     var recovery = new LedgerRecovery(Results::new, VERSION, composing, 0);
 
@@ -129,6 +129,10 @@ class LedgerRecoveryTest {
 
   private PublicationLedger recover(PublicationLedger known, boolean inDoubt) {
     return new LedgerRecovery(Results::new, VERSION, VERSION.job(), 0).recover(known, inDoubt);
+  }
+
+  private void publishInOrder(int window) {
+    publish(window, VERSION.id(), ledgerOf(IntStream.rangeClosed(0, window)));
   }
 
   private void publish(int window, String jobId, PublicationLedger ledger) {

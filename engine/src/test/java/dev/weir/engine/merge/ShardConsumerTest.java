@@ -104,20 +104,20 @@ class ShardConsumerTest {
     log.poll(0, new Ear());
 
     assertThat(log.ledgerPosition()).isEqualTo(2);
-    assertThat(log.ledgerIsInDoubt()).isTrue();
+    assertThat(log.ledger().isInDoubt()).isTrue();
   }
 
   @Test
   void thePartialsAndLedgersOfAnotherJobArePassedOver() {
     log.followPartials(0);
-    byte[] key = TransactionalPublisher.LEDGER_KEY.getBytes(UTF_8);
+    byte[] key = ShardLedgers.KIND.stateKey().getBytes(UTF_8);
     hearFrom("other", TOPICS.partials(), 0, null, new byte[1]);
     hearFrom(VERSION.id(), TOPICS.partials(), 1, null, new byte[1]);
     hearFrom("other", TOPICS.ledger(), 0, key, PublicationLedger.startingAt(20_000).toBytes());
 
     assertThat(partialOffsets).containsExactly(1L);
-    assertThat(log.lastLedger()).isEmpty();
-    assertThat(log.ledgerIsInDoubt()).isTrue();
+    assertThat(log.ledger().last()).isEmpty();
+    assertThat(log.ledger().isInDoubt()).isTrue();
   }
 
   /** No older build can run a job of this format, so such a partial is always another job's. */
@@ -159,11 +159,11 @@ class ShardConsumerTest {
     for (byte[] junk :
         new byte[][] {null, new byte[9], PublicationLedger.startingAt(10_000).toBytes()}) {
       hearLedger(offset++, good.toBytes());
-      assertThat(log.ledgerIsInDoubt()).isFalse();
+      assertThat(log.ledger().isInDoubt()).isFalse();
 
       hearLedger(offset++, junk);
-      assertThat(log.ledgerIsInDoubt()).isTrue();
-      assertThat(log.lastLedger()).contains(good);
+      assertThat(log.ledger().isInDoubt()).isTrue();
+      assertThat(log.ledger().last()).contains(good);
     }
   }
 
@@ -174,7 +174,7 @@ class ShardConsumerTest {
     log.expectClaimAt(3);
 
     assertThat(log.ledgerPosition()).isZero();
-    assertThat(log.ledgerIsInDoubt()).isTrue();
+    assertThat(log.ledger().isInDoubt()).isTrue();
   }
 
   @Test
@@ -194,7 +194,7 @@ class ShardConsumerTest {
   }
 
   private void hearLedger(long offset, byte[] value) {
-    byte[] key = TransactionalPublisher.LEDGER_KEY.getBytes(UTF_8);
+    byte[] key = ShardLedgers.KIND.stateKey().getBytes(UTF_8);
     consumers
         .get("any:9092")
         .addRecord(new ConsumerRecord<>(TOPICS.ledger(), 0, offset, key, value));
@@ -208,7 +208,7 @@ class ShardConsumerTest {
   }
 
   private void claim(String address, long offset, String node) {
-    byte[] key = TransactionalPublisher.CLAIM_KEY.getBytes(UTF_8);
+    byte[] key = ShardLedgers.KIND.claimKey().getBytes(UTF_8);
     consumers
         .get(address)
         .addRecord(new ConsumerRecord<>(TOPICS.ledger(), 0, offset, key, node.getBytes(UTF_8)));

@@ -1,0 +1,52 @@
+package dev.weir.engine.merge;
+
+import dev.weir.core.merge.PublicationLedger;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.transaction.Ledger;
+import dev.weir.kafka.DamagedBatches;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.TopicPartition;
+
+/** The mergers' ledgers: one for each shard of each version of a job. */
+public final class ShardLedgers {
+
+  static final Ledger.Kind<PublicationLedger> KIND =
+      new Ledger.Kind<>(
+          "publisher", "published", PublicationLedger::parse, PublicationLedger::windowsMs);
+
+  private ShardLedgers() {}
+
+  static Ledger<PublicationLedger> of(TopicNames topics, JobManifest version, int shard) {
+    var partition = new TopicPartition(topics.ofVersion(version.jobVersion()).ledger(), shard);
+    return new Ledger<>(KIND, partition, version.id(), version::isForeign);
+  }
+
+  /** Reads them once, and gives the last state of each shard that has one. */
+  public static Map<Integer, PublicationLedger> latest(
+      KafkaSettings kafka, TopicNames topics, JobManifest version) {
+    Map<Integer, Ledger<PublicationLedger>> ledgers = new HashMap<>();
+    Map<Integer, PublicationLedger> latest = new HashMap<>();
+    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50))) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topics.ledger()).stream()
+              .map(info -> new TopicPartition(info.topic(), info.partition()))
+              .toList();
+      consumer.assign(partitions);
+      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+      while (partitions.stream().anyMatch(each -> consumer.position(each) < ends.get(each))) {
+        for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
+          ledgers
+              .computeIfAbsent(record.partition(), shard -> of(topics, version, shard))
+              .hear(record)
+              .ifPresent(state -> latest.put(record.partition(), state));
+        }
+      }
+    }
+    return latest;
+  }
+}
