@@ -68,6 +68,11 @@ public interface ComposerLog {
    */
   void claim(Listener listener);
 
+  /** False if a transaction has ended as asked, but the next needs a new claim. */
+  default boolean holdsClaim() {
+    return true;
+  }
+
   /**
    * Begins a transaction, and writes some windows and the new ledger. It returns the log's stamp on
    * them, once they are all acknowledged and only the commit is left.

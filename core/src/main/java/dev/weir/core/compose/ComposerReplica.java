@@ -122,6 +122,8 @@ public final class ComposerReplica {
   public void step(boolean shouldLead) {
     if (composer == null) {
       open();
+    } else if (leads && !log.holdsClaim()) {
+      failed();
     } else if (!leads && ((shouldLead && !isBackingOff()) || isOverdue())) {
       claim();
     } else if (leads && !inHand.isEmpty()) {

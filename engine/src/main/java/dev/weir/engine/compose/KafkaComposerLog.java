@@ -15,21 +15,22 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.late.ReceiptWriter;
 import dev.weir.engine.merge.ResultJson;
-import dev.weir.engine.merge.TransactionalPublisher;
 import dev.weir.engine.recount.LeadInReader;
 import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.recount.WrittenPaneRecounts;
+import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.Ledger;
 import dev.weir.engine.transaction.Ledger.CopyFinder;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
-import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
 import dev.weir.kafka.Transactions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -40,7 +41,6 @@ import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.IsolationLevel;
@@ -68,13 +68,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
   private final RecountsTopicWatch outputWatch;
+  private final FencedWriter writer;
   private final ReceiptWriter receipts;
-
-  /** It is made before it is needed, so that a takeover waits for no connection. */
-  private Producer<byte[], byte[]> producer;
-
-  private String producerId;
-  private boolean holdsClaim;
   private final WritePatience patience = new WritePatience(this::nowMs);
 
   private long heardMs;
@@ -84,9 +79,6 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private long finishedVersionMs = -1;
   private final Map<TopicPartition, Long> endsOfFinished = new HashMap<>();
 
-  /** The first deadline among the windows last written that are not marked late. */
-  private long unmarkedDueMs;
-
   KafkaComposerLog(NodeContext context, ComposerTopics topics, RecountThreads recounting) {
     this.context = context;
     leadIns = recounting.newLeadInReader();
@@ -95,7 +87,6 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
     consumer = ComposerConsumer.open(context.kafka(), topics, context.history());
     ledger = consumer.ledger();
-    receipts = new ReceiptWriter(context.kafka(), topics.output(), this::nowMs);
     ownAdmin = context.ownAdminIfFar();
     Admin admin = ownAdmin.orElse(context.admin());
     id =
@@ -104,6 +95,10 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
             admin,
             topics.transactionalId(),
             List.of(topics.ledger(), topics.decisions(), topics.output(), topics.snapshots()));
+    writer =
+        new FencedWriter(
+            context.kafka(), id, () -> WriterTimeouts.OF_RESULTS.times(patience.factor()));
+    receipts = new ReceiptWriter(context.kafka(), writer, topics.output(), this::nowMs);
     outputWatch = new RecountsTopicWatch(context, topics);
     heardMs = nowMs();
   }
@@ -185,14 +180,16 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   public void poll(long timeoutMs, Listener listener) {
     outputWatch.checkIfDue();
     if (id.isKnown()) {
-      prepareProducer(context.kafka());
+      writer.prepare(
+          context.kafka(),
+          List.of(topics.ledger().topic(), topics.decisions().topic(), topics.output().topic()));
     }
     Job job = context.history().get().jobAt(heardMs);
     long paneMs = job.windowLengthMs();
     long dueMs = new DeadlineSchedule(job).abandonMs(job.windowOf(heardMs));
-    boolean confirms = holdsClaim && receipts.owesAny();
+    boolean confirms = receipts.owesAny();
     if (confirms) {
-      receipts.settle(producer, timeoutMs);
+      receipts.settle(timeoutMs);
     }
     if (consumer.poll(Duration.ofMillis(confirms ? 0 : timeoutMs), listener)) {
       heardMs = nowMs();
@@ -207,30 +204,13 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     heardMs = nowMs();
   }
 
-  private void prepareProducer(KafkaSettings kafka) {
-    if (producer == null) {
-      producerId = id.current();
-      producer = TransactionalPublisher.producer(kafka, producerId, patience.factor());
-      for (TopicPartition each : List.of(topics.ledger(), topics.decisions(), topics.output())) {
-        producer.partitionsFor(each.topic());
-      }
-    }
-  }
-
   @Override
   public void claim(Listener listener) {
-    long offset;
-    try {
-      offset = commitClaim(context.kafka());
-    } catch (Transactions.StrayRequestException perhapsEveryCommitIsThisSlow) {
-      resign();
-      offset = commitClaim(context.kafka().patient());
-    }
+    long offset = writer.claim(ledger.claimRecord(context.node().getBytes(UTF_8)));
     isLedgerChecked = false;
-    holdsClaim = true;
     consumer.readLedgerToClaim(offset, listener);
     long closedMs = ledger.last().map(ComposerLedger::closedMs).orElse(0L);
-    if (producer != null && ledger.isInDoubt()) {
+    if (writer.holdsClaim() && ledger.isInDoubt()) {
       long knownMs = Math.max(closedMs, context.history().get().first().firstWindowMs());
       ComposerLedger recovered =
           lastCopyIn(topics.decisions(), CopyFinder.ofKey(topics.decisionKey()), knownMs)
@@ -239,7 +219,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       listener.published(recovered);
       restore(recovered);
     }
-    if (producer != null && topics.ofRecounts()) {
+    if (writer.holdsClaim() && topics.ofRecounts()) {
       recordOutput(outputWatch.start(), closedMs, listener);
     }
   }
@@ -255,15 +235,15 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     if (isReplaced) {
       save(NO_SNAPSHOT); // First, so that whoever hears of the restart finds no older one.
     }
-    producer.beginTransaction();
+    byte[] named = topicId.getBytes(UTF_8);
+    List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     if (isReplaced) {
       var first = new ComposerLedger(outputWatch.panesGoneByMs(), List.of());
-      producer.send(ledger.record(ComposerConsumer.RESTART_KEY, topicId.getBytes(UTF_8)));
-      producer.send(ledger.stateRecord(first.toBytes()));
+      records.add(ledger.record(ComposerConsumer.RESTART_KEY, named));
+      records.add(ledger.stateRecord(first.toBytes()));
     }
-    var last = producer.send(ledger.record(ComposerConsumer.OUTPUT_KEY, topicId.getBytes(UTF_8)));
-    Transactions.commit(producer);
-    consumer.readLedgerTo(KafkaFutures.await(last).offset() + 1, listener);
+    records.add(ledger.record(ComposerConsumer.OUTPUT_KEY, named));
+    consumer.readLedgerTo(writer.commit(records) + 1, listener);
   }
 
   /**
@@ -289,9 +269,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   private void restore(ComposerLedger state) {
-    producer.beginTransaction();
-    producer.send(ledger.stateRecord(state.toBytes()));
-    Transactions.commit(producer);
+    writer.commit(List.of(ledger.stateRecord(state.toBytes())));
   }
 
   /**
@@ -315,15 +293,9 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
         .max(Comparator.comparingLong(ComposerLedger::closedMs));
   }
 
-  private long commitClaim(KafkaSettings kafka) {
-    prepareProducer(kafka);
-    id.prepareToFence();
-    producer.initTransactions();
-    id.requireCurrent(producerId);
-    producer.beginTransaction();
-    var claim = producer.send(ledger.claimRecord(context.node().getBytes(UTF_8)));
-    Transactions.commit(producer);
-    return KafkaFutures.await(claim).offset();
+  @Override
+  public boolean holdsClaim() {
+    return writer.holdsClaim();
   }
 
   @Override
@@ -332,10 +304,6 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
       requireUnpublished(state.closedMs());
       isLedgerChecked = true;
     }
-    unmarkedDueMs =
-        windows.stream()
-            .mapToLong(window -> unmarkedDueMs(window, state))
-            .reduce(Transactions.NO_DEADLINE, Math::min);
     return patience.timing(() -> sendAll(windows, state));
   }
 
@@ -347,9 +315,8 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   private long sendAll(List<ComposedWindow> windows, ComposerLedger state) {
     receipts.begin();
-    producer.beginTransaction();
-    producer.send(ledger.recordIn(topics.decisions(), topics.decisionKey(), state.toBytes()));
-    Future<RecordMetadata> last = producer.send(ledger.stateRecord(state.toBytes()));
+    writer.send(ledger.recordIn(topics.decisions(), topics.decisionKey(), state.toBytes()));
+    Future<RecordMetadata> last = writer.send(ledger.stateRecord(state.toBytes()));
     JobManifest version = context.history().get().at(state.closedMs() - 1);
     Job job = context.history().get().job(version);
     for (ComposedWindow window : windows) {
@@ -365,60 +332,54 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
           dueMs = unmarkedDueMs(window, state);
           JobIdHeader.mark(output, version.id()).headers().add(LEDGER_HEADER, state.toBytes());
         }
-        last = receipts.send(producer, JobVersionHeader.mark(output, version.jobVersion()), dueMs);
+        last = receipts.send(JobVersionHeader.mark(output, version.jobVersion()), dueMs);
       }
     }
-    producer.flush();
+    writer.flush();
     outputWatch.check(); // A new topic must get the older windows first.
     return KafkaFutures.await(last).timestamp();
   }
 
   @Override
   public void commit() {
-    receipts.committing();
-    Transactions.commitBy(producer, unmarkedDueMs, nowMs());
+    receipts.commit();
   }
 
   @Override
   public void confirm() {
-    receipts.settle(producer, ReceiptWriter.AFTER_COMMIT_MS);
+    receipts.settle(ReceiptWriter.AFTER_COMMIT_MS);
   }
 
   @Override
   public void abort() {
-    Transactions.abort(producer);
+    writer.abort();
   }
 
   /** Each fragment's key is its number, so compaction keeps only the latest snapshot. */
   @Override
   public void save(byte[] snapshot) {
-    producer.beginTransaction();
+    writer.begin();
     int number = 0;
     for (byte[] fragment : MessageFragments.split(snapshot)) {
-      producer.send(
+      writer.send(
           ledger.recordIn(
               topics.snapshots(), Integer.toString(number++).getBytes(UTF_8), fragment));
     }
-    Transactions.commit(producer);
+    writer.commit();
   }
 
   @Override
   public void resign() {
     outputWatch.stop();
-    holdsClaim = false;
     receipts.close();
-    if (producer != null) {
-      producer.close(Duration.ZERO);
-      producer = null;
-    }
+    writer.resign();
   }
 
   @Override
   public void close() {
-    if (holdsClaim) {
-      receipts.settleBeforeStopping(producer);
-    }
+    receipts.settleBeforeStopping();
     resign();
+    writer.close();
     ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();
   }

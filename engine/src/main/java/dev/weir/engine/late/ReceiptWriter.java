@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RecordKind;
@@ -17,7 +18,6 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -26,9 +26,9 @@ import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Watches one writer's unmarked results become readable, and appends their {@linkplain
- * AwaitedReceipts receipts}. It uses the producer that has just committed them, whose connections
- * are known to work. For that writer's thread.
+ * Writes results that have deadlines. It commits them only while they are on time, watches them
+ * become readable, and then appends their {@linkplain AwaitedReceipts receipts} through the same
+ * writer, whose connections are known to work. For that writer's thread.
  */
 public final class ReceiptWriter implements AutoCloseable {
 
@@ -47,6 +47,7 @@ public final class ReceiptWriter implements AutoCloseable {
   private record Sent(Future<RecordMetadata> record, long dueMs) {}
 
   private final KafkaSettings kafka;
+  private final FencedWriter writer;
   private final TopicPartition partition;
   private final LongSupplier clock;
   private final List<Sent> sent = new ArrayList<>();
@@ -54,29 +55,32 @@ public final class ReceiptWriter implements AutoCloseable {
   private Future<RecordMetadata> firstSent;
   private ReadableEndProbe probe;
 
-  public ReceiptWriter(KafkaSettings kafka, TopicPartition partition, LongSupplier clock) {
+  public ReceiptWriter(
+      KafkaSettings kafka, FencedWriter writer, TopicPartition partition, LongSupplier clock) {
+    this.writer = writer;
     this.kafka = kafka;
     this.partition = partition;
     this.clock = clock;
   }
 
-  /** Call before a transaction's first {@link #send}. */
   public void begin() {
+    writer.begin();
     sent.clear();
     firstSent = null;
   }
 
   /**
-   * Sends a record of a result.
+   * Sends a record of a result's transaction.
    *
    * @param dueMs the deadline, for the {@code window} record of an unmarked result; otherwise
    *     {@link Transactions#NO_DEADLINE}
    */
-  public Future<RecordMetadata> send(
-      Producer<byte[], byte[]> producer, ProducerRecord<byte[], byte[]> record, long dueMs) {
+  public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, long dueMs) {
     boolean isDue = dueMs != Transactions.NO_DEADLINE;
-    var future = producer.send(isDue ? RecordKind.WINDOW.mark(record, dueMs) : record);
-    firstSent = firstSent == null ? future : firstSent;
+    var future = writer.send(isDue ? RecordKind.WINDOW.mark(record, dueMs) : record);
+    if (firstSent == null && record.topic().equals(partition.topic())) {
+      firstSent = future;
+    }
     if (isDue) {
       sent.add(new Sent(future, dueMs));
     }
@@ -87,41 +91,47 @@ public final class ReceiptWriter implements AutoCloseable {
    * After the flush, waits while an earlier transaction is open, since nobody could read these
    * records before that ends. If that takes too long, there is still time to write them marked.
    */
-  public void awaitEarlierTransactions(Producer<byte[], byte[]> producer) {
+  public void awaitEarlierTransactions() {
     if (sent.isEmpty()) {
       return;
     }
     long firstOffset = KafkaFutures.await(firstSent).offset();
-    long dueMs = sent.stream().mapToLong(Sent::dueMs).min().orElseThrow();
     long untilMs =
-        Math.min(dueMs - DeadlineSchedule.LATE_MARGIN_MS, clock.getAsLong() + LONGEST_TURN_MS);
-    long end = readableEnd(producer, ANSWER_MS).orElse(firstOffset);
+        Math.min(
+            firstDueMs() - DeadlineSchedule.LATE_MARGIN_MS, clock.getAsLong() + LONGEST_TURN_MS);
+    long end = readableEnd(ANSWER_MS).orElse(firstOffset);
     while (end < firstOffset && clock.getAsLong() <= untilMs) {
       WorkerThread.rest(5);
-      end = readableEnd(producer, ANSWER_MS).orElse(end);
+      end = readableEnd(ANSWER_MS).orElse(end);
     }
   }
 
-  /** Call just before the commit, which may take effect even if it fails. */
-  public void committing() {
+  /** The receipts are owed even if this throws, since the commit may still take effect. */
+  public void commit() {
+    long dueMs = firstDueMs();
     sent.forEach(each -> dueMsByOffset.put(KafkaFutures.await(each.record).offset(), each.dueMs));
     sent.clear();
+    writer.commitBy(dueMs, clock.getAsLong());
   }
 
-  /** Whether a receipt may still come in time. */
+  private long firstDueMs() {
+    return sent.stream().mapToLong(Sent::dueMs).min().orElse(Transactions.NO_DEADLINE);
+  }
+
+  /** Whether it could still write a receipt in time. */
   public boolean owesAny() {
     long nowMs = clock.getAsLong();
     dueMsByOffset.values().removeIf(dueMs -> dueMs < nowMs);
-    return !dueMsByOffset.isEmpty();
+    return writer.holdsClaim() && !dueMsByOffset.isEmpty();
   }
 
   /** Between transactions, writes what it owes, if those results become readable within a time. */
-  public void settle(Producer<byte[], byte[]> producer, long waitMs) {
+  public void settle(long waitMs) {
     long untilMs = clock.getAsLong() + waitMs;
     while (owesAny()) {
-      long end = readableEnd(producer, waitMs).orElse(0);
+      long end = readableEnd(waitMs).orElse(0);
       if (end > dueMsByOffset.firstKey()) {
-        write(producer, partition, end);
+        write(writer, partition, end);
         dueMsByOffset.headMap(end).clear();
       } else if (clock.getAsLong() < untilMs && !Thread.currentThread().isInterrupted()) {
         WorkerThread.rest(2);
@@ -132,28 +142,28 @@ public final class ReceiptWriter implements AutoCloseable {
   }
 
   /** Without this, a handover just after a commit could get that result marked late. */
-  public void settleBeforeStopping(Producer<byte[], byte[]> producer) {
+  public void settleBeforeStopping() {
     try {
-      settle(producer, AT_STOP_MS);
+      settle(AT_STOP_MS);
     } catch (KafkaException | IllegalStateException failedOrInATransaction) {
       dueMsByOffset.clear(); // They will be marked.
     }
   }
 
   /** Writes a receipt for all that lies before an offset, which must have been seen readable. */
-  static void write(Producer<byte[], byte[]> producer, TopicPartition partition, long end) {
+  static void write(FencedWriter writer, TopicPartition partition, long end) {
     var receipt =
         new ProducerRecord<byte[], byte[]>(partition.topic(), partition.partition(), null, RECEIPT);
-    producer.beginTransaction();
-    Future<RecordMetadata> written = producer.send(RecordKind.RECEIPT.mark(receipt, end));
-    producer.flush();
+    writer.begin();
+    Future<RecordMetadata> written = writer.send(RecordKind.RECEIPT.mark(receipt, end));
+    writer.flush();
     KafkaFutures.await(written);
-    Transactions.abort(producer);
+    writer.abort();
   }
 
-  private OptionalLong readableEnd(Producer<byte[], byte[]> producer, long timeoutMs) {
+  private OptionalLong readableEnd(long timeoutMs) {
     Node leader =
-        producer.partitionsFor(partition.topic()).stream()
+        writer.leaders(partition.topic()).stream()
             .filter(each -> each.partition() == partition.partition() && each.leader() != null)
             .map(PartitionInfo::leader)
             .findAny()

@@ -4,19 +4,17 @@ import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.late.UnmarkedResults.Unmarked;
+import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.RecordKind;
-import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.BlockingBatchFetcher;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Future;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -45,7 +43,7 @@ final class ShardLateMarker {
 
   private final NodeContext context;
   private final TopicPartition partition;
-  private final TransactionalId id;
+  private final FencedWriter writer;
   private final UnmarkedResults results = new UnmarkedResults();
   private long position;
   private long openSinceMs = Long.MAX_VALUE;
@@ -54,9 +52,10 @@ final class ShardLateMarker {
     this.context = context;
     this.partition = partition;
     position = fromOffset;
-    id =
+    var id =
         TransactionalId.ofLateMarkers(
             context.kafka(), context.admin(), context.topics(), partition.partition());
+    writer = new FencedWriter(context.kafka().patient(), id, () -> WriterTimeouts.OF_RESULTS);
   }
 
   /**
@@ -78,51 +77,35 @@ final class ShardLateMarker {
     Optional<Long> awaiting = results.firstAwaitingReceipt(nowMs - RECEIPT_PATIENCE_MS, nowMs);
     long readable = awaiting.isPresent() ? readableEnd.getAsLong() : 0;
     if (awaiting.isPresent() && awaiting.get() < readable) {
-      afterFencing(producer -> ReceiptWriter.write(producer, partition, readable));
+      afterFencing(() -> ReceiptWriter.write(writer, partition, readable));
     } else if (isAbandoned || !overdue.isEmpty()) {
       openSinceMs = Long.MAX_VALUE;
-      afterFencing(producer -> mark(overdue, producer, log));
+      afterFencing(() -> mark(overdue, log));
     }
   }
 
-  /** The fence also aborts whatever another marker has left open. */
-  private void afterFencing(Consumer<Producer<byte[], byte[]>> write) {
-    String name = id.current();
-    Producer<byte[], byte[]> producer = producer(name);
-    try {
-      producer.initTransactions();
-      id.requireCurrent(name);
-      write.accept(producer);
-    } finally {
-      producer.close(Duration.ZERO);
+  /** It seldom writes, and so keeps no producer in between. */
+  private void afterFencing(Runnable transaction) {
+    try (writer) {
+      writer.claimAnd(
+          () -> {
+            transaction.run();
+            return null;
+          });
     }
   }
 
-  private Producer<byte[], byte[]> producer(String transactionalId) {
-    return context
-        .kafka()
-        .patient()
-        .producer(
-            Map.of(
-                "transactional.id", transactionalId,
-                "transaction.timeout.ms", 15_000,
-                "delivery.timeout.ms", 10_000,
-                "max.block.ms", 5000,
-                "acks", "all"));
-  }
-
-  private void mark(
-      List<Unmarked> overdue, Producer<byte[], byte[]> producer, BlockingBatchFetcher log) {
+  private void mark(List<Unmarked> overdue, BlockingBatchFetcher log) {
     if (overdue.isEmpty()) {
       return;
     }
-    producer.beginTransaction();
+    writer.begin();
     List<Future<RecordMetadata>> sent =
-        overdue.stream().map(this::record).map(producer::send).toList();
-    producer.flush();
+        overdue.stream().map(this::record).map(writer::send).toList();
+    writer.flush();
     readTo(log, await(sent.get(sent.size() - 1)).offset() + 1);
     if (overdue.stream().allMatch(results::needsMark)) {
-      Transactions.commit(producer);
+      writer.commit();
       long windows = overdue.stream().map(each -> each.mark().windowEnd()).distinct().count();
       context.meters().counter("weir.results.late").increment((double) windows);
       LOG.warn(
@@ -130,7 +113,7 @@ final class ShardLateMarker {
           overdue.size(),
           partition.partition());
     } else {
-      Transactions.abort(producer);
+      writer.abort();
     }
   }
 

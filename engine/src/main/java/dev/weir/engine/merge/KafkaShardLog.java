@@ -17,10 +17,14 @@ import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.late.ReceiptWriter;
 import dev.weir.engine.loss.InputLossWatcher;
+import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterTimeouts;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.PartitionTail;
 import dev.weir.kafka.RecordKind;
+import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.KafkaInternalRules;
 import dev.weir.kafka.log.PartitionCountProbe;
@@ -36,16 +40,15 @@ import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.TimeoutException;
 
 /** A shard's topics in Kafka. Each request blocks until it is answered, or throws. */
 final class KafkaShardLog implements ShardLog, AutoCloseable {
 
-  private static final int MOST_CLAIMS_AT_ONCE = 50;
   private static final long RECEIPT_POLL_MS = 20;
   private static final long CHANGER_CHECK_MS = 200;
   private static final long COUNT_ANSWER_MS = 3000;
@@ -68,6 +71,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final InputTransactionWatcher transactions;
   private final Optional<Admin> ownAdmin;
   private final TransactionalId id;
+  private final FencedWriter writer;
   private final ReceiptWriter receipts;
 
   /** Watched since a change of job that Kafka forgot halfway would keep the ledger unreadable. */
@@ -77,10 +81,6 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   private final SumsSpool spool = new FileSumsSpool(Path.of(System.getProperty("java.io.tmpdir")));
   private final AtomicBoolean heartbeatSaved = new AtomicBoolean();
   private Node broker;
-  private TransactionalPublisher publisher;
-  private String publisherId;
-  private boolean holdsClaim;
-  private int staleEpochs;
   private Rendered rendered;
 
   /** The ledger as it was last checked, so that a long recovery need not be repeated. */
@@ -109,8 +109,6 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     recovered = PublicationLedger.startingAt(context.manifest().firstWindowMs());
     partitionCount = new PartitionCountWatcher(context);
     countProbe = new PartitionCountProbe(context.kafka(), context.compiled().job().topic());
-    var results = new TopicPartition(context.topics().results(), shard);
-    receipts = new ReceiptWriter(context.kafka(), results, this::nowMs);
     decisionLookups = new DecisionLookups(context, shard);
     ownAdmin = context.ownAdminIfFar();
     Admin admin = ownAdmin.orElse(context.admin());
@@ -121,6 +119,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
         TransactionalId.ofMergers(
                 context.kafka(), admin, context.topics(), context.history().get().versions(), shard)
             .after(changersId);
+    writer = new FencedWriter(context.kafka(), id, () -> WriterTimeouts.OF_RESULTS);
+    var results = new TopicPartition(context.topics().results(), shard);
+    receipts = new ReceiptWriter(context.kafka(), writer, results, this::nowMs);
   }
 
   /** Kafka has acknowledged a heartbeat, so the producer knows the leader. For any thread. */
@@ -200,12 +201,14 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     if (heartbeatSaved.getAndSet(false)) {
       follow(context.producer().partitionsFor(context.topics().partials()));
     }
-    boolean confirms = holdsClaim && receipts.owesAny();
+    boolean confirms = receipts.owesAny();
     if (confirms) {
-      end(() -> receipts.settle(publisher.producer(), Math.min(timeoutMs, RECEIPT_POLL_MS)));
+      receipts.settle(Math.min(timeoutMs, RECEIPT_POLL_MS));
     }
     consumer.poll(confirms ? 0 : timeoutMs, listener);
-    if (unconfirmedClaim != NONE && consumer.ledgerPosition() > unconfirmedClaim) {
+    if (!writer.holdsClaim()) {
+      unconfirmedClaim = NONE;
+    } else if (unconfirmedClaim != NONE && consumer.ledgerPosition() > unconfirmedClaim) {
       listener.published(checkedLedger());
       unconfirmedClaim = NONE;
     } else if (unconfirmedClaim != NONE && nowMs() >= checksChangerAtMs) {
@@ -220,7 +223,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
       context.history().refresh(); // The lost ledger may have been sealed, or be another job's.
     }
     // The broker that has just taken the claim is alive, which others may not be.
-    Node leader = consumer.leaderIn(publisher.ledgerLeaders());
+    Node leader = consumer.leaderIn(ledgerLeaders());
     KafkaSettings kafka =
         leader == null ? context.kafka() : context.kafka().at(KafkaInternalRules.address(leader));
     recovered =
@@ -248,17 +251,21 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
     }
     if (broker != null && broker.id() != leader.id()) {
       resign();
+      writer.close();
     }
     broker = leader;
-    if (publisher == null && id.isKnown()) {
-      openPublisher(context.kafka().at(KafkaInternalRules.address(leader)));
-      publisher.prepare(context.compiled().job().composes());
+    if (id.isKnown()) {
+      TopicNames topics = context.topics();
+      writer.prepare(
+          context.kafka().at(KafkaInternalRules.address(leader)),
+          context.compiled().job().composes()
+              ? List.of(topics.panes(), topics.ledger(), topics.decisions(), topics.results())
+              : List.of(topics.ledger(), topics.decisions(), topics.results()));
     }
   }
 
-  private void openPublisher(KafkaSettings kafka) {
-    publisherId = id.current();
-    publisher = TransactionalPublisher.open(context, kafka, shard, publisherId);
+  private List<PartitionInfo> ledgerLeaders() {
+    return writer.leaders(context.topics().ledger());
   }
 
   @Override
@@ -288,53 +295,18 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Reply claim(String node) {
-    long offset;
-    try {
-      offset = claimInANewEpoch(node);
-    } catch (Transactions.StrayRequestException perhapsEveryCommitIsThisSlow) {
-      resign();
-      openPublisher(context.kafka().patient());
-      offset = claimInANewEpoch(node);
-    }
-    holdsClaim = true;
-    consumer.savedBy(publisher.ledgerLeaders());
+    byte[] claim = new LedgerClaimRecord(node).toBytes(context.manifest().format());
+    long offset = writer.claim(consumer.ledger().claimRecord(claim));
+    consumer.savedBy(ledgerLeaders());
     consumer.expectClaimAt(offset);
     unconfirmedClaim = offset;
     checksChangerAtMs = nowMs() + CHANGER_CHECK_MS;
     return Reply.of(offset);
   }
 
-  /**
-   * A transaction coordinator that has lost power may have forgotten producer epochs that the
-   * ledger's partition has on disk, and each claim raises the epoch by only one. So if two claims
-   * in a row are refused for their epoch, which a rival would seldom cause, it claims again without
-   * backing off.
-   */
-  private long claimInANewEpoch(String node) {
-    while (true) {
-      if (publisher == null) {
-        openPublisher(context.kafka());
-      }
-      try {
-        id.prepareToFence();
-        publisher.fence();
-        id.requireCurrent(publisherId);
-        long offset =
-            publisher.claim(new LedgerClaimRecord(node).toBytes(context.manifest().format()));
-        staleEpochs = 0;
-        return offset;
-      } catch (InvalidProducerEpochException stale) {
-        if (staleEpochs++ % MOST_CLAIMS_AT_ONCE == 0) {
-          throw stale;
-        }
-        resign();
-      }
-    }
-  }
-
   @Override
   public boolean holdsClaim() {
-    return holdsClaim;
+    return writer.holdsClaim();
   }
 
   @Override
@@ -369,29 +341,37 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             .orElse(List.of());
     MergeDecision recorded = decision.withInputId(countedTopicId).withEdges(rendered.edges());
     PrimitiveIterator.OfLong duesMs = duesMs(decision).iterator();
-    TransactionalPublisher.Sender sender =
-        (producer, record) ->
-            receipts.send(
-                producer,
-                record,
-                RecordKind.WINDOW.isOf(record.value())
-                    ? duesMs.nextLong()
-                    : Transactions.NO_DEADLINE);
+    var transaction =
+        new ShardTransaction(
+            record ->
+                endsAResult(record)
+                    ? receipts.send(record, duesMs.nextLong())
+                    : receipts.send(record, Transactions.NO_DEADLINE),
+            context.topics(),
+            context.manifest(),
+            shard);
     receipts.begin();
     Node asked = askForPartitionCount(null);
-    long stampMs = publisher.write(rendered.records(), sender, pane, recorded, ledger);
+    var last = transaction.send(rendered.records(), pane, recorded, ledger);
+    writer.flush();
+    long stampMs = KafkaFutures.await(last).timestamp();
     if (askForPartitionCount(asked) != null) {
       requireEveryPartition(recorded);
     }
     if (shard == 0 && context.compiled().job().composes()) {
-      receipts.awaitEarlierTransactions(publisher.producer()); // The composer writes here too.
+      receipts.awaitEarlierTransactions(); // The composer writes here too.
     }
     return Reply.of(stampMs);
   }
 
+  private boolean endsAResult(ProducerRecord<byte[], byte[]> record) {
+    return RecordKind.WINDOW.isOf(record.value())
+        && record.topic().equals(context.topics().results());
+  }
+
   /** Asks the shard's leader unless it has been asked, and gives it; null if none is known. */
   private Node askForPartitionCount(Node asked) {
-    Node leader = consumer.leaderIn(publisher.ledgerLeaders());
+    Node leader = consumer.leaderIn(ledgerLeaders());
     if (leader == null || leader.isEmpty()) {
       return null;
     }
@@ -415,18 +395,14 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public Reply commit() {
-    long dueMs = duesMs(rendered.decision()).reduce(Transactions.NO_DEADLINE, Math::min);
-    receipts.committing();
-    end(() -> publisher.commitBy(dueMs, nowMs()));
+    receipts.commit();
     rendered = null;
     return Reply.of(0);
   }
 
   @Override
   public void confirm() {
-    if (holdsClaim) {
-      end(() -> receipts.settle(publisher.producer(), ReceiptWriter.AFTER_COMMIT_MS));
-    }
+    receipts.settle(ReceiptWriter.AFTER_COMMIT_MS);
   }
 
   /** The deadline of each plain query, in order. One that is marked late has none left to meet. */
@@ -442,29 +418,17 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
                     : endMs + job.queries().get(query).deadlineMs());
   }
 
-  private void end(Runnable request) {
-    try {
-      request.run();
-    } catch (Transactions.StrayRequestException endedAllTheSame) {
-      resign();
-    }
-  }
-
   @Override
   public Reply abort() {
-    end(publisher::abort);
+    writer.abort();
     return Reply.of(0);
   }
 
   @Override
   public void resign() {
-    holdsClaim = false;
     unconfirmedClaim = NONE;
     receipts.close();
-    if (publisher != null) {
-      publisher.close();
-      publisher = null;
-    }
+    writer.resign();
   }
 
   @Override
@@ -484,10 +448,9 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
 
   @Override
   public void close() {
-    if (holdsClaim) {
-      receipts.settleBeforeStopping(publisher.producer());
-    }
+    receipts.settleBeforeStopping();
     resign();
+    writer.close();
     spool.clear();
     countProbe.close();
     plans.close();

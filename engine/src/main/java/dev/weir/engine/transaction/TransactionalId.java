@@ -51,7 +51,7 @@ import org.slf4j.LoggerFactory;
  * only fails to claim, since an id stays stuck until its coordinator is next elected, and usually
  * for a day beyond that.
  */
-public final class TransactionalId {
+public final class TransactionalId implements FencedWriter.Id {
 
   private static final Logger LOG = LoggerFactory.getLogger(TransactionalId.class);
 
@@ -298,12 +298,17 @@ public final class TransactionalId {
     }
   }
 
+  ClaimFailures newClaimFailures() {
+    return new ClaimFailures(admin, generations.get(0));
+  }
+
   /** Whether {@link #current} need not wait. */
   public boolean isKnown() {
     return answerWithin(TRUSTED_NS).isPresent();
   }
 
   /** The id to use. It waits for Kafka if need be, and throws if that does not answer. */
+  @Override
   public String current() {
     return answerWithin(TRUSTED_NS).orElseGet(this::ask);
   }
@@ -312,6 +317,7 @@ public final class TransactionalId {
    * Does the slow part of {@link #requireCurrent}, if that is owed. A writer calls it before it
    * fences, since a rival who hears of no claim for long fences it in return.
    */
+  @Override
   public void prepareToFence() {
     if (answerWithin(FRESH_NS).isEmpty() && disconnects() > wholeAfterDisconnects) {
       ask();
@@ -323,6 +329,7 @@ public final class TransactionalId {
    * and before it writes. That producer may have been made before a power cut, and would then
    * commit a forgotten transaction as part of its own.
    */
+  @Override
   public void requireCurrent(String id) {
     if (!answerWithin(FRESH_NS).orElseGet(this::ask).equals(id)) {
       throw new TimeoutException("The transactional id " + id + " has been replaced.");

@@ -2,26 +2,24 @@ package dev.weir.engine.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.PublicationLedger;
+import dev.weir.engine.JobManifest;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.producer.MockProducer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.Test;
 
-class TransactionalPublisherTest {
+class ShardTransactionTest {
 
   private static final TopicNames TOPICS = new TopicNames("weir");
   private static final long RESULTS_CLOCK_MS = 31_000;
@@ -29,9 +27,8 @@ class TransactionalPublisherTest {
   /** A replica marks a result late by this stamp when its own clock has stood still. */
   @Test
   void writingGivesTheStampThatTheLogPutOnTheResult() {
-    TransactionalPublisher publisher = new TransactionalPublisher(new Log(), TOPICS, "job", 0);
-    publisher.fence();
-    publisher.claim(new LedgerClaimRecord("node").toBytes(2));
+    var version = new JobManifest(JobFile.defaultText(), 0, 7, 1, "id");
+    var transaction = new ShardTransaction(ShardTransactionTest::send, TOPICS, version, 0);
     PriorWindowEvidence none =
         PriorWindowEvidence.none(new CompiledJob(JobFile.parse(JobFile.defaultText())));
     MergeDecision decision =
@@ -47,26 +44,16 @@ class TransactionalPublisherTest {
             PastStratumRates.NONE,
             List.of(false));
 
-    assertThat(
-            publisher.write(
-                List.of(new byte[1]),
-                Producer::send,
-                List.of(),
-                decision,
-                PublicationLedger.startingAt(10_000)))
-        .isEqualTo(RESULTS_CLOCK_MS);
+    var last =
+        transaction.send(
+            List.of(new byte[1]), List.of(), decision, PublicationLedger.startingAt(10_000));
+
+    assertThat(KafkaFutures.await(last).timestamp()).isEqualTo(RESULTS_CLOCK_MS);
   }
 
-  private static final class Log extends MockProducer<byte[], byte[]> {
-    Log() {
-      super(true, null, new ByteArraySerializer(), new ByteArraySerializer());
-    }
-
-    @Override
-    public synchronized Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
-      long stampMs = record.topic().equals(TOPICS.results()) ? RESULTS_CLOCK_MS : 0;
-      var partition = new TopicPartition(record.topic(), record.partition());
-      return CompletableFuture.completedFuture(new RecordMetadata(partition, 0, 0, stampMs, 0, 0));
-    }
+  private static Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record) {
+    long stampMs = record.topic().equals(TOPICS.results()) ? RESULTS_CLOCK_MS : 0;
+    var partition = new TopicPartition(record.topic(), record.partition());
+    return CompletableFuture.completedFuture(new RecordMetadata(partition, 0, 0, stampMs, 0, 0));
   }
 }
