@@ -10,6 +10,7 @@ import dev.weir.engine.HeapShare;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.transaction.FencedWriter;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +62,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   private final RecountCpuThrottle throttle;
   private final Supplier<LivePipelineState> live;
   private final RetentionWarning retention;
+  private final FencedWriter writer;
   private final Counter exact;
   private final Counter unrecountable;
   private final Map<Need, AtomicInteger> waiting = new EnumMap<>(Need.class);
@@ -89,6 +92,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     this.throttle = throttle;
     this.live = live;
     retention = new RetentionWarning(context);
+    writer = RecountPublisher.newWriter(context);
     exact = published("exact");
     unrecountable = published("unrecountable");
     for (Need need : List.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED)) {
@@ -124,6 +128,8 @@ final class RecountCoordinator implements WorkerThread.Task {
         }
       } catch (InterruptException stopping) {
         LOG.debug("The node is stopping");
+      } catch (AuthorizationException e) {
+        throw e;
       } catch (RecordSpool.DiskFailure e) {
         LOG.warn("Recounts are held up. {}", e.getMessage());
         finish();
@@ -136,7 +142,7 @@ final class RecountCoordinator implements WorkerThread.Task {
 
   private void claim() {
     reader = new JobTopicRangeReader(context.kafka(), context.admin());
-    log = new RecountPublisher(context);
+    log = new RecountPublisher(context, writer);
     backlog = log.claim(reader);
     laterEdges = new LaterEdgeFinder(ms -> reader.extents(context.history().get(), ms));
     corrections = new ComposedCorrections(context, throttle, log, backlog);

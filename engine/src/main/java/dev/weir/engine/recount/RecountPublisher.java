@@ -18,13 +18,15 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.recount.RecordSpool.Records;
+import dev.weir.engine.transaction.FencedWriter;
+import dev.weir.engine.transaction.Ledger;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.Transactions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -38,15 +40,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
- * Writes recounts and the recount backlog in Kafka transactions. Every coordinator uses one
- * transactional id, so Kafka lets only the last to {@link #claim} it commit. After any exception an
- * instance is finished: the outcome is unknown until somebody claims again.
+ * Writes recounts, each in one transaction with the backlog that is left. After any exception an
+ * instance is finished, and the next must {@link #claim} again.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A commit fails if any send did.
 final class RecountPublisher implements AutoCloseable {
@@ -75,10 +75,10 @@ final class RecountPublisher implements AutoCloseable {
 
   private final TopicNames topics;
   private final int shards;
-  private final TopicPartition ledger;
+  private final Ledger<RecountBacklog> ledger;
   private final List<TopicPartition> results;
   private final List<MessageFragments> paneFragments;
-  private final Producer<byte[], byte[]> producer;
+  private final FencedWriter writer;
   private final KafkaConsumer<byte[], byte[]> follower;
 
   // For each shard, of the result that is being read.
@@ -95,31 +95,24 @@ final class RecountPublisher implements AutoCloseable {
   /** The results and, once the job has had a composed query, the panes. */
   private List<TopicPartition> followed;
 
-  RecountPublisher(NodeContext context) {
+  RecountPublisher(NodeContext context, FencedWriter writer) {
     this.context = context;
-
+    this.writer = writer;
     topics = context.topics();
     shards = context.manifest().shards();
-    ledger = new TopicPartition(topics.recountLedger(), 0);
+    ledger =
+        new Ledger<>(
+            // Any backlog will do, since what it lacks is found in the results and the recounts.
+            new Ledger.Kind<>(CLAIM, BACKLOG, this::parseBacklog, any -> 0),
+            new TopicPartition(topics.recountLedger(), 0),
+            context.history().get().first().id(),
+            record -> context.history().covering(record).isForeign(record));
     results =
         IntStream.range(0, shards).mapToObj(s -> new TopicPartition(topics.results(), s)).toList();
     paneFragments = Stream.generate(MessageFragments::new).limit(shards).toList();
     hasEstimatedRows = new boolean[shards];
     needs = new Need[shards];
     Arrays.fill(needs, Need.NONE);
-    Map<String, Object> settings = new HashMap<>(PRODUCER);
-    var written =
-        TransactionalId.partitionsOf(
-            shards,
-            topics.recountLedger(),
-            topics.recounts(),
-            topics.corrections(),
-            topics.paneRecounts());
-    var id =
-        new TransactionalId(
-            context.kafka(), context.admin(), topics.recountTransactionalId(), written);
-    settings.put("transactional.id", id.current());
-    producer = context.kafka().producer(settings);
     follower =
         context
             .kafka()
@@ -133,21 +126,35 @@ final class RecountPublisher implements AutoCloseable {
                     2000));
   }
 
+  /** It outlasts the instances that use it, since it learns from their failures. */
+  static FencedWriter newWriter(NodeContext context) {
+    TopicNames topics = context.topics();
+    var written =
+        TransactionalId.partitionsOf(
+            context.manifest().shards(),
+            topics.recountLedger(),
+            topics.recounts(),
+            topics.corrections(),
+            topics.paneRecounts());
+    var id =
+        new TransactionalId(
+            context.kafka(), context.admin(), topics.recountTransactionalId(), written);
+    return new FencedWriter(context.kafka(), id, () -> WriterTimeouts.OF_RECOUNTS);
+  }
+
+  private Optional<RecountBacklog> parseBacklog(byte[] bytes) {
+    return RecountBacklog.parse(this::jobAt, shards, recountsId, bytes);
+  }
+
   static byte[] key(String name) {
     return name.getBytes(UTF_8);
   }
 
   /** Fences every earlier coordinator, and loads the backlog as the last of them left it. */
   RecountBacklog claim(JobTopicRangeReader reader) {
-    producer.initTransactions();
-    producer.beginTransaction();
-    Future<RecordMetadata> sent =
-        send(
-            CLAIM,
-            new LedgerClaimRecord(context.node())
-                .toBytes(context.history().get().latest().format()));
-    Transactions.commit(producer);
-    long claim = KafkaFutures.await(sent).offset();
+    int format = context.history().get().latest().format();
+    long claim =
+        writer.claim(ledger.claimRecord(new LedgerClaimRecord(context.node()).toBytes(format)));
     recountsId = recountsId(reader);
     context.history().refresh(); // The backlog may be of versions that this node has not heard of.
     backlog =
@@ -155,15 +162,12 @@ final class RecountPublisher implements AutoCloseable {
             this::jobAt, shards, context.history().get().first().firstWindowMs(), recountsId);
     Map<String, SchemaMiss> misses = new HashMap<>();
     reader.read(
-        ledger,
+        ledger.partition(),
         0,
         claim + 1,
         record -> {
-          if (Arrays.equals(record.key(), key(BACKLOG))) {
-            backlog =
-                RecountBacklog.parse(this::jobAt, shards, recountsId, record.value())
-                    .orElse(backlog);
-          } else if (isOfMiss(record)) {
+          backlog = ledger.hear(record).orElse(backlog);
+          if (isOfMiss(record)) {
             misses.compute(
                 new String(record.key(), UTF_8), (key, old) -> miss(record).orElse(null));
           }
@@ -175,7 +179,7 @@ final class RecountPublisher implements AutoCloseable {
     notices.unansweredMs().forEach(this::reopenWindowBefore);
     followed = results;
     follower.assign(followedAndLedger());
-    follower.seek(ledger, claim);
+    follower.seek(ledger.partition(), claim);
     results.forEach(each -> follower.seek(each, backlog.resultOffset(each.partition())));
     return backlog;
   }
@@ -186,13 +190,11 @@ final class RecountPublisher implements AutoCloseable {
 
   /** Empty for the tombstone of one. */
   private Optional<SchemaMiss> miss(ConsumerRecord<byte[], byte[]> record) {
-    return Optional.ofNullable(record.value())
-        .flatMap(SchemaMiss::parse)
-        .filter(any -> !context.history().covering(record).isForeign(record));
+    return ledger.isOwn(record) ? SchemaMiss.parse(record.value()) : Optional.empty();
   }
 
   private List<TopicPartition> followedAndLedger() {
-    return Stream.concat(followed.stream(), Stream.of(ledger)).toList();
+    return Stream.concat(followed.stream(), Stream.of(ledger.partition())).toList();
   }
 
   private void followPanesIfAny() {
@@ -262,8 +264,7 @@ final class RecountPublisher implements AutoCloseable {
         takePane(record);
       } else if (isOfMiss(record)) {
         miss(record).ifPresent(awaitedSchemas::add);
-      } else if (Arrays.equals(record.key(), key(REPORT))
-          && !context.history().covering(record).isForeign(record)) {
+      } else if (ledger.isOwn(record, REPORT)) {
         PartitionRecountOutcome.parse(record.value()).ifPresent(reports::add);
       }
     }
@@ -327,17 +328,17 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   void request(List<RecountRequest> requests) {
-    producer.beginTransaction();
+    writer.begin();
     send(REQUESTS, RecountRequest.toBytes(requests));
-    Transactions.commit(producer);
+    writer.commit();
   }
 
   /** Saves the backlog, so that the next coordinator need not read the same results again. */
   void save() {
-    producer.beginTransaction();
+    writer.begin();
     send(BACKLOG, backlog.toBytes());
     awaitedSchemas.takeSpentKeys().forEach(key -> send(key, null));
-    Transactions.commit(producer);
+    writer.commit();
   }
 
   /**
@@ -348,7 +349,7 @@ final class RecountPublisher implements AutoCloseable {
     boolean isReopened = backlog.wasSettled(windowMs);
     boolean isRecounted = isReopened && reader.isRecounted(context.history().get(), windowMs);
     String topic = isRecounted ? topics.corrections() : topics.recounts();
-    producer.beginTransaction();
+    writer.begin();
     int version = context.history().get().at(windowMs).jobVersion();
     if (ofShards.get(0).stragglersBefore() > 0) {
       notices.announce(windowMs, ofShards.get(0).stragglersBefore());
@@ -362,13 +363,14 @@ final class RecountPublisher implements AutoCloseable {
       var sent = sendAll(ofShards.get(shard).recounts(), topic, shard, version);
       first = first == null ? sent : first;
     }
+    writer.flush();
     backlog.settle(
         windowMs,
         first == null || isRecounted
             ? Math.max(recountsEndAtClaim, backlog.recountsOffset())
             : KafkaFutures.await(first).offset());
     send(BACKLOG, backlog.toBytes());
-    Transactions.commit(producer);
+    writer.commit();
     notices.answer(windowMs + jobAt(windowMs).windowLengthMs());
   }
 
@@ -385,9 +387,9 @@ final class RecountPublisher implements AutoCloseable {
     JobHistory history = context.history().get();
     JobManifest version = history.at(window.closeMs() - 1);
     Records records = ResultJson.composed(history.job(version), window, false)::forEach;
-    producer.beginTransaction();
+    writer.begin();
     sendAll(records, topics.corrections(), 0, version.jobVersion());
-    Transactions.commit(producer);
+    writer.commit();
   }
 
   /** Gives the first record's fate, or null if there is none. */
@@ -396,20 +398,20 @@ final class RecountPublisher implements AutoCloseable {
     records.forEach(
         value -> {
           var record = new ProducerRecord<byte[], byte[]>(topic, shard, null, value);
-          first.compareAndSet(null, producer.send(JobVersionHeader.mark(record, version)));
+          first.compareAndSet(null, writer.send(JobVersionHeader.mark(record, version)));
         });
     return first.get();
   }
 
   private Future<RecordMetadata> send(String key, byte[] value) {
-    var record = new ProducerRecord<>(ledger.topic(), 0, key(key), value);
-    return producer.send(
+    var record = ledger.record(key, value);
+    return writer.send(
         JobVersionHeader.mark(record, context.history().get().latest().jobVersion()));
   }
 
   @Override
   public void close() {
-    producer.close(Duration.ZERO);
+    writer.close();
     KafkaSettings.closeNow(follower);
   }
 }
