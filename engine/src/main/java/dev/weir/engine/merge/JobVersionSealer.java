@@ -5,6 +5,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.QueryMeaning;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.Ledger;
 import dev.weir.engine.transaction.LedgerConsumer;
 import dev.weir.engine.transaction.TransactionalId;
@@ -18,7 +19,6 @@ import java.util.Map;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.RecordMetadata;
 
 /**
@@ -86,14 +86,14 @@ public final class JobVersionSealer {
   /**
    * Seals the ledgers where the next version begins, and writes that version's first ledgers.
    *
-   * @param producer has a transaction open
+   * @param writer has a transaction open
    * @return false if a ledger has moved on since it was read, so that the transaction must abort
    */
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
-  public boolean write(Producer<byte[], byte[]> producer, JobManifest next, Job nextJob) {
+  public boolean write(FencedWriter writer, JobManifest next, Job nextJob) {
     boolean keepsOutliers = keepsItsQueries(nextJob);
     String nextLedger = topics.ofVersion(next.jobVersion()).ledger();
-    List.of(topics.ledger(), nextLedger).forEach(producer::partitionsFor);
+    List.of(topics.ledger(), nextLedger).forEach(writer::leaders);
     KafkaFutures.await(admin.fenceProducers(publishers).all());
     // The claim tells the publisher that it is fenced, so that it claims again before a close.
     byte[] claim = new LedgerClaimRecord(topics.changeTransactionalId()).toBytes(version.format());
@@ -106,11 +106,11 @@ public final class JobVersionSealer {
           (keepsOutliers ? ledger.passedOnAt(fromMs) : PublicationLedger.startingAt(fromMs))
               .toBytes();
       Ledger<PublicationLedger> old = ShardLedgers.of(topics, version, shard);
-      seals.add(producer.send(old.stateRecord(sealed)));
-      producer.send(old.claimRecord(claim));
-      producer.send(ShardLedgers.of(topics, next, shard).stateRecord(begun));
+      seals.add(writer.send(old.stateRecord(sealed)));
+      writer.send(old.claimRecord(claim));
+      writer.send(ShardLedgers.of(topics, next, shard).stateRecord(begun));
     }
-    producer.flush();
+    writer.flush();
     return IntStream.range(0, readings.size())
         .allMatch(s -> KafkaFutures.await(seals.get(s)).offset() == readings.get(s).nextOffset());
   }

@@ -15,14 +15,15 @@ import dev.weir.engine.WorkerThread;
 import dev.weir.engine.compose.ComposerThreads;
 import dev.weir.engine.merge.JobVersionSealer;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -32,10 +33,7 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
@@ -52,9 +50,6 @@ public final class JobChanger {
 
   /** Nodes get this long to hear of a version, form its group, and claim its shards. */
   private static final long NOTICE_MS = 8000;
-
-  /** Publishers wait for the transaction, so one that is abandoned must not last long. */
-  private static final int TRANSACTION_TIMEOUT_MS = 4000;
 
   /** Fenced publishers get this long before a close to claim their shards again. */
   private static final long RECLAIM_MS = 4000;
@@ -181,17 +176,17 @@ public final class JobChanger {
     // A change must be refused before it creates a topic or fences a publisher.
     long likelyMs = boundaryMs(history, nextJob, last.firstWindowMs() + 1);
     createTopics(last.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), nextJob);
-    String id =
-        TransactionalId.ofChangers(kafka, admin, topics.ofVersion(last.jobVersion()), last.shards())
-            .current();
+    var id =
+        TransactionalId.ofChangers(
+            kafka, admin, topics.ofVersion(last.jobVersion()), last.shards());
+    id.prepareToFence(); // It may be slow, and the quiet moment is short.
     awaitQuietMoment(job);
     // Looking first spares a rival that is just committing from being fenced.
     if (!history().latest().equals(last)) {
       throw new TimeoutException("Another change came first.");
     }
-    Producer<byte[], byte[]> producer = kafka.producer(producerSettings(id));
-    try {
-      producer.initTransactions();
+    try (var writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_CHANGES)) {
+      writer.claim();
       if (!history().latest().equals(last)) {
         throw new TimeoutException("Another change came first.");
       }
@@ -199,11 +194,9 @@ public final class JobChanger {
       JobVersionSealer seal = new JobVersionSealer(kafka, admin, last, job);
       long fromMs = boundaryMs(history, nextJob, seal.publishedUntilMs() + 1);
       JobManifest next = last.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
-      commit(producer, seal, history, next, nextJob);
+      commit(writer, seal, next, nextJob);
       deleteScratch(history);
       return next;
-    } finally {
-      producer.close(Duration.ZERO);
     }
   }
 
@@ -215,22 +208,6 @@ public final class JobChanger {
       case OVERLAPPING -> boundary.firstMs(earliestMs);
       case CUT -> boundary.firstOfPanesMs(earliestMs);
     };
-  }
-
-  private Map<String, Object> producerSettings(String id) {
-    return Map.of(
-        "transactional.id",
-        id,
-        "transaction.timeout.ms",
-        TRANSACTION_TIMEOUT_MS,
-        "acks",
-        "all",
-        "delivery.timeout.ms",
-        TRANSACTION_TIMEOUT_MS,
-        "max.block.ms",
-        10_000,
-        "max.request.size",
-        TopicNames.LARGEST_RECORD_BYTES);
   }
 
   private JobHistory history() {
@@ -297,30 +274,16 @@ public final class JobChanger {
             + ThreadLocalRandom.current().nextLong(jitterMs + 1));
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
-  private void commit(
-      Producer<byte[], byte[]> producer,
-      JobVersionSealer seal,
-      JobHistory history,
-      JobManifest next,
-      Job job) {
-    boolean isFirstOfItsFormat = !FormatFeature.VERSIONS.isIn(history.latest().format());
-    producer.beginTransaction();
-    long offset = await(producer.send(next.toRecord(job))).offset();
-    if (isFirstOfItsFormat) {
-      producer.send(history.first().toRecord(job));
-    }
-    if (!seal.write(producer, next, job)) {
-      producer.abortTransaction();
+  private void commit(FencedWriter writer, JobVersionSealer seal, JobManifest next, Job job) {
+    writer.begin();
+    var recorded = writer.send(next.toRecord(job));
+    writer.flush();
+    await(recorded); // No publisher is fenced for a version that cannot be written.
+    if (!seal.write(writer, next, job)) {
+      writer.abort();
       throw new TimeoutException("A merger was publishing.");
     }
-    producer.commitTransaction();
-    if (isFirstOfItsFormat) {
-      // A build that predates job versions reads only the topic's first record. Deleting the older
-      // records makes that one a manifest which it refuses to run.
-      TopicPartition only = new TopicPartition(topics.job(), 0);
-      tidyUp(admin.deleteRecords(Map.of(only, RecordsToDelete.beforeOffset(offset))).all());
-    }
+    writer.commit();
   }
 
   /**

@@ -6,11 +6,12 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.merge.JobVersionSealer;
+import dev.weir.engine.transaction.FencedWriter;
+import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.junit.jupiter.api.Test;
@@ -36,15 +37,14 @@ class DeadChangerIT {
       NewTopic nextLedger = new NewTopic(site.topics().ofVersion(2).ledger(), 1, (short) 1);
       admin.createTopics(List.of(nextLedger)).all().get();
 
-      String id = site.topics().changeTransactionalId();
-      var changer =
-          site.kafka().producer(Map.of("transactional.id", id, "transaction.timeout.ms", 4000));
-      changer.initTransactions();
+      var id = TransactionalId.ofChangers(site.kafka(), admin, site.topics(), 1);
+      var changer = new FencedWriter(site.kafka(), id, () -> WriterTimeouts.OF_CHANGES);
+      changer.claim();
       var seal = new JobVersionSealer(site.kafka(), admin, first, job);
       long fromMs = seal.publishedUntilMs() + Site.WINDOW_MS;
-      changer.beginTransaction();
+      changer.begin();
       seal.write(changer, first.next(site.jobText(), fromMs, JobManifest.FORMAT, true), job);
-      changer.close(Duration.ZERO);
+      changer.close();
 
       site.awaitWindowsPast(System.currentTimeMillis() + Site.WINDOW_MS);
       assertThat(node.isAlive()).as(node::output).isTrue();

@@ -100,7 +100,9 @@ class TombstonesIT {
   }
 
   private static void awaitBothQueries(Site site, ChildProcess node) {
-    await().atMost(Site.PATIENCE).until(() -> node.output().contains("is running") || !node.isAlive());
+    await()
+        .atMost(Site.PATIENCE)
+        .until(() -> node.output().contains("is running") || !node.isAlive());
     long nowMs = System.currentTimeMillis();
     for (String query : List.of("plain", "busy")) {
       site.awaitWindows(
