@@ -130,7 +130,7 @@ final class ExportCommand implements Runnable {
       var id =
           new TransactionalId(
               kafka, admin, name, TransactionalId.partitionsOf(manifest.shards(), into));
-      return new FlatRowExporter(kafka, topics, rows, into, name, id.current());
+      return new FlatRowExporter(kafka, topics, rows, into, name, id);
     }
   }
 

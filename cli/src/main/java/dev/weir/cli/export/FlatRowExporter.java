@@ -2,9 +2,11 @@ package dev.weir.cli.export;
 
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
+import dev.weir.engine.transaction.FencedWriter;
+import dev.weir.engine.transaction.TransactionalId;
+import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.SoundCopies;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +20,6 @@ import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -41,7 +42,7 @@ public final class FlatRowExporter implements AutoCloseable {
   private final TopicNames topics;
   private final FlattenersByJobVersion rows;
   private final String into;
-  private final Producer<byte[], byte[]> producer;
+  private final FencedWriter writer;
   private final Consumer<byte[], byte[]> consumer;
 
   private final Map<TopicPartition, TornWindows> torn = new HashMap<>();
@@ -50,37 +51,31 @@ public final class FlatRowExporter implements AutoCloseable {
   /** Reads corrections a second time. */
   private final Consumer<byte[], byte[]> rereader;
 
-  /** The offsets of the {@code group} say what is done, where the rows themselves do not. */
+  /**
+   * Fences any earlier exporter. The offsets of the {@code group} say what is done, where the rows
+   * themselves do not.
+   */
   public FlatRowExporter(
       KafkaSettings kafka,
       TopicNames topics,
       FlattenersByJobVersion rows,
       String into,
       String group,
-      String transactionalId) {
+      TransactionalId id) {
     this.kafka = kafka;
     this.topics = topics;
     this.rows = rows;
     this.into = into;
-    producer =
-        kafka.producer(
-            Map.ofEntries(
-                Map.entry("transactional.id", transactionalId),
-                Map.entry("acks", "all"),
-                Map.entry("compression.type", "lz4"),
-                Map.entry("linger.ms", 100),
-                Map.entry("max.request.size", TopicNames.LARGEST_RECORD_BYTES),
-                Map.entry("batch.size", 256 << 10),
-                Map.entry("request.timeout.ms", 10_000)));
+    writer = new FencedWriter(kafka, id, () -> WriterTimeouts.OF_EXPORTS);
+    writer.claim();
     consumer =
         kafka.consumer(
             Map.of("group.id", group, "max.poll.records", 10_000, "request.timeout.ms", 10_000));
     rereader = kafka.consumer(Map.of("fetch.max.wait.ms", 10, "request.timeout.ms", 10_000));
   }
 
-  /** Fences any earlier exporter, and then copies until something fails. */
+  /** Copies until something fails. */
   public void run(int shards, ExportTurn turn) {
-    producer.initTransactions();
     Set<TopicPartition> sources = new HashSet<>();
     boolean hasCorrections = hasCorrections();
     for (int shard = 0; shard < shards; shard++) {
@@ -92,8 +87,7 @@ public final class FlatRowExporter implements AutoCloseable {
     }
     consumer.assign(sources);
     String group = consumer.groupMetadata().groupId();
-    var progress =
-        ExportProgress.find(kafka, group, sources, into, producer.partitionsFor(into).size());
+    var progress = ExportProgress.find(kafka, group, sources, into, writer.leaders(into).size());
     sources.forEach(source -> consumer.seek(source, progress.next(source).offset()));
     for (TopicPartition source : sources) {
       LongSupplier logStart = () -> consumer.beginningOffsets(Set.of(source)).get(source);
@@ -109,9 +103,9 @@ public final class FlatRowExporter implements AutoCloseable {
       if (!records.isEmpty()) {
         // Reading corrections again could outlast a transaction.
         var made = records.stream().flatMap(record -> rowsOf(record, progress).stream()).toList();
-        producer.beginTransaction();
+        writer.begin();
         made.forEach(row -> send(row, progress));
-        producer.flush(); // The offsets say where the rows were written.
+        writer.flush(); // The offsets say where the rows were written.
         // Every partition is committed each time, since Kafka forgets an offset that is left alone.
         Map<TopicPartition, OffsetAndMetadata> done = new HashMap<>(turn.renewal());
         sources.forEach(
@@ -120,8 +114,9 @@ public final class FlatRowExporter implements AutoCloseable {
                     each,
                     progress.toGroupOffset(
                         each, torn.get(each).position().at(consumer.position(each)))));
-        producer.sendOffsetsToTransaction(done, consumer.groupMetadata());
-        Transactions.commit(producer);
+        writer.send(done, consumer.groupMetadata());
+        writer.commit();
+        writer.requireClaim();
       }
     }
   }
@@ -188,7 +183,7 @@ public final class FlatRowExporter implements AutoCloseable {
 
   @SuppressWarnings("FutureReturnValueIgnored") // The commit fails if any send did.
   private void send(ProducerRecord<byte[], byte[]> row, ExportProgress progress) {
-    producer.send(
+    writer.send(
         row,
         (written, failure) -> {
           if (failure == null) {
@@ -199,7 +194,7 @@ public final class FlatRowExporter implements AutoCloseable {
 
   @Override
   public void close() {
-    producer.close(Duration.ZERO);
+    writer.close();
     KafkaSettings.closeNow(consumer);
     KafkaSettings.closeNow(rereader);
   }
