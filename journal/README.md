@@ -47,6 +47,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Mergers: a fencing standby, not Kafka Streams](merger.md)
 - [Taking over before the cutoff](takeover.md)
 - [One copy of failover and fetching, for Kafka and the simulator](state-machines.md)
+- [One fenced writer, and one ledger](one-fenced-writer.md)
 - [Rescue by sampling](rescue.md)
 - [How early must a commit be asked for?](late-margin.md)
 - [A node takes work only once it is warm](warm-up.md)

@@ -23,10 +23,8 @@ import java.util.Optional;
  */
 public final class ComposerReplica {
 
-  private static final int SNAPSHOT_VERSION = 1;
-
-  /** It is read alike. An older build would hold every slice unpacked, and so must pass it over. */
-  private static final int PACKED_SNAPSHOT_VERSION = 2;
+  /** Version 1 is read alike. */
+  private static final int SNAPSHOT_VERSION = 2;
 
   private static final int FEWEST_PANES_BETWEEN_SNAPSHOTS = 8;
   private static final int MOST_PANES_BETWEEN_SNAPSHOTS = 1000;
@@ -185,7 +183,7 @@ public final class ComposerReplica {
   /** Null if it is of another version of Weir. */
   private Composer readSnapshot(WireReader in) {
     long version = in.number();
-    if (version != SNAPSHOT_VERSION && version != PACKED_SNAPSHOT_VERSION) {
+    if (version < 1 || version > SNAPSHOT_VERSION) {
       return null;
     }
     List<Long> offsets = in.list(WireReader::number);
@@ -237,9 +235,7 @@ public final class ComposerReplica {
   private byte[] snapshot() {
     composer.unprepare();
     int bytes = composer.bytes() + leadIn.map(begun -> begun.query().bytes()).orElse(0);
-    WireWriter out =
-        new WireWriter(bytes)
-            .number(composer.holdsPackedSlices() ? PACKED_SNAPSHOT_VERSION : SNAPSHOT_VERSION);
+    WireWriter out = new WireWriter(bytes).number(SNAPSHOT_VERSION);
     composer.write(out.list(assembler.resumeOffsets(), (offset, to) -> to.number(offset)));
     leadIn.ifPresent(begun -> begun.write(out));
     return out.seal();

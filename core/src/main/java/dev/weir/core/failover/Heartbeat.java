@@ -29,7 +29,7 @@ public record Heartbeat(
 
   private static final int VERSION = 1;
 
-  /** In place of the flag that it leads. Older builds take any number but 0 for true. */
+  /** In place of the flag that it leads. */
   private static final int LEADS_AND_STAYS_ALERT = 2;
 
   private static final long PERIOD_MS = 100;
@@ -60,7 +60,6 @@ public record Heartbeat(
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).bytes(node.getBytes(UTF_8));
     (staysAlert ? out.number(LEADS_AND_STAYS_ALERT) : out.flag(leading)).number(sentMs);
-    // Older builds stop reading before this.
     edges.forEach(
         (windowMs, found) ->
             found.forEach((partition, told) -> told.write(out.number(windowMs).number(partition))));

@@ -18,7 +18,10 @@ public enum FormatFeature {
   JOB_IDS(3),
 
   /** A shard's transactional ids have the same coordinator in every version. */
-  ONE_COORDINATOR(3);
+  ONE_COORDINATOR(3),
+
+  /** Each record of the composers' ledger and snapshots names the job. */
+  COMPOSERS_JOB_ID(4);
 
   private final int firstFormat;
 

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.compose.ComposerLog;
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
@@ -27,9 +28,6 @@ final class ComposerConsumer implements AutoCloseable {
 
   private static final Ledger.Kind<ComposerLedger> KIND =
       new Ledger.Kind<>("composer", "published", ComposerLedger::parse, ComposerLedger::closedMs);
-
-  /** A job that began in an earlier format has records that do not name it. */
-  private static final int FORMAT_WITH_JOB_ID = 4;
 
   /** Its value is the id of the topic that has the windows which the ledger lists. */
   static final String OUTPUT_KEY = "output";
@@ -74,7 +72,7 @@ final class ComposerConsumer implements AutoCloseable {
             first.id(),
             record ->
                 JobIdHeader.of(record).isEmpty()
-                    ? first.format() >= FORMAT_WITH_JOB_ID
+                    ? FormatFeature.COMPOSERS_JOB_ID.isIn(first.format())
                     : history.covering(record).isForeign(record));
     consumer = new LedgerConsumer<>(ledger, consumers.get());
   }

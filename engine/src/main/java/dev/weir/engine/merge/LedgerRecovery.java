@@ -13,8 +13,8 @@ import dev.weir.kafka.TopicNames;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -100,7 +100,7 @@ final class LedgerRecovery {
   }
 
   private PublicationLedger unlisted(PublicationLedger known, boolean inDoubt) {
-    SortedSet<Long> windowsMs = new TreeSet<>();
+    NavigableSet<Long> windowsMs = new TreeSet<>();
     long settledBeforeMs = 0;
     for (String topic : List.of(topics.results(), topics.decisions()).subList(0, inDoubt ? 2 : 1)) {
       boolean isFirstToShowAny = windowsMs.isEmpty();

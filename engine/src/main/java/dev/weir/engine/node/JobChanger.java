@@ -3,7 +3,6 @@ package dev.weir.engine.node;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.core.compose.ChangeBoundary;
-import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.CompiledJobVersions;

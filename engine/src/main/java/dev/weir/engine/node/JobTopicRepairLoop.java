@@ -84,7 +84,7 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
         "Topic {} has lost the job's definition, so this node writes it again",
         context.topics().job());
     List<JobManifest> versions = new ArrayList<>(context.history().get().versions());
-    Collections.reverse(versions); // So a build that knows only the first format stays out.
+    Collections.reverse(versions); // So that no node finds the job at an earlier version.
     versions.forEach(
         each -> await(context.producer().send(each.toRecord(context.compiled().job()))));
   }

@@ -69,7 +69,8 @@ class ComposerConsumerTest {
   }
 
   private void openInFormat(int format) {
-    var version = new JobManifest(JobFile.defaultText(), 0, 7, 1, "id", format, null, 1, false);
+    var version =
+        new JobManifest(JobFile.defaultText(), 0, 7, 1, "id", format, null, 1, false, null);
     var history = JobHistory.of(version, JobFile.parse(JobFile.defaultText()));
     consumer =
         new ComposerConsumer(

@@ -34,7 +34,7 @@ class LedgerRecoveryTest {
   private static final long WINDOW_MS = 10_000;
   private static final long FIRST_MS = 1_800_000_000_000L;
   private static final JobManifest VERSION =
-      new JobManifest(JobFile.defaultText(), FIRST_MS, 7, 1, "id", 2, null, 1, false);
+      new JobManifest(JobFile.defaultText(), FIRST_MS, 7, 1, "id", 2, null, 1, false, null);
   private static final TopicPartition RESULTS = new TopicPartition("weir.results", 0);
   private static final TopicPartition PANES = new TopicPartition("weir.panes", 0);
   private static final String COMPOSED_QUERY =
