@@ -10,6 +10,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Who gets the decodes](allocation.md)
 - [Learned bounds for skipped blocks](learned-bounds.md)
 - [The variance of skipping, when a partial has many partitions](variance-of-skipping.md)
+- [Strays are remembered by stratum](strays-by-stratum.md)
+- [A normal error needs no phantom](normal-errors.md)
 - [What unread input costs](unread-input.md)
 - [Heavy tails, aborted offsets and averages](heavy-tails.md)
 - [A breakdown's rows](merger-rows.md)

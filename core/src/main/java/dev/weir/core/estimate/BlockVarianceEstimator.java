@@ -63,6 +63,9 @@ public final class BlockVarianceEstimator {
   private final double exposure;
   private final double degreesOfFreedom;
 
+  /** The same, with each block weighted by its share of the variance. */
+  private final double weightedDegrees;
+
   /** Σa(a + 1)·L / ΣL, which turns the sum of the squared residuals into a variance. */
   private final double pooledWeight;
 
@@ -106,14 +109,18 @@ public final class BlockVarianceEstimator {
     lengths = new double[blocks];
     worthBefore = new double[blocks + 1];
     double squares = 0;
+    double squaredWeights = 0;
     for (int i = 0; i < blocks; i++) {
       lengths[i] = inOrder.get(i).length();
+      double weight = odds[i] * (odds[i] + 1) * lengths[i];
+      squaredWeights += weight * weight;
       squares += lengths[i] * lengths[i];
       worthBefore[i + 1] = worthBefore[i] + lengths[i];
     }
     double length = worthBefore[blocks];
     pooledWeight = skipped * (1 + meanOdds) / length;
     degreesOfFreedom = length * length / squares;
+    weightedDegrees = pooledWeight * length * pooledWeight * length / squaredWeights;
     ofNeighbours = new double[blocks];
     Arrays.setAll(ofNeighbours, i -> isThin() ? 0 : lengths[i] / aroundBlock(i));
     correction = Arrays.stream(ofNeighbours).map(share -> 1 / Math.sqrt(1 + share)).toArray();
@@ -177,6 +184,7 @@ public final class BlockVarianceEstimator {
     double direct = 0;
     double squares = 0;
     double lowest = 0;
+    double scaledSquares = 0;
     double notable = into.leastNotable(exposure);
     for (int i = 0; i < blocks; i++) {
       double worth = slots[firstSlot + i];
@@ -190,6 +198,7 @@ public final class BlockVarianceEstimator {
       // Random variation grows with a block's length, so it is scaled. A single event could be in a
       // block of any length, so it is not.
       double scaled = shortening[i] * residual;
+      scaledSquares += scaled * scaled;
       if (scaled < lowest) {
         lowest = scaled;
       }
@@ -205,6 +214,7 @@ public final class BlockVarianceEstimator {
       into.addCountingNoise(Math.max(amount, rate * skipped) * (1 + meanOdds), 0);
     } else {
       into.add(amount, variance, Math.max(1, degreesOfFreedom - 1));
+      into.addResiduals(variance, scaledSquares / blocks, weightedDegrees);
       into.addCountingNoise(amount * (1 + meanOdds), amount * amount / skipped * (1 + meanOdds));
     }
   }

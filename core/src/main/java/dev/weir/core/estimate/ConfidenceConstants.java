@@ -16,6 +16,11 @@ public record ConfidenceConstants(double z, double phantoms) {
    */
   private static final double SAFETY = 0.6;
 
+  /** Taking this off z² raises a normal miss rate by about a third, at any confidence. */
+  private static final double SPARED_IF_NORMAL = 0.55;
+
+  private static final double LEAST_FACTOR_IF_NORMAL = 0.88;
+
   public static ConfidenceConstants stated(double confidence) {
     double miss = SAFETY * (1 - confidence);
     return new ConfidenceConstants(
@@ -28,6 +33,14 @@ public record ConfidenceConstants(double z, double phantoms) {
    */
   public static ConfidenceConstants statedForPair(double confidence) {
     return stated(1 - (1 - confidence) / 2);
+  }
+
+  /**
+   * The factor on z² for an error that is shown to be normal, and so needs less of a margin. A 95%
+   * bound is then computed at 95.9%.
+   */
+  public double factorIfNormal() {
+    return Math.max(LEAST_FACTOR_IF_NORMAL, 1 - SPARED_IF_NORMAL / (z * z));
   }
 
   /** The most by which an arm at this confidence is longer than at another, as a factor. */
@@ -50,5 +63,10 @@ public record ConfidenceConstants(double z, double phantoms) {
    */
   public double poissonLimit(double mean) {
     return mean == 0 || 2 * mean < StrictMath.exp(-phantoms) ? 0 : mean + z * Math.sqrt(mean) + 2;
+  }
+
+  /** How many events, of so many expected among skipped offsets, could all escape a sample. */
+  public double escaping(double expected, double exposure) {
+    return Math.min(poissonLimit(expected), phantoms * Math.max(1, exposure));
   }
 }

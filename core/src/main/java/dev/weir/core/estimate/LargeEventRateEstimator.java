@@ -24,6 +24,12 @@ public final class LargeEventRateEstimator {
   /** Weights below this have faded, and are dropped. */
   private static final double FADED = 0.01;
 
+  /** The share of the stated miss rate that surprises too rare to allow for may take. */
+  private static final double SHARE_OF_MISSES = 0.3;
+
+  /** Surprises may be this much more common in one group than among all. */
+  private static final double UNEVENNESS = 1.5;
+
   /**
    * What one bin has seen.
    *
@@ -47,6 +53,43 @@ public final class LargeEventRateEstimator {
     amount += (float) worth;
   }
 
+  /**
+   * Adds chances of a surprise that are not single events, or the surprises that came of them.
+   *
+   * @param size of the surprises, or the most that the trials could have had without one
+   */
+  public void addTrials(double trials, double surprises, double size) {
+    if (trials > 0 || surprises > 0) {
+      bins.merge(binOf(size), new Bin((float) surprises, (float) trials), Bin::plus);
+    }
+  }
+
+  /**
+   * What the surprises of one trial may add up to, if each is hidden with some chance. It is the
+   * mean and spread of a compound Poisson sum, plus one surprise as large as all but the rarest.
+   */
+  public double sumOfSurprises(double chanceHidden, double statedConfidence) {
+    double rare = SHARE_OF_MISSES * (1 - statedConfidence);
+    double atRisk = events();
+    double single = 0;
+    double rate = 0;
+    double mean = 0;
+    double variance = 0;
+    for (Map.Entry<Integer, Bin> entry : bins.descendingMap().entrySet()) {
+      rate += UNEVENNESS * chanceHidden * entry.getValue().surprises / Math.max(1, atRisk);
+      atRisk -= entry.getValue().events;
+      if (single > 0 || rate > rare) {
+        double size = upperEdge(entry.getKey());
+        single = Math.max(single, size);
+        mean += rate * size;
+        variance += rate * size * size;
+        rate = 0;
+      }
+    }
+    double z = ConfidenceConstants.stated(statedConfidence).z();
+    return mean + Math.sqrt(z * z * variance + single * single);
+  }
+
   private static int binOf(double size) {
     return Math.getExponent(Math.max(1, size * size));
   }
@@ -62,7 +105,7 @@ public final class LargeEventRateEstimator {
     bins.forEach(
         (number, bin) -> {
           float surprises = weight * bin.surprises < FADED ? 0 : (float) (weight * bin.surprises);
-          if (weight * bin.events >= FADED) {
+          if (surprises > 0 || weight * bin.events >= FADED) {
             copy.bins.put(number, new Bin(surprises, (float) (weight * bin.events)));
           }
         });

@@ -25,6 +25,13 @@ public final class SkippedSumEstimate {
    */
   private static final double BORROWED_DEGREES = 8;
 
+  // A sum of so many like events, in so many like blocks, has next to no skew.
+  private static final double MANY_EVENTS = 200;
+  private static final double MANY_BLOCKS = 16;
+
+  /** A variance is raised by at most this many of its standard errors. */
+  private static final double MOST_LUCK = 4;
+
   private double amount;
   private double thinAmount;
 
@@ -47,8 +54,22 @@ public final class SkippedSumEstimate {
   /** The largest of the negative residuals, as a positive number. */
   private double lowest;
 
+  // The reaches of the most extreme blocks, and of what may be there though no block shows it.
   private double reachAbove;
   private double reachBelow;
+  private double reachOfUnseen;
+
+  /** Over the series that are not thin, each one's variance times its mean squared residual. */
+  private double weightedSquares;
+
+  /** As {@link #unsteadiness}, but by the blocks that carry the variance. A thin series has one. */
+  private double concentration;
+
+  /** See {@link #normalityOfSample}. It is 0 unless enough other groups seem normal too. */
+  private double normality;
+
+  private PooledDesignEffect pooled = PooledDesignEffect.UNKNOWN;
+
   private double eventWorth;
   private double exposure;
 
@@ -64,6 +85,12 @@ public final class SkippedSumEstimate {
   void addThin(double more, double itsVariance, double degreesOfFreedom) {
     add(more, itsVariance, degreesOfFreedom);
     thinAmount += more;
+    concentration += itsVariance * itsVariance;
+  }
+
+  void addResiduals(double itsVariance, double meanSquare, double weightedDegrees) {
+    weightedSquares += itsVariance * meanSquare;
+    concentration += itsVariance * itsVariance / weightedDegrees;
   }
 
   void addCountingNoise(double linearPart, double quadraticPart) {
@@ -108,6 +135,7 @@ public final class SkippedSumEstimate {
   public void describeEvents(double value, double events, double typical) {
     double ordinary = Math.max(0, value - highestWorth);
     eventWorth = Math.max(1, (ordinary + TYPICAL_EVENTS * typical) / (events + TYPICAL_EVENTS));
+    normality = normalityOfSample();
   }
 
   /**
@@ -135,12 +163,12 @@ public final class SkippedSumEstimate {
    */
   public void allowForRuns(double events, double partitionExposure) {
     exposure = Math.max(exposure, partitionExposure);
-    reachAbove = Math.max(reachAbove, events * eventWorth * partitionExposure);
+    reachOfUnseen = Math.max(reachOfUnseen, events * eventWorth * partitionExposure);
   }
 
   /** Widens the reach so that the upper arm allows for at least this many average events. */
   public void allowForUpTo(double events, ConfidenceConstants confidence) {
-    reachAbove = Math.max(reachAbove, events * eventWorth / confidence.phantoms());
+    reachOfUnseen = Math.max(reachOfUnseen, events * eventWorth / confidence.phantoms());
   }
 
   /**
@@ -169,12 +197,72 @@ public final class SkippedSumEstimate {
    * @param reach of the phantom on the upper arm
    */
   public ErrorMargins arms(ConfidenceConstants confidence, double reach) {
-    double raised = variance(confidence);
+    double raised = variance(confidence) * margin(confidence);
     // A sum of few events is skewed to the right, so the upper arm gets a little more than variance
     // and phantoms give.
-    double skew = Math.max(0, reachAbove - reachBelow) / 2;
+    double doubt = 1 - normality;
+    double skew = doubt * Math.max(0, Math.max(reachAbove, reachOfUnseen) - reachBelow) / 2;
     return new ErrorMargins(
-        amount(), confidence.arm(raised, reachBelow), confidence.arm(raised, reach) + skew);
+        amount(), confidence.arm(raised, doubt * reachBelow), confidence.arm(raised, reach) + skew);
+  }
+
+  /**
+   * How far, from 0 to 1, the sample shows the error to be normal: it is the sum of many events in
+   * many blocks, and no block is further out than the furthest of so many would be by chance. Such
+   * a block is already in the variance, and is no evidence of a phantom.
+   */
+  private double normalityOfSample() {
+    if (weightedSquares == 0 || countingNoise() <= 0) {
+      return 0;
+    }
+    double blocks = variance * variance / concentration;
+    double furthest = Math.max(highest, lowest) / Math.sqrt(weightedSquares / variance);
+    // About one normal sample in twenty has a block beyond this.
+    double byChance = Math.sqrt(2 * StrictMath.log(4 * blocks));
+    return ramp(amount * amount / variance, MANY_EVENTS / 4, MANY_EVENTS)
+        * ramp(blocks, MANY_BLOCKS / 4, MANY_BLOCKS)
+        * (1 - ramp(furthest, byChance, byChance + 1));
+  }
+
+  private static double ramp(double value, double zeroAt, double oneAt) {
+    return Math.max(0, Math.min(1, (value - zeroAt) / (oneAt - zeroAt)));
+  }
+
+  public boolean seemsNormal() {
+    return normality > 0;
+  }
+
+  /** What a group gains by filling much of its partition is left out, so that all compare. */
+  double designEffect() {
+    return (variance + quadratic) / (eventWorth * linear);
+  }
+
+  /** The relative standard error of the variance, if the blocks are normal. */
+  double errorOfVariance() {
+    return Math.sqrt(2 * concentration) / variance;
+  }
+
+  /** Takes what the groups that seem normal have in common. */
+  public void pool(PooledDesignEffect common) {
+    pooled = common;
+    normality = common.weight() == 0 ? 0 : normality;
+  }
+
+  /**
+   * The factor on the variance in an arm. A normal error needs less of a margin. But a variance
+   * that is below the pooled one is raised towards it, as far as luck could have lowered it, and
+   * that takes the place of Student's correction.
+   */
+  public double margin(ConfidenceConstants confidence) {
+    if (normality == 0) {
+      return 1;
+    }
+    double shortfall =
+        Math.max(0, (pooled.median() * eventWorth * linear - quadratic) / variance - 1);
+    double raised = variance * (1 + Math.min(shortfall, MOST_LUCK * errorOfVariance()));
+    double ofPooled = Math.max(raised, countingNoise()) / variance(confidence);
+    double ifNormal = confidence.factorIfNormal() * (1 + pooled.weight() * (ofPooled - 1));
+    return 1 + normality * (ifNormal - 1);
   }
 
   /**
@@ -183,8 +271,11 @@ public final class SkippedSumEstimate {
    */
   private double variance(ConfidenceConstants confidence) {
     return Math.max(
-        variance * studentFactor(confidence),
-        Math.max(1, borrowedDispersion) * (eventWorth * linear - quadratic));
+        variance * studentFactor(confidence), Math.max(1, borrowedDispersion) * countingNoise());
+  }
+
+  private double countingNoise() {
+    return eventWorth * linear - quadratic;
   }
 
   private double studentFactor(ConfidenceConstants confidence) {
@@ -214,7 +305,7 @@ public final class SkippedSumEstimate {
 
   /** The reach of the phantom that the group's own blocks in this window suggest. */
   public double reach() {
-    return reachAbove;
+    return Math.max((1 - normality) * reachAbove, reachOfUnseen);
   }
 
   /**

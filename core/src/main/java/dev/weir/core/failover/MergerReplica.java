@@ -245,6 +245,8 @@ public final class MergerReplica {
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
     log.lostWindows().ifPresent(merger::inputWasLost);
     merger.inputHas(partitions.getAsInt());
+    // In this order, since the answer that ends a check may tell of a transaction.
+    merger.transactionsAreCheckedTo(log.transactionsCheckedToMs());
     if (log.inputHasTransactions()) {
       merger.inputHasTransactions();
     }

@@ -75,6 +75,11 @@ public interface ShardLog {
     return false;
   }
 
+  /** A time up to which every leader has answered that question. It does not wait. */
+  default long transactionsCheckedToMs() {
+    return Long.MAX_VALUE;
+  }
+
   /** Which windows a lost tail of the input may have reached. A new object comes with each loss. */
   default Optional<LongPredicate> lostWindows() {
     return Optional.empty();

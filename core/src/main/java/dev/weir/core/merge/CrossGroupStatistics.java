@@ -1,7 +1,10 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.estimate.DoubleList;
+import dev.weir.core.estimate.PooledDesignEffect;
 import dev.weir.core.estimate.SkippedSumEstimate;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What all of a query's groups together show of one source, in a window that skipped offsets. A
@@ -39,6 +42,7 @@ final class CrossGroupStatistics {
   private final DoubleList largestEvents = new DoubleList();
 
   private final DoubleList dispersions = new DoubleList();
+  private final List<SkippedSumEstimate> normal = new ArrayList<>();
 
   /** Without the groups that rest on thin series, whose variance does not follow their amount. */
   private final DoubleList firmDispersions = new DoubleList();
@@ -70,6 +74,9 @@ final class CrossGroupStatistics {
 
   /** Adds what a group is estimated to have in the offsets that were skipped. */
   void addSkipped(SkippedSumEstimate sum) {
+    if (sum.seemsNormal()) {
+      normal.add(sum);
+    }
     if (sum.amount() > 0) {
       dispersions.add(sum.dispersion());
       if (2 * sum.thinAmount() < sum.amount()) {
@@ -111,6 +118,10 @@ final class CrossGroupStatistics {
   double commonDispersion() {
     double[] sorted = dispersions.sorted();
     return sorted.length < ENOUGH_GROUPS ? 0 : sorted[3 * sorted.length / 4];
+  }
+
+  PooledDesignEffect designEffect() {
+    return PooledDesignEffect.of(normal);
   }
 
   /** A cautious guess at how many events come together, from the median group. */

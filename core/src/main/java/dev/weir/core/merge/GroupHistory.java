@@ -6,7 +6,6 @@ import dev.weir.core.wire.WireWriter;
 import java.util.BitSet;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.Function;
 
 /**
  * What earlier windows say of one query's groups, as far as bounds over skipped offsets use it.
@@ -20,8 +19,8 @@ import java.util.function.Function;
  * @param newTails the same in this window alone
  * @param emptyShare the highest share of a recent window's offsets that held no event
  * @param windowsSkipped how many earlier windows have had their blocks compared
- * @param rare what earlier windows and this one show of rare events
- * @param runsHideHashing whether keys are hashed, and only runs of strays make them seem spread
+ * @param reading how much earlier windows and this one have read
+ * @param strays what they show of events outside their strata's partitions
  */
 public record GroupHistory(
     BitSet newGroups,
@@ -31,8 +30,8 @@ public record GroupHistory(
     SortedMap<Integer, LargeEventRateEstimator> newTails,
     float emptyShare,
     int windowsSkipped,
-    RareEventHistory rare,
-    boolean runsHideHashing) {
+    ReadingHistory reading,
+    StrayAllowance strays) {
 
   static GroupHistory none() {
     return new GroupHistory(
@@ -43,8 +42,8 @@ public record GroupHistory(
         new TreeMap<>(),
         0,
         0,
-        RareEventHistory.EMPTY,
-        false);
+        ReadingHistory.NONE,
+        StrayAllowance.NONE);
   }
 
   static long place(int group, int source) {
@@ -66,11 +65,8 @@ public record GroupHistory(
     writeTails(tails, out);
     writeTails(newTails, out);
     out.shortReal(emptyShare).number(windowsSkipped);
-    out.shortReal(rare.offsetsRead()).shortReal(rare.strayShare()).shortReal(rare.strayRun());
-    write(rare.strayWorths(), out);
-    if (method > MergeDecision.OLDEST_METHOD) {
-      out.flag(runsHideHashing);
-    }
+    out.shortReal(reading.inJob()).shortReal(reading.inBurst());
+    strays.write(out, method);
   }
 
   private static void writeTails(
@@ -79,29 +75,28 @@ public record GroupHistory(
     bySource.forEach((source, rates) -> rates.write(out.number(source)));
   }
 
-  private static void write(SortedMap<? extends Number, Float> byPlace, WireWriter out) {
+  static void write(SortedMap<Long, Float> byPlace, WireWriter out) {
     out.number(byPlace.size());
-    byPlace.forEach((place, value) -> out.number(place.longValue()).shortReal(value));
+    byPlace.forEach((place, value) -> out.number(place).shortReal(value));
   }
 
   static GroupHistory read(WireReader in, int method) {
     return new GroupHistory(
         BitSet.valueOf(in.bytes()),
-        floats(in, WireReader::number),
-        floats(in, WireReader::number),
+        floats(in),
+        floats(in),
         tails(in),
         tails(in),
         in.shortReal(),
         in.integer(),
-        new RareEventHistory(
-            in.shortReal(), in.shortReal(), in.shortReal(), floats(in, WireReader::integer)),
-        method > MergeDecision.OLDEST_METHOD && in.flag());
+        new ReadingHistory(in.shortReal(), in.shortReal()),
+        StrayAllowance.read(in, method));
   }
 
-  private static <K> SortedMap<K, Float> floats(WireReader in, Function<WireReader, K> key) {
-    SortedMap<K, Float> floats = new TreeMap<>();
+  static SortedMap<Long, Float> floats(WireReader in) {
+    SortedMap<Long, Float> floats = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
-      floats.put(key.apply(in), in.shortReal());
+      floats.put(in.number(), in.shortReal());
     }
     return floats;
   }

@@ -40,12 +40,14 @@ public record MergeDecision(
    * move a digit, so that replay declines older windows instead of giving other rows for them. That
    * includes adding a field to the published records.
    */
-  public static final int METHOD = 19;
+  public static final int METHOD = 20;
+
+  /** It differs from {@link #METHOD} only in the bounds over skipped offsets. */
+  public static final int METHOD_WITH_ABSENT_PARTS = 19;
 
   /**
-   * The oldest method that this build computes alike. It lacks only {@link
-   * GroupHistory#runsHideHashing}, and composes otherwise where a pane {@link
-   * Result#mayLackComposedParts}. It is still written for the windows that need neither.
+   * The oldest method that this build can read. It also composes otherwise where a pane {@link
+   * Result#mayLackComposedParts}.
    */
   public static final int OLDEST_METHOD = 18;
 
@@ -138,7 +140,22 @@ public record MergeDecision(
         windowMs, shard, method, topicId, used, partials, room, priorEvidence, past, late, edges);
   }
 
-  /** Whether this build can read all of it, and replay it. */
+  /**
+   * The oldest method that gives a result, which is recorded so that older builds can replay it.
+   */
+  static int methodOf(Result result) {
+    if (result.eventsUnopened() > 0) {
+      return METHOD;
+    }
+    return result.mayLackComposedParts() ? METHOD_WITH_ABSENT_PARTS : OLDEST_METHOD;
+  }
+
+  /** Whether this build would compute the same result from it. */
+  public boolean canBeReplayed() {
+    return method == METHOD || (isOfKnownMethod() && priorEvidence.histories().isEmpty());
+  }
+
+  /** Whether this build can read all of it. */
   public boolean isOfKnownMethod() {
     return isKnown(method);
   }

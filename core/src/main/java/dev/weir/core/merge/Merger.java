@@ -95,6 +95,7 @@ public final class Merger {
   private boolean isByArrival;
   private int partitions;
   private long replacedMs = -1;
+  private long transactionsCheckedToMs = Long.MAX_VALUE;
   private LongPredicate lostWindows = windowMs -> false;
   private long bytesHeld;
   private long nextOffset;
@@ -157,6 +158,22 @@ public final class Merger {
       ledger = ledger.remembering(ledger.outliers().withAMarker());
       pending.values().forEach(window -> window.draft = null);
     }
+  }
+
+  /**
+   * Tells it up to when all the input's leaders have said whether it has transactions. A host whose
+   * input cannot have any need not call this.
+   */
+  public void transactionsAreCheckedTo(long timeMs) {
+    pending.forEach(
+        (windowMs, window) -> {
+          long endMs = schedule.endMs(windowMs);
+          boolean changes = (endMs <= timeMs) != (endMs <= transactionsCheckedToMs);
+          if (changes && window.draft != null && window.draft.sums().skipsAny()) {
+            window.draft = null;
+          }
+        });
+    transactionsCheckedToMs = timeMs;
   }
 
   /**
@@ -469,7 +486,8 @@ public final class Merger {
   private Draft draft(
       long windowMs, WindowSums sums, List<MergeDecision.Used> used, boolean isWhole) {
     sums.close(used, pastRates);
-    PriorWindowEvidence priorEvidence = planner.priorEvidence(sums, ledger.outliers());
+    boolean isChecked = schedule.endMs(windowMs) <= transactionsCheckedToMs;
+    PriorWindowEvidence priorEvidence = planner.priorEvidence(sums, ledger.outliers(), isChecked);
     List<Long> ids = sums.partials().stream().map(partial -> partial.header().id()).toList();
     int shard = settings.shard();
     Result result = ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence);
@@ -478,7 +496,7 @@ public final class Merger {
         new MergeDecision(
             windowMs,
             shard,
-            result.mayLackComposedParts() ? MergeDecision.METHOD : priorEvidence.method(),
+            MergeDecision.methodOf(result),
             "",
             used,
             ids,
@@ -600,7 +618,7 @@ public final class Merger {
           learnedWindowMs = windowMs;
           plan = planner.learn(window.draft.sums());
           pastRates = PastStratumRates.of(compiled, window.draft.sums());
-          StratumHomeHistory.learn(window.draft.sums());
+          window.draft.sums().strata().forEach(StratumSums::settle);
           rowsKeptShare = window.draft.sums().rowsKeptShare();
         }
       } else if (committed.boundaries().byTime().containsKey(windowMs)) {

@@ -6,6 +6,7 @@ import dev.weir.core.sample.SampledRange;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /**
  * What became of a window's offsets in each partition. An offset is <i>covered</i> if a partial
@@ -24,6 +25,7 @@ final class OffsetCoverage {
   private final long allRead;
   private final long allGaps;
   private final long allUnread;
+  private final double mostSkippedShare;
   private boolean gapsAreAll = true;
 
   /**
@@ -56,6 +58,11 @@ final class OffsetCoverage {
     allRead = allCovered - Arrays.stream(skipped).sum();
     allGaps = Arrays.stream(gaps).sum();
     allUnread = Arrays.stream(unread).sum();
+    mostSkippedShare =
+        IntStream.range(0, partitions)
+            .mapToDouble(p -> skipped[p] / (double) Math.max(1, covered[p]))
+            .max()
+            .orElse(0);
   }
 
   /** Gives each partition's first offset in any span. */
@@ -98,6 +105,20 @@ final class OffsetCoverage {
   /** How many covered offsets each one that was read stands for, in all partitions but one. */
   double oneReadStandsForOutside(int partition) {
     return (double) (allCovered - covered[partition]) / Math.max(1, allRead - read(partition));
+  }
+
+  /** The highest share of any one partition that was skipped. Strays may all have gone there. */
+  double mostSkippedShare() {
+    return mostSkippedShare;
+  }
+
+  /** A partition's skipped offsets for each that was read, on average over those skipped. */
+  double oddsOfSkipping() {
+    double weighted = 0;
+    for (int p = 0; p < skipped.length; p++) {
+      weighted += (double) skipped[p] * (double) skipped[p] / (double) Math.max(1, read(p));
+    }
+    return weighted / (double) (allCovered - allRead);
   }
 
   long unread(int partition) {

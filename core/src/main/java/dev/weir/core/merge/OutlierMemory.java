@@ -26,24 +26,30 @@ import java.util.TreeMap;
  * @param tails what single events have been like
  * @param emptyShare the highest share of a recent window's offsets that held no event
  * @param windowsSkipped how many windows have had their blocks compared
- * @param rare what is known of events that a sample may not show
+ * @param reading how many offsets have been read
+ * @param strays the events that strata have had outside their partitions
  */
 public record OutlierMemory(
     Map<Integer, Float> residuals,
     LargeEventHistory tails,
     float emptyShare,
     int windowsSkipped,
-    RareEventHistory rare) {
+    ReadingHistory reading,
+    StrayMemory strays) {
 
   public static final OutlierMemory EMPTY =
-      new OutlierMemory(Map.of(), LargeEventHistory.EMPTY, 0, 0, RareEventHistory.EMPTY);
+      new OutlierMemory(
+          Map.of(), LargeEventHistory.EMPTY, 0, 0, ReadingHistory.NONE, StrayMemory.EMPTY);
 
   /** They take eight bytes each. */
   static final int MOST_OUTLIERS = 4096;
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
-  /** The count of windows is saved as a residual under this key, which older builds pass on. */
+  /** It has the same tails and residuals, but knows of strays only for all strata together. */
+  private static final int OLDER_VERSION = 3;
+
+  /** The count of windows is saved as a residual under this key. */
   private static final int KEY_OF_WINDOWS_SKIPPED = Integer.MIN_VALUE;
 
   /** A float holds every count up to this. */
@@ -71,7 +77,7 @@ public record OutlierMemory(
    * What one query's groups must allow for.
    *
    * @param now the tails of the window in hand
-   * @param rareSoFar the history of rare events with that window in it
+   * @param learner what has been learned of strays from that window
    */
   GroupHistory recall(
       int query,
@@ -79,7 +85,7 @@ public record OutlierMemory(
       WindowSums sums,
       BitSet newGroups,
       LargeEventHistory now,
-      RareEventHistory rareSoFar) {
+      StrayLearner learner) {
     List<GroupSums> groups = sums.groups(output);
     return new GroupHistory(
         newGroups,
@@ -89,8 +95,8 @@ public record OutlierMemory(
         now.rates(query, output.sources().size()),
         emptyShare,
         windowsSkipped,
-        rareSoFar.in(sums).of(query),
-        rareSoFar.runsHideHashing(sums));
+        reading.after(sums),
+        StrayAllowance.of(learner, output, sums));
   }
 
   private SortedMap<Long, Float> recallBlocks(int query, List<GroupSums> groups) {
@@ -114,17 +120,19 @@ public record OutlierMemory(
         tails.after(LargestEventsReport.of(compiled, sums)),
         (float) Math.max(sums.emptyShare(), EMPTY_SHARE_KEPT * emptyShare),
         Math.min(MOST_WINDOWS_COUNTED, windowsSkipped + (sums.skipsAny() ? 1 : 0)),
-        rare.after(compiled, sums));
+        reading.after(sums),
+        new StrayLearner(strays, compiled, sums).memory());
   }
 
   /** The memory as if one transaction's marker had been read, among very many events. */
   OutlierMemory withAMarker() {
-    return new OutlierMemory(residuals, tails, Float.MIN_NORMAL, windowsSkipped, rare);
+    return new OutlierMemory(residuals, tails, Float.MIN_NORMAL, windowsSkipped, reading, strays);
   }
 
   /** The memory after one more recount. */
   OutlierMemory after(LargestEventsReport recount) {
-    return new OutlierMemory(residuals, tails.after(recount), emptyShare, windowsSkipped, rare);
+    return new OutlierMemory(
+        residuals, tails.after(recount), emptyShare, windowsSkipped, reading, strays);
   }
 
   private Map<Integer, Float> residualsAfter(CompiledJob compiled, WindowSums sums) {
@@ -161,12 +169,12 @@ public record OutlierMemory(
   void write(WireWriter out) {
     WireWriter entries = new WireWriter().number(VERSION).shortReal(emptyShare);
     tails.write(entries);
+    strays.write(entries.shortReal(reading.inJob()).shortReal(reading.inBurst()));
     residuals.forEach((key, residual) -> entries.word(entry(key, residual)));
     if (windowsSkipped > 0) {
       entries.word(entry(KEY_OF_WINDOWS_SKIPPED, (float) windowsSkipped));
     }
-    // No residual is negative, so these can be told apart, and older builds do not use them.
-    rare.entries().forEach((key, value) -> entries.word(entry(key, -value)));
+
     out.bytes(entries.toBytes());
   }
 
@@ -174,27 +182,31 @@ public record OutlierMemory(
     return (long) key << Integer.SIZE | Integer.toUnsignedLong(Float.floatToIntBits(value));
   }
 
-  /** Reads a saved memory. It is empty if another version wrote it. */
+  /** Reads a saved memory. It is empty if an unknown version wrote it. */
   static OutlierMemory read(WireReader in) {
     WireReader entries = new WireReader(in.bytes());
-    if (entries.number() != VERSION) {
+    long version = entries.number();
+    if (version != VERSION && version != OLDER_VERSION) {
       return EMPTY;
     }
     float emptyShare = entries.shortReal();
     LargeEventHistory tails = LargeEventHistory.read(entries);
     Map<Integer, Float> residuals = new LinkedHashMap<>();
-    SortedMap<Integer, Float> ofRare = new TreeMap<>();
+    // Without the strays, what was read must not count as evidence that there are none.
+    ReadingHistory reading =
+        version == VERSION
+            ? new ReadingHistory(entries.shortReal(), entries.shortReal())
+            : ReadingHistory.NONE;
+    StrayMemory strays = version == VERSION ? StrayMemory.read(entries) : StrayMemory.EMPTY;
     while (entries.remaining() > 0) {
       long entry = entries.word();
       float value = Float.intBitsToFloat((int) entry);
-      (value < 0 ? ofRare : residuals).put((int) (entry >> Integer.SIZE), Math.abs(value));
+      if (value > 0) { // The older version has its figures of strays here, negated.
+        residuals.put((int) (entry >> Integer.SIZE), value);
+      }
     }
     Float skipped = residuals.remove(KEY_OF_WINDOWS_SKIPPED);
     return new OutlierMemory(
-        residuals,
-        tails,
-        emptyShare,
-        skipped == null ? 0 : skipped.intValue(),
-        RareEventHistory.from(ofRare));
+        residuals, tails, emptyShare, skipped == null ? 0 : skipped.intValue(), reading, strays);
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
  *
  * @param recentInvalid whether invalid events were seen lately
  * @param plannedTooSmall for each query, the rows, by their indexes in its answer, whose sample
- *     could meet the target only by luck
+ *     could meet the target only by luck, or are {@link UncheckedRows}
  * @param histories for each query; empty if the window was read in full
  */
 public record PriorWindowEvidence(
@@ -26,13 +26,6 @@ public record PriorWindowEvidence(
     GroupHistory blank = GroupHistory.none();
     return new PriorWindowEvidence(
         false, Collections.nCopies(queries, new BitSet()), Collections.nCopies(queries, blank));
-  }
-
-  /** The oldest method that gives the same result from it, so that older builds can read it. */
-  int method() {
-    return histories.stream().anyMatch(GroupHistory::runsHideHashing)
-        ? MergeDecision.METHOD
-        : MergeDecision.OLDEST_METHOD;
   }
 
   void write(WireWriter out, int method) {

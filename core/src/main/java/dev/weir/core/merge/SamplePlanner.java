@@ -3,6 +3,7 @@ package dev.weir.core.merge;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Job;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -67,16 +68,23 @@ public final class SamplePlanner {
     shares = compiled.outputs().stream().map(SmallBreakdownPartDetector::new).toList();
   }
 
-  /** The evidence from earlier windows by which this one is flagged or widened. Changes nothing. */
-  public PriorWindowEvidence priorEvidence(WindowSums sums, OutlierMemory outliers) {
+  /**
+   * The evidence from earlier windows by which this one is flagged or widened. Changes nothing.
+   *
+   * @param leadersHaveAnswered whether they have said if the window has transactions
+   */
+  public PriorWindowEvidence priorEvidence(
+      WindowSums sums, OutlierMemory outliers, boolean leadersHaveAnswered) {
     List<BitSet> tooSmall = new ArrayList<>();
     List<GroupHistory> histories = new ArrayList<>();
     LargeEventHistory now =
         sums.skipsAny()
             ? outliers.tails().surprisesIn(LargestEventsReport.of(compiled, sums))
             : LargeEventHistory.EMPTY;
-    RareEventHistory rare =
-        sums.skipsAny() ? outliers.rare().after(compiled, sums) : outliers.rare();
+    StrayLearner strays =
+        sums.skipsAny() ? new StrayLearner(outliers.strays(), compiled, sums) : null;
+    boolean mayHideAborts =
+        !leadersHaveAnswered && outliers.emptyShare() == 0 && sums.emptyShare() == 0;
     for (int q = 0; q < compiled.outputs().size(); q++) {
       CompiledJob.Output output = compiled.outputs().get(q);
       tooSmall.add(
@@ -86,7 +94,12 @@ public final class SamplePlanner {
       if (sums.skipsAny()) {
         List<GroupSums> groups = sums.groups(output);
         histories.add(
-            outliers.recall(q, output, sums, ratioVariance.get(q).newGroups(groups), now, rare));
+            outliers.recall(q, output, sums, ratioVariance.get(q).newGroups(groups), now, strays));
+        if (compiled.job().bounds() == Job.Bounds.LEARNED) {
+          tooSmall
+              .get(q)
+              .or(UncheckedRows.of(output, sums, histories.get(q).reading(), mayHideAborts));
+        }
       }
     }
     return new PriorWindowEvidence(

@@ -175,4 +175,9 @@ final class SampledBlockLayout {
   double exposure() {
     return exposure;
   }
+
+  /** Whether that is far above a group's own, so that its bound has no room for strays. */
+  boolean isFarAbove(double groupExposure) {
+    return exposure > 2 * groupExposure;
+  }
 }

@@ -82,7 +82,10 @@ final class SkippedRangeBounds {
       averages[measure] = CompiledJob.isAverage(output.query().measures().get(measure));
     }
     double confidence = output.query().confidence();
-    double strays = history.rare().missedRuns(sums, ConfidenceConstants.stated(confidence));
+    double strays =
+        Math.min(
+            history.strays().offsets(),
+            ConfidenceConstants.stated(confidence).arm(0, sums.unopened().reach()));
     abortedShare =
         Math.max(
                 UNSEEN_EMPTY_SHARE,
@@ -228,7 +231,11 @@ final class SkippedRangeBounds {
     if (!learned || denominator.low() == 0) {
       return Optional.empty();
     }
-    double covariance = confidence.z() * confidence.z() * group.covariance(measure);
+    double margin =
+        Math.sqrt(
+            group.extrapolation(top).margin(confidence)
+                * group.extrapolation(bottom).margin(confidence));
+    double covariance = margin * confidence.z() * confidence.z() * group.covariance(measure);
     ErrorMargins arms =
         averages[measure]
             ? average(group, measure, top, bottom, confidence)

@@ -2,6 +2,7 @@ package dev.weir.core.merge;
 
 import dev.weir.core.estimate.BlockVarianceEstimator;
 import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.PooledDesignEffect;
 import dev.weir.core.estimate.SkippedBlockEstimateCodec;
 import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
@@ -28,7 +29,7 @@ final class SkippedRangeExtrapolator {
   private static final double MOST_STRAYS = 0.01;
 
   /** Even if none was seen, this share of a group's events may be in other partitions. */
-  private static final double UNSEEN_STRAYS = 0.001;
+  static final double UNSEEN_STRAYS = 0.001;
 
   /** A spread group may be this much more common in the skipped offsets than in all. */
   private static final double UNEVENNESS = 2;
@@ -55,6 +56,7 @@ final class SkippedRangeExtrapolator {
   private final CrossGroupStatistics[] statistics;
   private final double[] typicalEvent;
   private final double[] commonDispersion;
+  private final PooledDesignEffect[] designEffect;
   private final double[] runLength;
   private final double[] eventOfValue;
 
@@ -95,6 +97,7 @@ final class SkippedRangeExtrapolator {
     Arrays.setAll(statistics, source -> new CrossGroupStatistics(source, partitioning));
     typicalEvent = new double[termOf.length];
     commonDispersion = new double[termOf.length];
+    designEffect = new PooledDesignEffect[termOf.length];
     runLength = new double[termOf.length];
     eventOfValue = new double[termOf.length];
     worths = new SkippedBlockEstimateCodec[compiled.terms().size()];
@@ -118,6 +121,7 @@ final class SkippedRangeExtrapolator {
     Arrays.setAll(typicalEvent, source -> statistics[source].typicalEvent());
     groups.forEach(this::extrapolate);
     Arrays.setAll(commonDispersion, source -> statistics[source].commonDispersion());
+    Arrays.setAll(designEffect, source -> statistics[source].designEffect());
     Arrays.setAll(runLength, source -> statistics[source].runLength());
     Arrays.setAll(eventOfValue, source -> statistics[source].eventOfValue());
     groups.forEach(this::widen);
@@ -133,6 +137,7 @@ final class SkippedRangeExtrapolator {
   private void widen(GroupSums group) {
     for (int source = 0; source < termOf.length; source++) {
       group.extrapolation(source).borrow(commonDispersion[source]);
+      group.extrapolation(source).pool(designEffect[source]);
       allowForTheUnseen(group, source, runLength[source]);
     }
   }
@@ -251,16 +256,22 @@ final class SkippedRangeExtrapolator {
     double events = 0;
     double strays = partitioning.strays(group, source);
     double home = 0;
+    boolean keepsToItsHome = false;
     for (int i = 0; i < group.strata().size(); i++) {
       StratumSums stratum = group.strata().get(i);
       if (group.addsTo(stratum, source)) {
         events += stratum.estimatedEvents();
+        keepsToItsHome |= partitioning.keepsToItsHome(stratum);
         int series = samples.seriesOf(stratum.home());
         home =
             Math.max(home, series == SampledBlockLayout.NONE ? 0 : samples.get(series).exposure());
       }
     }
     double strayShare = statistics[source].strayShare();
+    if (keepsToItsHome && samples.isFarAbove(home)) {
+      // A few groups' flush does not make this one spread. A StrayAllowance has its risk.
+      strayShare = Math.min(strayShare, MOST_STRAYS);
+    }
     if (strayShare > MOST_STRAYS || strays > MOST_STRAYS * events) {
       // Where little was skipped, the group's rate elsewhere limits what single events can add.
       double unseen = confidence.phantoms() / (1 - skippedShare);

@@ -14,6 +14,9 @@ public final class StratumSums {
 
   private static final int NAME_BYTES_PER_ROW = 256;
 
+  /** Fewer events do not show where a stratum lives. */
+  private static final int SEVERAL_EVENTS = 3;
+
   // The columns of the {@code blocks} array.
   private static final int PLACE = 0;
   private static final int START = 1;
@@ -43,12 +46,8 @@ public final class StratumSums {
   private double eventsSkipped;
   private int home;
   private double eventsAtHome;
-  private double eventsBehindAStray;
 
-  /** Its home in earlier windows, and the events that were certainly not there. */
-  private final int earlierHome;
-
-  private double eventsAway;
+  private final PartitionTally tally = new PartitionTally();
 
   /** Σc(c − 1)/n over its cells, each with c of the n events that its partial read. */
   private double pairs;
@@ -63,7 +62,6 @@ public final class StratumSums {
       BreakdownRowReservoir.Capacity rowCapacity) {
     this.member = member;
     name = member.stratum().name();
-    earlierHome = member.homeHistory().home();
     addsTo = member.addsTo();
     this.number = number;
     estimators = new RatioEstimator[compiled.terms().size()];
@@ -103,8 +101,7 @@ public final class StratumSums {
     int partition = cell.integer();
     double votes = (double) cell.number();
     vote(partition, votes);
-    eventsBehindAStray += 2 * votes < added ? added - votes : 0;
-    eventsAway += partition == earlierHome ? added - votes : votes;
+    tally.add(partition, votes, added - votes, partial.header().source(), place);
     if (!partial.ranges().isEmpty()) {
       eventsSkipped += cell.shortReal();
       int length = cell.count();
@@ -235,17 +232,36 @@ public final class StratumSums {
     return eventsAtHome;
   }
 
-  /**
-   * A cell counts the events in the partition of its first. If that was a stray, the rest only seem
-   * to be strays too.
-   */
-  double eventsBehindAStray() {
-    return eventsBehindAStray;
+  /** Where its events were, even if no partition has nearly all of them. */
+  PartitionTally tally() {
+    return tally;
   }
 
-  /** The events that were certainly outside a partition; 0 unless that was its earlier home. */
-  double eventsAwayFrom(int partition) {
-    return partition == earlierHome && partition != KeyPartitioningDetector.NONE ? eventsAway : 0;
+  /** The events that were read outside that tally's partition. */
+  double eventsElsewhere() {
+    return Math.max(0, events - tally.eventsThere());
+  }
+
+  /** Whether it is all in one partition, and was all in another when that was last so. */
+  boolean hasMoved() {
+    int earlier = member.soleHome();
+    return isAllAtHome() && earlier != KeyPartitioningDetector.NONE && earlier != home;
+  }
+
+  /** Notes where it lives, once its window is published. */
+  void settle() {
+    if (isAllAtHome()) {
+      member.livesOnlyIn(home);
+    }
+  }
+
+  private boolean isAllAtHome() {
+    return events >= SEVERAL_EVENTS && eventsAtHome >= events;
+  }
+
+  /** What its events that were read add to a term, on average. */
+  double meanEvent(int term) {
+    return estimators[term].scannedEstimate() / Math.max(1, events);
   }
 
   /** Its share of the events that a reader reads, on average over its own events. */

@@ -26,7 +26,7 @@ final class StratumToGroupCache {
     private final int nameBytes;
     private final GroupKey[] keys;
     private final boolean[][] addsTo;
-    private final StratumHomeHistory homeHistory = new StratumHomeHistory();
+    private int soleHome = KeyPartitioningDetector.NONE;
 
     private Member(Stratum stratum, GroupKey[] keys, boolean[][] addsTo) {
       this.stratum = stratum;
@@ -39,8 +39,13 @@ final class StratumToGroupCache {
       return stratum;
     }
 
-    StratumHomeHistory homeHistory() {
-      return homeHistory;
+    /** The partition of all its events, in the last window that showed it in only one. */
+    int soleHome() {
+      return soleHome;
+    }
+
+    void livesOnlyIn(int partition) {
+      soleHome = partition;
     }
 
     /** How long its name is in a result. */

@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  * tell if they skip all of the first, and bounds allow for aborts only once one is known of.
  *
  * <p>It asks as each window ends, when every transaction with events in that window has begun. No
- * result waits for the answer, and it has a client of its own so that no other request does.
+ * result waits for the answer: one that lacks it has its extrapolated rows flagged.
  */
 final class InputTransactionWatcher implements WorkerThread.Task {
 
@@ -51,6 +51,7 @@ final class InputTransactionWatcher implements WorkerThread.Task {
   private final LongSupplier clockMs;
 
   private volatile boolean hasSeenAny;
+  private volatile long checkedToMs;
   private long asksAtMs;
 
   /** Transactions that ended before {@code sinceMs} do not count. */
@@ -66,6 +67,11 @@ final class InputTransactionWatcher implements WorkerThread.Task {
     return hasSeenAny;
   }
 
+  /** When it last put a question that every leader answered. For any thread. */
+  long checkedToMs() {
+    return checkedToMs;
+  }
+
   @Override
   public void step() {
     long nowMs = clockMs.getAsLong();
@@ -73,14 +79,14 @@ final class InputTransactionWatcher implements WorkerThread.Task {
       WorkerThread.rest(hasSeenAny ? REST_MS : Math.min(REST_MS, asksAtMs - nowMs));
       return;
     }
-    long forSizeMs = GAP_MS_PER_PRODUCER * ask();
+    long forSizeMs = GAP_MS_PER_PRODUCER * ask(nowMs);
     long forDelayMs = GAP_PER_DELAY * (clockMs.getAsLong() - nowMs);
     long gapMs = Math.min(MOST_GAP_MS, Math.max(LEAST_GAP_MS, Math.max(forSizeMs, forDelayMs)));
     asksAtMs = job.windowOf(nowMs + gapMs) + job.windowLengthMs();
   }
 
   /** Gives the number of producers that were listed. */
-  private long ask() {
+  private long ask(long nowMs) {
     List<KafkaFuture<Integer>> heard = new ArrayList<>();
     try {
       List<TopicPartition> partitions = partitions();
@@ -91,6 +97,7 @@ final class InputTransactionWatcher implements WorkerThread.Task {
         heard.add(answers.partitionResult(partition).thenApply(this::hear));
       }
       await(KafkaFuture.allOf(heard.toArray(KafkaFuture<?>[]::new)));
+      checkedToMs = nowMs;
     } catch (KafkaException e) {
       LOG.debug("The input's producers cannot be listed", e);
     }

@@ -176,6 +176,11 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
+  public long transactionsCheckedToMs() {
+    return transactions.checkedToMs();
+  }
+
+  @Override
   public Map<Integer, LeaderWindowOffsets> edges(LeaderWindowOffsets.Request request) {
     return offsetLookups.find(request);
   }

@@ -145,7 +145,7 @@ public final class Replay implements AutoCloseable {
   private void replay(
       List<MergeDecision> shards, Map<Long, SamplingRecord> samplingRecords, Listener listener) {
     long windowMs = shards.get(0).windowMs();
-    if (shards.stream().anyMatch(decision -> !decision.isOfKnownMethod())) {
+    if (shards.stream().anyMatch(decision -> !decision.canBeReplayed())) {
       listener.impossible(windowMs, "its bounds were computed by another version of Weir");
       return;
     }
@@ -177,7 +177,8 @@ public final class Replay implements AutoCloseable {
               .withEdges(decision.edges())
               .withStragglers(Stragglers.before(decision.used()));
       // Without this shard's pane, the windows that draw on it are declined.
-      if (decision.method() == MergeDecision.METHOD || !result.mayLackComposedParts()) {
+      if (decision.method() >= MergeDecision.METHOD_WITH_ABSENT_PARTS
+          || !result.mayLackComposedParts()) {
         results.add(result);
       }
       List<byte[]> records =

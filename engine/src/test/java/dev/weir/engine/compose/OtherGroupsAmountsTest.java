@@ -98,8 +98,8 @@ class OtherGroupsAmountsTest {
     stream.run(4, pane -> Reading.EXACT);
 
     assertThat(stream.methods)
-        .containsOnly(MergeDecision.OLDEST_METHOD, MergeDecision.METHOD)
-        .containsOnlyOnce(MergeDecision.METHOD);
+        .containsOnly(MergeDecision.OLDEST_METHOD, MergeDecision.METHOD_WITH_ABSENT_PARTS)
+        .containsOnlyOnce(MergeDecision.METHOD_WITH_ABSENT_PARTS);
   }
 
   @Test

@@ -12,11 +12,13 @@ import dev.weir.lab.sim.study.LoadShedderStudy;
 import dev.weir.lab.sim.study.MutationStudy;
 import dev.weir.lab.sim.study.NodeLossStudy;
 import dev.weir.lab.sim.study.RealNodeBurstStudy;
+import dev.weir.lab.sim.study.ReferenceWidthStudy;
 import dev.weir.lab.sim.study.RescueStudy;
 import dev.weir.lab.sim.study.SkippingStudy;
 import dev.weir.lab.sim.study.SmallGroupStarvationStudy;
 import dev.weir.lab.sim.study.SparseTotalsStudy;
 import dev.weir.lab.sim.study.StragglerStudy;
+import dev.weir.lab.sim.study.StrayStudy;
 import dev.weir.lab.sim.study.UnreadInputStudy;
 import picocli.CommandLine.Command;
 
@@ -31,6 +33,8 @@ import picocli.CommandLine.Command;
       StragglerStudy.class,
       CoverageStudy.class,
       SkippingStudy.class,
+      StrayStudy.class,
+      ReferenceWidthStudy.class,
       HeavyTailsStudy.class,
       UnreadInputStudy.class,
       GatewayTotalsStudy.class,

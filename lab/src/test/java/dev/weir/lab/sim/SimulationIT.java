@@ -2,8 +2,8 @@ package dev.weir.lab.sim;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each study at a size that suits CI. Time is virtual, so no result depends on the machine. */
 class SimulationIT {
@@ -71,11 +71,13 @@ class SimulationIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-9, one campaign's first dear events in skipped ranges",
-      withExceptions = AssertionError.class)
-  void aCampaignThatStartsToHaveRareDearEventsIsCoveredByItself() {
-    passes("skipping --traffic one-dear-campaign --campaign c0007 --overload keep-20 --draws 40");
+  void rowsHoldThoughOneCampaignsFirstDearEventsCanEscape() {
+    String study = "skipping --traffic one-dear-campaign --overload keep-20 ";
+    passes(study + "--draws 10");
+
+    assertThat(failuresOf(study + "--draws 40 --campaign c0007"))
+        .isNotEmpty()
+        .allMatch(failure -> failure.matches("FAILED: coverage is [89][0-9][.].*"));
   }
 
   @Test
@@ -84,11 +86,16 @@ class SimulationIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-9, a run far larger than any before it is missed by amount",
-      withExceptions = AssertionError.class)
-  void aRunFarLargerThanAnyBeforeItIsCoveredByAmount() {
-    passes("tails --traffic extreme.many.runs.spread --read 5 --runs 20");
+  void rowsHoldThoughARunFarLargerThanAnyBeforeItCanEscape() {
+    assertThat(failuresOf("tails --traffic extreme.many.runs.spread --read 5 --runs 20"))
+        .singleElement()
+        .asString()
+        .matches("FAILED: 8[5-9][.].* by amount.*");
+  }
+
+  @Test
+  void aSecondProducersStraysAreCovered() {
+    passes("strays --runs 3");
   }
 
   @Test
@@ -119,6 +126,10 @@ class SimulationIT {
   @Test
   void theStudiesCatchAWrongEstimator() {
     passes("mutations --sources ..");
+  }
+
+  private static List<String> failuresOf(String arguments) {
+    return StudyRun.of(arguments).output().lines().filter(l -> l.startsWith("FAILED")).toList();
   }
 
   private static String passes(String arguments) {

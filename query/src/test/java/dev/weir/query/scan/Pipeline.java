@@ -159,7 +159,11 @@ final class Pipeline {
     SamplePlanner planner = planners.get(shard);
     Result result =
         ResultBuilder.result(
-            compiled, windowMs, shard, sums, planner.priorEvidence(sums, OutlierMemory.EMPTY));
+            compiled,
+            windowMs,
+            shard,
+            sums,
+            planner.priorEvidence(sums, OutlierMemory.EMPTY, true));
     plans = plans.with(shard, SamplePlan.parse(planner.learn(sums).toBytes()).orElseThrow());
     return result;
   }

@@ -57,14 +57,18 @@ final class SamplingPipeline {
   }
 
   SamplingPipeline(Job job, int partitions, Shape shape, long seed) {
+    this(job, partitions, shape, seed, ROOM);
+  }
+
+  SamplingPipeline(Job job, int partitions, Shape shape, long seed, int strata) {
     CompiledJob compiled = new CompiledJob(job);
     var setup =
         new BatchScanner.Setup(compiled, new PackedDecoder(job), seed, 1, (p, o, why) -> {});
     readers =
         IntStream.range(0, Math.min(partitions, shape.readers()))
-            .mapToObj(number -> new ScriptedReader(setup, shape, number, ROOM))
+            .mapToObj(number -> new ScriptedReader(setup, shape, number, strata))
             .toList();
-    int room = compiled.divisions().isEmpty() ? ROOM : ROOM_FOR_ROWS;
+    int room = compiled.divisions().isEmpty() ? strata : ROOM_FOR_ROWS;
     var settings = new Merger.Settings(0, false, room, Long.MAX_VALUE / 4);
     merger =
         new Merger(
@@ -89,6 +93,11 @@ final class SamplingPipeline {
   /** Tells the merger what leaders say once a transaction has begun. */
   void inputHasTransactions() {
     merger.inputHasTransactions();
+  }
+
+  /** Tells the merger up to when leaders have answered that question. */
+  void transactionsAreCheckedTo(long timeMs) {
+    merger.transactionsAreCheckedTo(timeMs);
   }
 
   Merger.Draft run(WindowPopulation window, ReadBudget budget) {

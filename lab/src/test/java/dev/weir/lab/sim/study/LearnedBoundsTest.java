@@ -81,11 +81,12 @@ class LearnedBoundsTest {
   }
 
   @Test
-  void onlyAWindowWhoseRunsOfStraysHideThatKeysAreHashedNeedsTheLatestMethod() {
+  void onlyAWindowThatSkipsNeedsTheLatestMethod() {
     readCalmWindows(ofCampaigns(4, 4));
-    Merger.Draft plain = skipInPartitionOne();
+    Merger.Draft plain = readWithARunOf(0, 1);
     assertThat(plain.decision().method()).isEqualTo(MergeDecision.OLDEST_METHOD);
     assertReplays(plain);
+    assertReplays(skipInPartitionOne());
 
     readWithARunOf(5, 1);
     readWithARunOf(0, 1);
@@ -175,8 +176,10 @@ class LearnedBoundsTest {
     merger = merger(PublicationLedger.parse(merger.ledger().toBytes()).orElseThrow());
     Merger.Draft after = skipInPartitionOne();
 
-    Bound spend = spend(after.result(), 0);
-    assertThat(spend.high() - spend.estimate()).isBetween(2.0 * 100 * PRICE, 10.0 * 100 * PRICE);
+    Bound spend = spend(after.result(), 1);
+    double usual = EVENTS / 10_000.0 * 100 * PRICE;
+    assertThat(spend.high() - spend.estimate()).isBetween(usual, 4 * usual);
+    assertThat(spend(after.result(), 0).isWithin(0.002)).as("one that had none").isTrue();
     assertReplays(after);
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
+import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.Result;
 import dev.weir.lab.sim.model.ExactWindowAnswers;
 import dev.weir.lab.sim.model.PackedBatch;
@@ -19,7 +20,6 @@ import java.util.function.IntToDoubleFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Traffic whose skipped ranges hide something that a group's own sample does not show. */
 class SkippedRangeCoverageTest {
@@ -42,11 +42,17 @@ class SkippedRangeCoverageTest {
       int jobs, int calm, int windows, int partitions, IntToDoubleFunction keep) {}
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private final CoverageCount rows = new CoverageCount();
-  private final CoverageCount unflagged = new CoverageCount();
+  private final RowScore score = new RowScore();
+  private final CoverageCount rows = score.rows;
+  private final CoverageCount unflagged = score.unflagged;
+
+  /** The rows whose bounds are within the target, flagged or not. */
+  private final CoverageCount narrow = new CoverageCount();
+
   private double abortChance;
   private int markersAfterABatch;
   private boolean leadersAnswer;
+  private boolean leadersAreSilent;
 
   @Test
   void dearEventsOutsideTheirKeysPartitionAreCovered() {
@@ -119,14 +125,14 @@ class SkippedRangeCoverageTest {
         (partition, inBurst) -> events(100, () -> event(partition, 1000)));
 
     assertThat(rows.share()).isGreaterThan(STATED);
-    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+    assertThat(narrow.answers() == 0 ? 1 : narrow.share()).isGreaterThan(STATED);
   }
 
   @Test
   void dearStraysAreRememberedFromEarlierWindows() {
     run(new Bursts(8, 4, 4, 4, partition -> partition == 0 ? 0.1 : 1), SPEND, rareDearStrays(0.05));
 
-    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+    assertThat(narrow.answers() == 0 ? 1 : narrow.share()).isGreaterThan(STATED);
   }
 
   @Test
@@ -145,7 +151,7 @@ class SkippedRangeCoverageTest {
                 : events(100, () -> event(10 * partition + random.nextInt(10), 1000)));
 
     assertThat(rows.share()).isGreaterThan(STATED);
-    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+    assertThat(narrow.answers() == 0 ? 1 : narrow.share()).isGreaterThan(STATED);
   }
 
   @Test
@@ -157,7 +163,7 @@ class SkippedRangeCoverageTest {
             LongStream.concat(hashed(partition, 100), events(1, () -> event(99, 1000))));
 
     assertThat(rows.share()).isGreaterThan(STATED);
-    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 9 / 10);
+    assertThat(narrow.answers()).isGreaterThan(rows.answers() * 9 / 10);
   }
 
   @Test
@@ -187,7 +193,7 @@ class SkippedRangeCoverageTest {
         });
 
     assertThat(rows.share()).isGreaterThan(STATED);
-    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+    assertThat(narrow.answers() == 0 ? 1 : narrow.share()).isGreaterThan(STATED);
   }
 
   @Test
@@ -227,9 +233,6 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-15, a flush of a few groups' strays is not learned",
-      withExceptions = AssertionError.class)
   void aFlushOfAFewGroupsStraysIsCovered() {
     AtomicInteger batches = new AtomicInteger();
     run(
@@ -242,13 +245,10 @@ class SkippedRangeCoverageTest {
               events(flushes ? 280 : 0, () -> event(10 + random.nextInt(7), 1000)));
         });
 
-    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+    assertThat(narrow.answers() == 0 ? 1 : narrow.share()).isGreaterThan(STATED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-15, a flush beside steady strays is not allowed for",
-      withExceptions = AssertionError.class)
   void aFlushBesideSteadyStraysIsCovered() {
     AtomicInteger batches = new AtomicInteger();
     run(
@@ -273,7 +273,7 @@ class SkippedRangeCoverageTest {
             LongStream.concat(
                 hashed(partition, 100), events(3, () -> event(10 + random.nextInt(30), 1000))));
 
-    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 8 / 10);
+    assertThat(narrow.answers()).isGreaterThan(rows.answers() * 8 / 10);
   }
 
   @Test
@@ -289,7 +289,7 @@ class SkippedRangeCoverageTest {
           return hashed(moved ? partition % 3 + 1 : partition, 100);
         });
 
-    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 9 / 10);
+    assertThat(narrow.answers()).isGreaterThan(rows.answers() * 9 / 10);
   }
 
   @Test
@@ -306,13 +306,10 @@ class SkippedRangeCoverageTest {
               events(flushes ? 30_000 : 0, () -> event(10 + random.nextInt(30), 1000)));
         });
 
-    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 9 / 10);
+    assertThat(narrow.answers()).isGreaterThan(rows.answers() * 9 / 10);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-12, one run of strays widens every group's bounds for long",
-      withExceptions = AssertionError.class)
   void oneRunOfStraysLongAgoDoesNotFlagEveryGroup() {
     AtomicInteger batches = new AtomicInteger();
     run(
@@ -322,7 +319,7 @@ class SkippedRangeCoverageTest {
             LongStream.concat(
                 hashed(partition, 100), runOf(batches.incrementAndGet() == 10 ? 500 : 0, 11)));
 
-    assertThat(unflagged.answers()).isGreaterThan(rows.answers() / 2);
+    assertThat(narrow.answers()).isGreaterThan(rows.answers() / 2);
   }
 
   @Test
@@ -336,13 +333,10 @@ class SkippedRangeCoverageTest {
           return LongStream.concat(hashed(partition, 100), runOf(partition == home ? 10 : 0, 99));
         });
 
-    assertThat(unflagged.answers()).isGreaterThan(rows.answers() * 9 / 10);
+    assertThat(narrow.answers()).isGreaterThan(rows.answers() * 9 / 10);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-12, one campaign's steady strays widen every group's bounds",
-      withExceptions = AssertionError.class)
   void oneCampaignsSteadyStraysDoNotFlagEveryGroup() {
     run(
         new Bursts(1, 6, 2, 4, partition -> partition == 0 ? 0.2 : 1),
@@ -350,7 +344,7 @@ class SkippedRangeCoverageTest {
         (partition, inBurst) ->
             LongStream.concat(hashed(partition, 100), runOf(partition == 0 ? 2 : 0, 11)));
 
-    assertThat(unflagged.answers()).isGreaterThan(rows.answers() / 2);
+    assertThat(narrow.answers()).isGreaterThan(rows.answers() / 2);
   }
 
   @Test
@@ -361,16 +355,14 @@ class SkippedRangeCoverageTest {
         rareDearStrays(0.05));
 
     assertThat(rows.share()).isGreaterThan(STATED);
-    assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
+    assertThat(narrow.answers() == 0 ? 1 : narrow.share()).isGreaterThan(STATED);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-1, a job's first strays come with a burst and are all skipped",
-      withExceptions = AssertionError.class)
-  void dearStraysThatBeginWithTheBurstAreCovered() {
+  void rowsThatMayHideABurstsFirstDearStraysAreFlagged() {
     run(new Bursts(8, 4, 4, 4, partition -> partition == 0 ? 0.1 : 1), SPEND, rareDearStrays(0));
 
+    assertThat(narrow.share()).as("no narrow bound can cover them").isLessThan(STATED);
     assertThat(unflagged.answers() == 0 ? 1 : unflagged.share()).isGreaterThan(STATED);
   }
 
@@ -402,14 +394,22 @@ class SkippedRangeCoverageTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Known issue: KNOWN-22, a first abort is all skipped, and no leader tells of it in time",
-      withExceptions = AssertionError.class)
-  void aFirstAbortIsCoveredThoughItWasSkipped() {
+  void aRowThatMayHideAFirstAbortIsFlaggedUntilLeadersHaveAnswered() {
+    leadersAreSilent = true;
     runIntoAFirstAbort();
 
-    assertThat(rows.share()).isGreaterThan(STATED);
+    assertThat(narrow.share()).as("no narrow bound can cover it").isLessThan(STATED);
+    assertThat(unflagged.answers()).isZero();
+  }
+
+  @Test
+  void thatRowIsNotFlaggedOnceTheyHaveToldOfNoTransaction() {
+    run(
+        new Bursts(1, 0, 1, 1, partition -> 0.3),
+        IMPRESSIONS,
+        (partition, inBurst) -> runOf(1000, 0));
+
+    assertThat(unflagged.answers()).isOne();
   }
 
   /** The small campaigns have 1,200 events a window at home, and a flush in the hot partition. */
@@ -470,7 +470,9 @@ class SkippedRangeCoverageTest {
         if (leadersAnswer && hasAbort(window)) {
           pipeline.inputHasTransactions();
         }
-        judge(pipeline.run(window, budgets).result(), window, measure);
+        pipeline.transactionsAreCheckedTo(
+            window.windowMs() + (leadersAreSilent ? 0 : SimulatedJobs.WINDOW_MS));
+        judge(pipeline.run(window, budgets), window, measure);
       }
     }
   }
@@ -481,15 +483,16 @@ class SkippedRangeCoverageTest {
         .anyMatch(batch -> batch.events() == 0);
   }
 
-  private void judge(Result result, WindowPopulation window, int measure) {
-    for (Result.Row row : result.answers().get(0).rows()) {
+  private void judge(Merger.Draft draft, WindowPopulation window, int measure) {
+    score.add(draft, window, measure);
+    for (Result.Row row : draft.result().answers().get(0).rows()) {
       ExactGroupTotals truth = window.truth().groups(QUERY).get(row.group());
       double exact = truth.value(QUERY, measure);
       Bound bound = row.measures().get(measure);
       boolean holds = bound.low() <= exact && exact <= bound.high();
-      rows.add(holds, 1);
+
       if (bound.isWithin(QUERY.target())) {
-        unflagged.add(holds, 1);
+        narrow.add(holds, 1);
       }
     }
   }
