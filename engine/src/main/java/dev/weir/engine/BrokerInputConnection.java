@@ -77,6 +77,11 @@ public abstract class BrokerInputConnection implements InputConnection {
   }
 
   @Override
+  public void giveWay() {
+    brokers.giveWay();
+  }
+
+  @Override
   public void keepLinkClear(long dueInMs) {
     brokers.keepLinkClear(dueInMs);
   }

@@ -32,6 +32,9 @@ public interface InputConnection extends AutoCloseable {
   /** Holds back this node's fetches for the next moment, if they would delay a commit. */
   void keepLinkClear(long dueInMs);
 
+  /** From now on it fetches only in the room that live reading leaves, if fetches are limited. */
+  void giveWay();
+
   /** Cuts a wait in {@link #exchange} short. */
   void wakeUp();
 

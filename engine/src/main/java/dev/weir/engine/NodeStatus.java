@@ -1,4 +1,5 @@
 package dev.weir.engine;
+import java.util.Map;
 
 import dev.weir.kafka.JsonRecords;
 import java.util.List;
@@ -27,6 +28,7 @@ import java.util.stream.Stream;
  * @param format the newest format of job that it can take part in; 0 from a build that has only 1
  * @param asksFor the earlier version of the job that it was started to bring back, or 0
  * @param heapBytes the most that its heap can grow to; 0 from an older version
+ * @param fetchQuotas by the address of each broker whose quota holds it up: the bytes of input that it may fetch a second
  */
 public record NodeStatus(
     String node,
@@ -49,7 +51,13 @@ public record NodeStatus(
     long rebalances,
     int format,
     int asksFor,
-    long heapBytes) {
+    long heapBytes,
+    Map<String, Long> fetchQuotas) {
+
+  /** An older version sends no quotas. */
+  public NodeStatus {
+    fetchQuotas = fetchQuotas == null ? Map.of() : fetchQuotas;
+  }
 
   /** Empty for anything else that somebody has written to the status topic. */
   public static Optional<NodeStatus> parse(byte[] json) {
@@ -60,6 +68,7 @@ public record NodeStatus(
     return node != null
         && Stream.of(roles, partitions, shards, publishing)
             .allMatch(list -> list != null && list.stream().allMatch(Objects::nonNull))
+        && fetchQuotas.values().stream().allMatch(Objects::nonNull)
         && DoubleStream.of(
                 cpus, cpusUsed, eventsPerSecond, exactCapacity, exactThroughput, scanThroughput)
             .allMatch(figure -> figure >= 0 && Double.isFinite(figure));

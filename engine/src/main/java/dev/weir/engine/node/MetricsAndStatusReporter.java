@@ -1,4 +1,6 @@
 package dev.weir.engine.node;
+import dev.weir.kafka.log.BrokerClient;
+import java.util.Map;
 
 import dev.weir.core.read.Reader;
 import dev.weir.engine.JobManifest;
@@ -51,6 +53,7 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
   private double decoded;
   private double stragglers;
   private volatile double openedShare = 1;
+  private boolean isUnderQuota;
   private String mode = "exact";
 
   MetricsAndStatusReporter(
@@ -88,6 +91,10 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         "weir.job.version",
         "The version of the job that holds now",
         v -> pipelines.current().context().manifest().jobVersion());
+    gauge(
+        "weir.fetch.quota.bytes.per.second",
+        "The input that Kafka's quotas let this node fetch, while they hold it up; otherwise 0",
+        v -> totalOf(BrokerClient.fetchQuotasOfThisProcess()));
     gauge("weir.cpus", "CPU that the process may use", v -> cpu.cpus());
     gauge("weir.cpus.used", "CPU that the process uses", v -> cpu.used());
     gauge("weir.partitions", "Partitions being read", v -> readers().partitions().size());
@@ -141,6 +148,13 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
       mode = now;
       LOG.info("Now {}, at {} events/s", now, Math.round(sum(Reader.Stats::eventsPerSecond)));
     }
+    Map<String, Long> quotas = BrokerClient.fetchQuotasOfThisProcess();
+    if (!quotas.isEmpty() && !isUnderQuota) {
+      LOG.warn("Kafka throttles this node, which now paces its fetches to fit the quota. Bytes a second, by broker: {}", quotas);
+    } else if (quotas.isEmpty() && isUnderQuota) {
+      LOG.info("No quota of Kafka's holds this node up any more");
+    }
+    isUnderQuota = !quotas.isEmpty();
     if (total(Total.STRAGGLERS) > stragglers) {
       stragglers = total(Total.STRAGGLERS);
       LOG.error("Events were stamped inside a closed window. Has a broker's clock been set back?");
@@ -176,7 +190,12 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         pipelines.total(Total.ASSIGNMENTS),
         JobManifest.FORMAT,
         asksFor.getAsInt(),
-        Runtime.getRuntime().maxMemory());
+        Runtime.getRuntime().maxMemory(),
+        BrokerClient.fetchQuotasOfThisProcess());
+  }
+
+  private static double totalOf(Map<String, Long> quotas) {
+    return quotas.values().stream().mapToDouble(Long::doubleValue).sum();
   }
 
   private double backlogSeconds() {

@@ -104,9 +104,6 @@ public final class Node implements AutoCloseable {
   }
 
   private void open(Options options, MeterRegistry meters, StartupRetrier retrier) {
-    if (options.exact()) {
-      BrokerClient.takeNoTurnsInThisProcess();
-    }
     KafkaSettings kafka = options.kafka();
     Job given =
         JobBootstrap.givenJob(

@@ -52,6 +52,7 @@ final class RecountInputReader implements AutoCloseable {
   /** It gives up on a read when it has tried for {@code patienceMs} without getting anywhere. */
   RecountInputReader(InputSource source, Job job, long patienceMs) {
     input = source.connect();
+    input.giveWay();
     log = input.log();
     topic = job.topic();
     forewarning = Decoders.forewarning(job);

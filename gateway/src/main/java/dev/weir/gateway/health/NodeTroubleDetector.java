@@ -1,4 +1,7 @@
 package dev.weir.gateway.health;
+import static dev.weir.gateway.health.TroubleFigureFormatter.whole;
+import java.util.TreeMap;
+import java.util.Map;
 
 import static dev.weir.gateway.health.TroubleFigureFormatter.clock;
 import static dev.weir.gateway.health.TroubleFigureFormatter.cpus;
@@ -69,9 +72,32 @@ final class NodeTroubleDetector {
         .toList();
   }
 
+  /** A node that a quota holds up is not to blame for being slow. */
+  static Optional<Trouble> fetchQuota(List<Member> nodes) {
+    Map<String, Long> byBroker = new TreeMap<>();
+    nodes.stream()
+        .filter(node -> !node.silent())
+        .flatMap(node -> node.status().fetchQuotas().entrySet().stream())
+        .forEach(quota -> byBroker.merge(quota.getKey(), quota.getValue(), Long::sum));
+    if (byBroker.isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Trouble(
+            Cause.KAFKA,
+            Severity.WARNING,
+            "fetch quota",
+            "A Kafka quota limits how fast Weir may fetch",
+            "Nodes are allowed about %s bytes of input a second by %s. They keep under that, and sample or fall behind if the input does not fit."
+                .formatted(
+                    whole(byBroker.values().stream().mapToDouble(Long::doubleValue).sum()),
+                    named("broker", List.copyOf(byBroker.keySet()))),
+            "If the bounds are too wide or recounts too slow, raise consumer_byte_rate for Weir's user or client id. `weir doctor` lists the quotas."));
+  }
+
   private static Optional<Trouble> slowness(Member node) {
     NodeStatus status = node.status();
-    if (node.recent().size() < ClusterState.RECENT_REPORTS || status.partitions().isEmpty()) {
+    if (node.recent().size() < ClusterState.RECENT_REPORTS || status.partitions().isEmpty() || !status.fetchQuotas().isEmpty()) {
       return Optional.empty();
     }
     boolean behind = node.recent().stream().allMatch(each -> each.backlogMs() > FAR_BEHIND_MS);

@@ -67,6 +67,7 @@ public final class TroubleDetector {
       // Nodes cannot read a misconfigured topic, and that must not be reported as slowness or
       // overload.
       if (kafka.input().fault().isEmpty()) {
+        NodeTroubleDetector.fetchQuota(evidence.nodes()).ifPresent(troubles::add);
         troubles.addAll(NodeTroubleDetector.slowNodes(evidence.nodes()));
         checkNoInput(kafka.input());
         checkOverload(kafka.input());

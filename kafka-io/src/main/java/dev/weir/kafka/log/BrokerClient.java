@@ -94,7 +94,7 @@ public final class BrokerClient implements AutoCloseable {
     }
   }
 
-  final SharedLink link = SharedLink.OF_THIS_PROCESS;
+  final FetchGate gate = FetchGate.OF_THIS_PROCESS;
 
   private final InputPartitions partitions;
   private final Time time = Time.SYSTEM;
@@ -113,6 +113,7 @@ public final class BrokerClient implements AutoCloseable {
   private final Set<Node> askedInDoubt = new HashSet<>();
   private final List<BooleanSupplier> deferred = new ArrayList<>();
   private Arriving handled;
+  private boolean givesWay;
   private long doubtedMs;
   private int leadersVersion = -1;
 
@@ -383,7 +384,7 @@ public final class BrokerClient implements AutoCloseable {
       Call call = inFlight.remove(response.requestHeader().correlationId());
       handled = owing.replace(response.destination(), new Arriving(nowMs));
       if (response.hasResponse()) {
-        link.answeredIn(response.requestLatencyMs());
+        gate.answeredIn(response.requestLatencyMs());
       } else {
         refresh();
       }
@@ -401,10 +402,10 @@ public final class BrokerClient implements AutoCloseable {
    * During a handler, how long polls waited for its answer, which brought so many bytes. The time
    * that this thread spent on other work is left out.
    */
-  SharedLink.Response timing(long bytes) {
+  FetchTiming timing(long bytes, long throttleMs) {
     return handled == null
-        ? new SharedLink.Response(bytes, 0, 0)
-        : new SharedLink.Response(bytes, handled.waitMs, handled.transferMs);
+        ? new FetchTiming(bytes, 0, 0, throttleMs)
+        : new FetchTiming(bytes, handled.waitMs, handled.transferMs, throttleMs);
   }
 
   /** Tries to send something now, and at each poll until it says that it has. */
@@ -429,14 +430,23 @@ public final class BrokerClient implements AutoCloseable {
         });
   }
 
-  /** For a process that must fetch all of its input, however late that makes a commit. */
-  public static void takeNoTurnsInThisProcess() {
-    SharedLink.OF_THIS_PROCESS.takeNoTurns();
+  /** See {@link FetchGate#quotas}. Brokers are named by their addresses. */
+  public static Map<String, Long> fetchQuotasOfThisProcess() {
+    return FetchGate.OF_THIS_PROCESS.quotas(Time.SYSTEM.hiResClockMs());
   }
 
-  /** See {@link SharedLink#keepClear}. */
+  /** From now on its fetches use only the room that others leave, under a quota or on a slow link. */
+  public void giveWay() {
+    givesWay = true;
+  }
+
+  boolean givesWay() {
+    return givesWay;
+  }
+
+  /** See {@link FetchGate#keepClear}. */
   public void keepLinkClear(long dueInMs) {
-    link.keepClear(dueInMs, time.hiResClockMs());
+    gate.keepClear(dueInMs, time.hiResClockMs());
   }
 
   /** Says whether responses may take a little longer, if that saves CPU. */

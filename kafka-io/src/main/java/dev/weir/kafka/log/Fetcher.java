@@ -41,16 +41,16 @@ public final class Fetcher {
   private final BrokerClient brokers;
   private final InputPartitions partitions;
   private final IsolationLevel isolation;
-  private final SharedLink link;
+  private final boolean isInput;
   private final RecordIterator iterator = new RecordIterator();
   private final Map<Node, FetchSizeLimit> limits = new HashMap<>();
 
   public Fetcher(BrokerClient brokers) {
-    this(brokers, IsolationLevel.READ_COMMITTED, brokers.link);
+    this(brokers, IsolationLevel.READ_COMMITTED, true);
   }
 
-  private Fetcher(BrokerClient brokers, IsolationLevel isolation, SharedLink link) {
-    this.link = link;
+  private Fetcher(BrokerClient brokers, IsolationLevel isolation, boolean isInput) {
+    this.isInput = isInput;
     this.brokers = brokers;
     partitions = brokers.partitions();
     this.isolation = isolation;
@@ -58,12 +58,12 @@ public final class Fetcher {
 
   /** Also fetches open and aborted transactions, which the caller must judge by their markers. */
   public static Fetcher ofUncommitted(BrokerClient brokers) {
-    return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED, brokers.link);
+    return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED, true);
   }
 
   /** The same for one of the job's own topics, whose fetches never wait for the input's. */
   public static Fetcher ofOwnTopic(BrokerClient brokers) {
-    return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED, SharedLink.neverSlow());
+    return new Fetcher(brokers, IsolationLevel.READ_UNCOMMITTED, false);
   }
 
   /**
@@ -82,31 +82,29 @@ public final class Fetcher {
       int waitMs,
       Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
     FetchSizeLimit limit = limits.computeIfAbsent(broker, b -> new FetchSizeLimit());
-    Object turn = new Object();
-    String address = broker.host() + ":" + broker.port();
-    Consumer<Map<Integer, Fetched<FetchedBatch>>> measuring =
-        answers -> {
-          SharedLink.Response timing = brokers.timing(bytesOf(answers));
-          limit.arrived(timing.bytes(), timing.transferMs());
-          link.arrived(turn, address, timing, Time.SYSTEM.hiResClockMs());
-          handler.accept(answers);
-        };
+    Consumer<FetchTiming> sizer = timing -> limit.arrived(timing.bytes(), timing.transferMs());
+    if (!isInput) {
+      send(broker, request(wants, waitMs, limit.bytes()), !limit.canShrink(), sizer, handler);
+      return;
+    }
+    long wanted = Math.min(limit.bytes(), 1 + wants.stream().mapToLong(Want::mostBytes).sum());
+    var fetch = new FetchGate.Fetch(addressOf(broker), (int) wanted, brokers.givesWay());
+    var meter = sizer.andThen(timing -> brokers.gate.arrived(fetch, timing, nowMs()));
     brokers.sendWhenAble(
         () -> {
-          OptionalInt allowed = link.admit(turn, address, Time.SYSTEM.hiResClockMs());
-          if (allowed.isPresent()) {
-            int bytes = Math.min(allowed.getAsInt(), limit.bytes());
-            fetch(broker, wants, waitMs, bytes, !limit.canShrink(), measuring);
-          }
+          OptionalInt allowed = brokers.gate.admit(fetch, nowMs());
+          allowed.ifPresent(
+              bytes -> send(broker, request(wants, waitMs, Math.min(bytes, limit.bytes())), !limit.canShrink(), meter, handler));
           return allowed.isPresent();
         });
   }
 
-  private static long bytesOf(Map<Integer, Fetched<FetchedBatch>> answers) {
-    return answers.values().stream()
-        .flatMap(fetched -> fetched.batches().stream())
-        .mapToLong(FetchedBatch::bytes)
-        .sum();
+  private static String addressOf(Node broker) {
+    return broker.host() + ":" + broker.port();
+  }
+
+  private static long nowMs() {
+    return Time.SYSTEM.hiResClockMs();
   }
 
   /**
@@ -115,26 +113,18 @@ public final class Fetcher {
    */
   public void probe(
       Node broker, List<Want> wants, Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
-    fetch(broker, wants, 0, 1, true, handler);
+    Consumer<FetchTiming> meter = timing -> brokers.gate.charge(addressOf(broker), timing, nowMs());
+    send(broker, request(wants, 0, 1), true, meter, handler);
   }
 
-  private void fetch(
-      Node broker,
-      List<Want> wants,
-      int waitMs,
-      int maxBytes,
-      boolean isPatient,
-      Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
+  private FetchRequest.Builder request(List<Want> wants, int waitMs, int maxBytes) {
     Map<TopicPartition, FetchRequest.PartitionData> data = new LinkedHashMap<>();
-    Map<Uuid, String> names = new HashMap<>();
     for (Want want : wants) {
       TopicPartition partition = partitions.at(want.partition());
-      Uuid topicId = brokers.topicId(partition.topic());
-      names.put(topicId, partition.topic());
       data.put(
           partition,
           new FetchRequest.PartitionData(
-              topicId,
+              brokers.topicId(partition.topic()),
               want.offset(),
               FetchRequest.INVALID_LOG_START_OFFSET,
               Math.min(
@@ -142,10 +132,19 @@ public final class Fetcher {
               Optional.of(want.leaderEpoch()),
               want.lastEpoch()));
     }
-    FetchRequest.Builder request =
-        FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), waitMs, 1, data)
+    return         FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), waitMs, 1, data)
             .isolationLevel(isolation)
             .setMaxBytes(maxBytes);
+  }
+
+  private void send(
+      Node broker,
+      FetchRequest.Builder request,
+      boolean isPatient,
+      Consumer<FetchTiming> meter,
+      Consumer<Map<Integer, Fetched<FetchedBatch>>> handler) {
+    Map<Uuid, String> names = new HashMap<>();
+    request.fetchData().forEach((partition, data) -> names.put(data.topicId, partition.topic()));
     brokers.send(
         broker,
         request,
@@ -153,13 +152,16 @@ public final class Fetcher {
         isPatient,
         response -> {
           Map<Integer, Fetched<FetchedBatch>> answers = new HashMap<>();
+          long bytes = 0;
           for (var topic : response.map(r -> r.data().responses()).orElse(List.of())) {
             // Newer versions of the response name a topic by its id alone.
             String name = topic.topic().isEmpty() ? names.get(topic.topicId()) : topic.topic();
             for (var part : topic.partitions()) {
               answers.put(partitions.numberOf(name, part.partitionIndex()), parse(part));
+              bytes += FetchResponse.recordsSize(part);
             }
           }
+          meter.accept(brokers.timing(bytes, response.map(FetchResponse::throttleTimeMs).orElse(0)));
           handler.accept(answers);
         });
   }

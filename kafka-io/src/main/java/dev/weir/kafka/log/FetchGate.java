@@ -1,0 +1,193 @@
+package dev.weir.kafka.log;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * The one limit on a process's bytes of input in flight. A fetch waits until there is room for it
+ * both on the {@link SlowLink} and under its broker's {@link FetchQuota}, and asks for no more than
+ * that room. Readers see only that fetches take longer, and shed as they would for any slowness.
+ * While the link is quick and no broker throttles, nothing waits. For any thread.
+ */
+final class FetchGate {
+
+  static final FetchGate OF_THIS_PROCESS = new FetchGate();
+
+  /** One fetch, from when it first asks to be admitted until it arrives. */
+  static final class Fetch {
+    private final String broker;
+    private final int wantedBytes;
+    private boolean givesWay;
+    private long firstAskedMs;
+    private long askedMs;
+    private double expectedBytes;
+    private double reservedBytes;
+    private Delivery before;
+
+    /**
+     * Describes a fetch.
+     *
+     * @param givesWay whether it waits, for some seconds, for room that other fetches leave
+     */
+    Fetch(String broker, int wantedBytes, boolean givesWay) {
+      this.broker = broker;
+      this.wantedBytes = wantedBytes;
+      this.givesWay = givesWay;
+    }
+  }
+
+  /** All the bytes that had arrived by some time. */
+  private record Delivery(long bytes, long timeMs) {}
+
+  private static final class Broker {
+    final FetchQuota quota;
+    long heldBackMs = Long.MIN_VALUE / 2;
+
+    /** Its last response, if that was larger than asked for: a broker sends at least one batch. */
+    long batchBytes;
+
+    Broker(long nowMs) {
+      quota = new FetchQuota(nowMs);
+    }
+  }
+
+  /** A fetch waits for this share of a limit, since each costs a request and part of a batch. */
+  private static final double LEAST_SHARE = 0.45;
+
+  /** One that gives way waits until this share of a quota's limit has gone unused. */
+  private static final double UNUSED_SHARE = 0.95;
+
+  /** Neither a frozen broker nor a busy thread holds the others up for longer. */
+  private static final long LONGEST_RESERVATION_MS = 500;
+
+  private static final long LONGEST_GIVING_WAY_MS = 5000;
+  private static final long STILL_WAITING_MS = 30;
+  private static final long ABANDONED_MS = 30_000;
+  private static final long REPORTED_FOR_MS = 10_000;
+
+  private final SlowLink link = new SlowLink();
+  private final Map<String, Broker> brokers = new HashMap<>();
+  private final Set<Fetch> waiting = new LinkedHashSet<>();
+  private final Set<Fetch> inFlight = new HashSet<>();
+  private Delivery delivered = new Delivery(0, 0);
+
+  /** The most bytes that a fetch may ask for now. If it is empty, ask again soon. */
+  synchronized OptionalInt admit(Fetch fetch, long nowMs) {
+    fetch.askedMs = nowMs;
+    fetch.firstAskedMs = waiting.add(fetch) ? nowMs : fetch.firstAskedMs;
+    fetch.givesWay &= nowMs - fetch.firstAskedMs < LONGEST_GIVING_WAY_MS;
+    waiting.removeIf(each -> nowMs - each.askedMs > ABANDONED_MS);
+    inFlight.removeIf(each -> nowMs - each.askedMs >= LONGEST_RESERVATION_MS);
+    Broker broker = brokerAt(fetch.broker, nowMs);
+    double underQuota = roomUnderQuota(fetch, nowMs);
+    broker.heldBackMs = underQuota > 0 ? broker.heldBackMs : nowMs;
+    double room = Math.min(underQuota, roomOnLink(fetch, nowMs));
+    if (room <= 0 || (Double.isFinite(room) && !isNext(fetch, nowMs))) {
+      return OptionalInt.empty();
+    }
+    fetch.expectedBytes = Math.min(fetch.wantedBytes, Math.ceil(room));
+    fetch.reservedBytes = Math.max(fetch.expectedBytes, (double) broker.batchBytes);
+    delivered = inFlight.isEmpty() ? new Delivery(delivered.bytes(), nowMs) : delivered;
+    fetch.before = delivered;
+    waiting.remove(fetch);
+    inFlight.add(fetch);
+    return OptionalInt.of((int) Math.ceil(room));
+  }
+
+  /** None, if it is too little to be worth a fetch. */
+  private double roomUnderQuota(Fetch fetch, long nowMs) {
+    FetchQuota quota = brokerAt(fetch.broker, nowMs).quota;
+    double limit = quota.limit(nowMs);
+    double room = quota.available(nowMs);
+    for (Fetch other : inFlight) {
+      room -= other.broker.equals(fetch.broker) ? other.reservedBytes : 0;
+    }
+    if (fetch.givesWay) {
+      return room >= UNUSED_SHARE * limit ? LEAST_SHARE * limit : 0;
+    }
+    return room >= Math.min(fetch.wantedBytes, LEAST_SHARE * limit) ? room : 0;
+  }
+
+  /** Beside others a fetch takes half the limit, so that one's round trip overlaps a transfer. */
+  private double roomOnLink(Fetch fetch, long nowMs) {
+    double limit = link.limit(nowMs);
+    double room = limit;
+    for (Fetch other : inFlight) {
+      room -= other.reservedBytes;
+    }
+    double batchBytes = (double) brokerAt(fetch.broker, nowMs).batchBytes;
+    double least = Math.max(batchBytes, Math.min(fetch.wantedBytes, LEAST_SHARE * limit));
+    if (link.isResting(nowMs) || (room < least && !inFlight.isEmpty())) {
+      return 0;
+    }
+    return inFlight.isEmpty() && waiting.size() == 1 ? room : Math.min(room, limit / 2);
+  }
+
+  /** Of the fetches that want the same room, the oldest goes first, and those that give way last. */
+  private boolean isNext(Fetch fetch, long nowMs) {
+    boolean isOlder = true;
+    for (Fetch other : waiting) {
+      isOlder &= other != fetch;
+      boolean goesFirst = other.givesWay == fetch.givesWay ? isOlder : fetch.givesWay;
+      boolean competes =
+          other.broker.equals(fetch.broker)
+              || (Double.isFinite(link.limit(nowMs)) && roomUnderQuota(other, nowMs) > 0);
+      if (goesFirst && competes && nowMs - other.askedMs <= STILL_WAITING_MS) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /** Frees an admitted fetch's room, and learns from it. */
+  synchronized void arrived(Fetch fetch, FetchTiming response, long nowMs) {
+    inFlight.remove(fetch);
+    delivered = new Delivery(delivered.bytes() + response.bytes(), nowMs);
+    double sinceMs = (double) Math.max(1, nowMs - fetch.before.timeMs());
+    link.arrived(response, (double) (delivered.bytes() - fetch.before.bytes()) / sinceMs, nowMs);
+    if (response.bytes() > 0) {
+      boolean isOver = response.bytes() > fetch.expectedBytes;
+      brokerAt(fetch.broker, nowMs).batchBytes = isOver ? response.bytes() : 0;
+    }
+    charge(fetch.broker, response, nowMs);
+  }
+
+  /** Counts a response against its broker's quota. Call it for a fetch that could not wait. */
+  synchronized void charge(String address, FetchTiming response, long nowMs) {
+    Broker broker = brokerAt(address, nowMs);
+    broker.quota.arrived(response, nowMs);
+    broker.heldBackMs = response.throttleMs() > 0 ? nowMs : broker.heldBackMs;
+  }
+
+  /** Notes how long any request took to be answered. */
+  synchronized void answeredIn(long tookMs) {
+    link.answeredIn(tookMs);
+  }
+
+  /** Admits no fetch for the next moment, if the link is slow and a commit is soon due. */
+  synchronized void keepClear(long dueInMs, long nowMs) {
+    link.keepClear(dueInMs, nowMs);
+  }
+
+  /** The bytes a second that are allowed, for each broker whose quota has lately held fetches up. */
+  synchronized SortedMap<String, Long> quotas(long nowMs) {
+    SortedMap<String, Long> quotas = new TreeMap<>();
+    brokers.forEach(
+        (address, broker) -> {
+          if (broker.quota.isKnown(nowMs) && nowMs - broker.heldBackMs < REPORTED_FOR_MS) {
+            quotas.put(address, broker.quota.bytesPerSecond());
+          }
+        });
+    return quotas;
+  }
+
+  private Broker brokerAt(String address, long nowMs) {
+    return brokers.computeIfAbsent(address, any -> new Broker(nowMs));
+  }
+}
