@@ -151,7 +151,7 @@ final class Scene implements AutoCloseable {
         1,
         2,
         0,
-        1 << 30);
+        1 << 30, Map.of());
   }
 
   @Override

@@ -301,6 +301,11 @@ public final class CutInputLog implements InputLog {
   }
 
   @Override
+  public double allowedBytesPerMs(int broker) {
+    return log.allowedBytesPerMs(broker);
+  }
+
+  @Override
   public void probe(
       int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
     // Only the outcomes are wanted, so offsets that have no window yet may be asked about too.

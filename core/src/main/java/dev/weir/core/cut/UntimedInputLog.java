@@ -50,4 +50,9 @@ public interface UntimedInputLog {
   void fetch(Connection connection, List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler);
 
   void extents(List<Integer> partitions, Consumer<Map<Integer, Extent>> handler);
+
+  /** See {@link InputLog#allowedBytesPerMs}. */
+  default double allowedBytesPerMs(int broker) {
+    return Double.POSITIVE_INFINITY;
+  }
 }

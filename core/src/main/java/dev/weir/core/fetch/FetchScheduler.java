@@ -104,7 +104,9 @@ final class FetchScheduler {
       return Long.MAX_VALUE;
     }
     idleCloser.attempt(cursors, nowMs);
-    Map<Connection, List<Led>> byConnection = byConnection(byLeader(cursors, nowMs));
+    Map<Integer, List<Led>> byLeader = byLeader(cursors, nowMs);
+    byLeader.forEach(this::fitUnderFetchQuota);
+    Map<Connection, List<Led>> byConnection = byConnection(byLeader);
     long pauseMs = interval.pauseMs(cursors, byConnection.size(), cursorGroup.decodesAll(), nowMs);
     long nextMs = askWindowEnds(cursors, nowMs);
     for (var entry : byConnection.entrySet()) {
@@ -152,6 +154,19 @@ final class FetchScheduler {
       }
     }
     return byLeader;
+  }
+
+  /** A speed that is known need not be measured, which would take the shedder several rounds. */
+  private void fitUnderFetchQuota(int broker, List<Led> all) {
+    double allowed = log.allowedBytesPerMs(broker) * cursorGroup.roundMs();
+    double wanted = 1;
+    double unused = 0;
+    for (Led each : Double.isFinite(allowed) ? all : List.<Led>of()) {
+      wanted += sizes.bytesOf(each.cursor().partition(), cursorGroup.quota(each.cursor()));
+      unused += each.cursor().backlog() > 0 ? sizes.bytesFor(each.cursor().partition(), 0) : 0;
+    }
+    double share = Math.min(1, Math.max(allowed / 2, allowed - unused) / wanted);
+    all.forEach(each -> cursorGroup.limitSpeed(each.cursor(), share));
   }
 
   private Map<Connection, List<Led>> byConnection(Map<Integer, List<Led>> byLeader) {

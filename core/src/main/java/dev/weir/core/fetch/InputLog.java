@@ -197,4 +197,9 @@ public interface InputLog {
 
   /** Fetches from behind an open transaction the batches that a committed reader is sure to see. */
   void fetchSettled(int broker, Want want, Consumer<List<? extends EventBatch>> handler);
+
+  /** How fast a broker's quota lets this thread fetch. It is infinite if no quota is known. */
+  default double allowedBytesPerMs(int broker) {
+    return Double.POSITIVE_INFINITY;
+  }
 }

@@ -182,6 +182,11 @@ public final class CursorGroup {
     return (long) shedder.quota(cursor);
   }
 
+  /** Says what share of its {@link #quota} a cursor's broker will let it fetch. */
+  public void limitSpeed(PartitionCursor cursor, double share) {
+    cursor.timeShare.mostEfficiency = share;
+  }
+
   /** Whether a cursor may have to skip, for which it must know where its window ends so far. */
   public boolean isBehind(PartitionCursor cursor, long nowMs) {
     return maySkip && cursor.isLocated() && shedder.isBehind(cursor, nowMs);

@@ -248,7 +248,8 @@ final class LoadShedder {
    * @param fit the share of its quota that its connection can carry in a round
    */
   Turn plan(PartitionCursor cursor, double fit, long nowMs) {
-    double quota = Math.max(fit * quota(cursor), leastOffsets(cursor, LEAST_BATCHES));
+    double fetchable = Math.min(fit, cursor.timeShare.mostEfficiency) * quota(cursor);
+    double quota = Math.max(fetchable, leastOffsets(cursor, LEAST_BATCHES));
     if (!isBehind(cursor, nowMs)) {
       return new Turn(1 + (long) quota, 1 + (long) quota);
     }

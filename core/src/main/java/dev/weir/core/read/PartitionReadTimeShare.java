@@ -26,6 +26,9 @@ final class PartitionReadTimeShare {
   /** The share of the cursor group's reading time that this cursor is meant to have. */
   double share = 1;
 
+  /** Under a broker's fetch quota, its {@link #efficiency} can be no more than this. */
+  double mostEfficiency = 1;
+
   /** When it last began to fetch part of a circular sample. */
   long skippedMs = Long.MIN_VALUE / 2;
 
@@ -73,7 +76,8 @@ final class PartitionReadTimeShare {
    * @param prior the weight, in offsets, of a prior ratio of 1
    */
   double efficiency(double prior) {
-    return expected > prior ? (read + prior) / (expected + prior) : 1;
+    double measured = expected > prior ? (read + prior) / (expected + prior) : 1;
+    return mostEfficiency < 1 ? Math.min(mostEfficiency, measured) : measured;
   }
 
   /**

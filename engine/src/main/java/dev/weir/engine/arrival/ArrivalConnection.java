@@ -102,6 +102,11 @@ final class ArrivalConnection extends BrokerInputConnection implements UntimedIn
   }
 
   @Override
+  public double allowedBytesPerMs(int broker) {
+    return fetcher.allowedBytesPerMs(address(broker));
+  }
+
+  @Override
   public void fetch(
       Connection connection, List<Want> wants, Consumer<Map<Integer, Fetched<?>>> handler) {
     if (wants.isEmpty()) {

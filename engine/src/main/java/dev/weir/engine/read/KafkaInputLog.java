@@ -70,6 +70,11 @@ final class KafkaInputLog extends BrokerInputConnection implements InputLog {
   }
 
   @Override
+  public double allowedBytesPerMs(int broker) {
+    return fetcher.allowedBytesPerMs(address(broker));
+  }
+
+  @Override
   public void probe(
       int broker, List<Want> wants, Consumer<Map<Integer, ? extends Fetched<?>>> handler) {
     fetcher.probe(address(broker), wants, handler::accept);

@@ -163,7 +163,7 @@ class RebalancePlannerTest {
         rebalances,
         2,
         0,
-        1 << 30);
+        1 << 30, Map.of());
   }
 
   private void place() {

@@ -47,6 +47,7 @@ final class FetchGate {
 
   private static final class Broker {
     final FetchQuota quota;
+    long liveBytes;
     long heldBackMs = Long.MIN_VALUE / 2;
 
     /** Its last response, if that was larger than asked for: a broker sends at least one batch. */
@@ -151,9 +152,11 @@ final class FetchGate {
     delivered = new Delivery(delivered.bytes() + response.bytes(), nowMs);
     double sinceMs = (double) Math.max(1, nowMs - fetch.before.timeMs());
     link.arrived(response, (double) (delivered.bytes() - fetch.before.bytes()) / sinceMs, nowMs);
+    Broker broker = brokerAt(fetch.broker, nowMs);
+    broker.liveBytes += fetch.givesWay ? 0 : response.bytes();
     if (response.bytes() > 0) {
       boolean isOver = response.bytes() > fetch.expectedBytes;
-      brokerAt(fetch.broker, nowMs).batchBytes = isOver ? response.bytes() : 0;
+      broker.batchBytes = isOver ? response.bytes() : 0;
     }
     charge(fetch.broker, response, nowMs);
   }
@@ -173,6 +176,16 @@ final class FetchGate {
   /** Admits no fetch for the next moment, if the link is slow and a commit is soon due. */
   synchronized void keepClear(long dueInMs, long nowMs) {
     link.keepClear(dueInMs, nowMs);
+  }
+
+  /** How fast a broker's quota lets all of the process fetch. It is infinite if none is known. */
+  synchronized double paceBytesPerMs(String address, long nowMs) {
+    return brokerAt(address, nowMs).quota.pacePerMs(nowMs);
+  }
+
+  /** All that has come from a broker, but for fetches that gave way. */
+  synchronized long liveBytes(String address, long nowMs) {
+    return brokerAt(address, nowMs).liveBytes;
   }
 
   /** The bytes a second that are allowed, for each broker whose quota has lately held fetches up. */

@@ -38,7 +38,6 @@ final class FetchQuota {
    */
   private static final int MOST_CUTS_IN_A_ROW = 3;
 
-  private static final double TAKING_BACK = 3;
   private static final double LEAST_BYTES_PER_MS = 16;
   private static final double BUCKET_MS = 300;
   private static final long SLOT_MS = 250;
@@ -50,6 +49,7 @@ final class FetchQuota {
   private long learntMs = Long.MIN_VALUE / 2;
   private double allowedPerMs;
   private int cutsInARow;
+  private double beforeCutsPerMs;
   private double tokens;
 
   FetchQuota(long nowMs) {
@@ -65,10 +65,15 @@ final class FetchQuota {
     return Math.round(1e3 * allowedPerMs);
   }
 
-  /** The most bytes that may be in flight after a rest. It is infinite if no quota is known. */
-  double limit(long nowMs) {
+  /** The bytes that may be fetched in each millisecond. It is infinite if no quota is known. */
+  double pacePerMs(long nowMs) {
     advance(nowMs);
-    return isKnown(nowMs) ? BUCKET_MS * pacePerMs() : Double.POSITIVE_INFINITY;
+    return isKnown(nowMs) ? knownPacePerMs() : Double.POSITIVE_INFINITY;
+  }
+
+  /** The most bytes that may be in flight after a rest. */
+  double limit(long nowMs) {
+    return BUCKET_MS * pacePerMs(nowMs);
   }
 
   /** The most bytes that may be in flight now. It is negative after a throttle or a large batch. */
@@ -85,7 +90,7 @@ final class FetchQuota {
       if (nowMs - learntMs >= SETTLED_MS) {
         learn(response.throttleMs());
       }
-      tokens = Math.min(tokens, -pacePerMs() * (double) response.throttleMs());
+      tokens = Math.min(tokens, -knownPacePerMs() * (double) response.throttleMs());
     }
   }
 
@@ -94,19 +99,23 @@ final class FetchQuota {
     cutsInARow = isInARow && cutsInARow <= MOST_CUTS_IN_A_ROW ? cutsInARow + 1 : 1;
     learntMs = updatedMs;
     double share = fetchedAgo(0, WINDOW_MS) / (double) (WINDOW_MS + throttleMs);
-    allowedPerMs = Math.max(LEAST_BYTES_PER_MS, share);
+    beforeCutsPerMs = isInARow ? beforeCutsPerMs : share;
+    allowedPerMs = Math.max(LEAST_BYTES_PER_MS, isTakingBack() ? beforeCutsPerMs : share);
   }
 
-  private double pacePerMs() {
-    double used = cutsInARow > MOST_CUTS_IN_A_ROW ? TAKING_BACK : USED_SHARE;
+  private boolean isTakingBack() {
+    return cutsInARow > MOST_CUTS_IN_A_ROW;
+  }
+
+  private double knownPacePerMs() {
     long settledForMs = updatedMs - learntMs - SETTLED_MS;
-    if (settledForMs < 0) {
+    if (settledForMs < 0 && !isTakingBack()) {
       // The window is full, so there is room only for as much as is leaving it.
       double leaving = fetchedAgo(WINDOW_MS, SETTLED_MS) / (SETTLED_MS - WINDOW_MS);
-      return used * Math.max(allowedPerMs / 8, Math.min(allowedPerMs, leaving));
+      return USED_SHARE * Math.max(allowedPerMs / 8, Math.min(allowedPerMs, leaving));
     }
-    double rise = Math.pow((double) settledForMs / RISE_MS, 3);
-    return used * allowedPerMs + rise * (allowedPerMs / 2 + EQUAL_RISE_BYTES_PER_MS);
+    double rise = Math.pow((double) Math.max(0, settledForMs) / RISE_MS, 3);
+    return USED_SHARE * allowedPerMs + rise * (allowedPerMs / 2 + EQUAL_RISE_BYTES_PER_MS);
   }
 
   private double fetchedAgo(long fromMs, long toMs) {
@@ -128,7 +137,7 @@ final class FetchQuota {
     double elapsedMs = (double) (nowMs - updatedMs);
     updatedMs = nowMs;
     if (isKnown(nowMs)) {
-      double pace = pacePerMs();
+      double pace = knownPacePerMs();
       tokens = Math.min(pace * BUCKET_MS, tokens + pace * elapsedMs);
     }
   }

@@ -44,6 +44,7 @@ public final class Fetcher {
   private final boolean isInput;
   private final RecordIterator iterator = new RecordIterator();
   private final Map<Node, FetchSizeLimit> limits = new HashMap<>();
+  private final Map<String, FetchShare> shares = new HashMap<>();
 
   public Fetcher(BrokerClient brokers) {
     this(brokers, IsolationLevel.READ_COMMITTED, true);
@@ -89,7 +90,12 @@ public final class Fetcher {
     }
     long wanted = Math.min(limit.bytes(), 1 + wants.stream().mapToLong(Want::mostBytes).sum());
     var fetch = new FetchGate.Fetch(addressOf(broker), (int) wanted, brokers.givesWay());
-    var meter = sizer.andThen(timing -> brokers.gate.arrived(fetch, timing, nowMs()));
+    Consumer<FetchTiming> meter =
+        timing -> {
+          sizer.accept(timing);
+          brokers.gate.arrived(fetch, timing, nowMs());
+          shareOf(broker).fetched(timing.bytes(), brokers.gate.liveBytes(addressOf(broker), nowMs()), nowMs());
+        };
     brokers.sendWhenAble(
         () -> {
           OptionalInt allowed = brokers.gate.admit(fetch, nowMs());
@@ -97,6 +103,15 @@ public final class Fetcher {
               bytes -> send(broker, request(wants, waitMs, Math.min(bytes, limit.bytes())), !limit.canShrink(), meter, handler));
           return allowed.isPresent();
         });
+  }
+
+  /** How fast a broker's quota lets this fetcher go, beside the process's others. It may be infinite. */
+  public double allowedBytesPerMs(Node broker) {
+    return brokers.gate.paceBytesPerMs(addressOf(broker), nowMs()) * shareOf(broker).share();
+  }
+
+  private FetchShare shareOf(Node broker) {
+    return shares.computeIfAbsent(addressOf(broker), any -> new FetchShare());
   }
 
   private static String addressOf(Node broker) {

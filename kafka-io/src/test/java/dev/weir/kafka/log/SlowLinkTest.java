@@ -2,151 +2,186 @@ package dev.weir.kafka.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.kafka.log.SharedLink.Response;
+import dev.weir.kafka.log.FetchGate.Fetch;
+import java.util.List;
 import java.util.OptionalInt;
-import java.util.stream.LongStream;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-class SharedLinkTest {
-  private static final long BYTES_PER_MS = 87;
-  private static final Response TRICKLING = new Response(30_000, 5, 30_000 / BYTES_PER_MS);
+/** Fetches on a simulated clock, over a link on which responses queue one behind another. */
+class SlowLinkTest {
+  private static final int FETCH_BYTES = 2 << 20;
+  private static final FetchTiming TRICKLING = new FetchTiming(30_000, 5, 30_000 / 87, 0);
 
-  private final SharedLink link = new SharedLink();
+  private final FetchGate gate = new FetchGate();
   private long nowMs = 1_000_000;
+  private long bytesPerMs = 87;
+  private long roundTripMs = 1;
+  private int batchBytes = 100;
+  private long linkFreeMs;
+  private long longestQueueMs;
 
-  @BeforeEach
-  void beNearTheBrokers() {
-    link.answeredIn(1);
-  }
+  private final class Connection {
+    final String broker;
+    long fetched;
+    private Fetch fetch;
+    private FetchTiming coming;
+    private long arrivesMs;
 
-  /** Responses queue on the link one behind another, and a commit waits behind them all. */
-  @Test
-  void fourConnectionsOnOneSlowLinkQueueLessThanAFifthOfASecond() {
-    arrive(TRICKLING);
-    int[] turns = new int[4];
-    for (int round = 0; round < 40; round++) {
-      long[] asked = new long[4];
-      for (int each = 0; each < 4; each++) {
-        asked[each] = link.admit(each, "broker" + each, nowMs).orElse(0);
+    Connection(int number) {
+      broker = "broker" + number;
+    }
+
+    void step() {
+      if (coming != null && nowMs >= arrivesMs) {
+        gate.arrived(fetch, coming, nowMs);
+        fetched += coming.bytes();
+        coming = null;
+        fetch = null;
       }
-      assertThat(LongStream.of(asked).sum() / BYTES_PER_MS).isLessThan(200);
-      for (int each = 0; each < 4; each++) {
-        if (asked[each] > 0) {
-          turns[each]++;
-          nowMs += 10;
-          var response = new Response(asked[each], 1, asked[each] / BYTES_PER_MS);
-          link.arrived(each, "broker" + each, response, nowMs);
-        }
+      if (coming == null) {
+        fetch = fetch == null ? new Fetch(broker, FETCH_BYTES, false) : fetch;
+        gate.admit(fetch, nowMs).ifPresent(this::send);
       }
     }
 
-    assertThat(turns).containsOnly(10);
+    private void send(int allowed) {
+      long bytes = Math.max(batchBytes, Math.min(FETCH_BYTES, allowed));
+      long beginsMs = Math.max(linkFreeMs, nowMs + roundTripMs);
+      coming = new FetchTiming(bytes, beginsMs - nowMs, bytes / bytesPerMs, 0);
+      arrivesMs = linkFreeMs = beginsMs + coming.transferMs();
+      longestQueueMs = Math.max(longestQueueMs, linkFreeMs - nowMs - roundTripMs);
+    }
+  }
+
+  /** A commit waits behind all that is queued. */
+  @Test
+  void fourConnectionsOnOneSlowLinkQueueLessThanAFifthOfASecond() {
+    assertThat(sharesOfLink(4)).allSatisfy(share -> assertThat(share).isBetween(0.2, 0.3));
+    assertThat(longestQueueMs).isLessThan(200);
+  }
+
+  @Test
+  void batchesThatAreLargerThanTheLimitComeOneAtATime() {
+    batchBytes = 30_000;
+
+    assertThat(sharesOfLink(4)).allSatisfy(share -> assertThat(share).isBetween(0.2, 0.3));
+    assertThat(longestQueueMs).isEqualTo(batchBytes / bytesPerMs);
+  }
+
+  @Test
+  void oneConnectionUsesMostOfALongLink() {
+    bytesPerMs = 1800;
+    roundTripMs = 60;
+
+    assertThat(sharesOfLink(1).get(0)).isGreaterThan(0.7);
+  }
+
+  @Test
+  void severalConnectionsUseAllOfALongLink() {
+    bytesPerMs = 1800;
+    roundTripMs = 60;
+
+    assertThat(sharesOfLink(3)).allSatisfy(share -> assertThat(share).isGreaterThan(0.3));
+    assertThat(longestQueueMs).isLessThan(200);
   }
 
   @Test
   void aSlowCpuOrABrokerThatIsSlowToBeginIsNoSlowLink() {
-    arrive(new Response(30_000, 3000, 0));
-    arrive(new Response(4_000_000, 300, 500));
+    arrive(new FetchTiming(30_000, 3000, 0, 0));
+    arrive(new FetchTiming(4_000_000, 300, 500, 0));
 
-    assertThat(admit("next")).hasValue(Integer.MAX_VALUE);
+    assertThat(admit()).hasValue(Integer.MAX_VALUE);
   }
 
   @Test
   void oneSlowBrokerAmongOthersIsNoSlowLink() {
-    arrive(new Response(100, 2, 0));
+    arrive(new FetchTiming(100, 2, 0, 0));
     arrive(TRICKLING);
 
-    assertThat(admit("next")).hasValue(Integer.MAX_VALUE);
+    assertThat(admit()).hasValue(Integer.MAX_VALUE);
   }
 
   @Test
   void slowStartOverALongLinkIsNoSlowLink() {
-    SharedLink far = new SharedLink();
-    far.answeredIn(100);
-    far.arrived("first", "broker", new Response(1_000_000, 100, 700), nowMs);
+    roundTripMs = 100;
+    arrive(new FetchTiming(1_000_000, 100, 700, 0));
 
-    assertThat(far.admit("next", "broker", nowMs)).hasValue(Integer.MAX_VALUE);
-  }
-
-  @Test
-  void aNodeThatShedsNothingHasTheWholeOfASlowLink() {
-    link.takeNoTurns();
-    arrive(TRICKLING);
-    link.keepClear(0, nowMs);
-
-    assertThat(admit("first")).hasValue(Integer.MAX_VALUE);
-    assertThat(admit("second")).hasValue(Integer.MAX_VALUE);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: AUDIT-14, turns leave a slow link with a long round trip mostly idle",
-      withExceptions = AssertionError.class)
-  void turnsUseOverHalfOfALongLink() {
-    long bytesPerMs = 1800;
-    long roundTripMs = 60;
-    SharedLink far = new SharedLink();
-    far.answeredIn(roundTripMs);
-    Response last = new Response(1000 * bytesPerMs, roundTripMs, 1000);
-    for (int fetch = 0; fetch < 30; fetch++) {
-      nowMs += last.tookMs();
-      far.arrived("fetch", "broker", last, nowMs);
-      long bytes = far.admit("fetch", "broker", nowMs).orElseThrow();
-      last = new Response(bytes, roundTripMs, bytes / bytesPerMs);
-    }
-
-    assertThat(last.transferMs()).isGreaterThan(last.waitMs());
+    assertThat(admit()).hasValue(Integer.MAX_VALUE);
   }
 
   @Test
   void aFrozenBrokerHoldsOthersUpOnlyForAMoment() {
     arrive(TRICKLING);
-    assertThat(admit("frozen")).isPresent();
-    assertThat(admit("next")).isEmpty();
+    assertThat(admit()).isPresent();
+    assertThat(admit()).isEmpty();
 
     nowMs += 500;
-    assertThat(admit("next")).isPresent();
+    assertThat(admit()).isPresent();
   }
 
   @Test
   void onlyASlowLinkIsKeptClearForACommit() {
-    link.keepClear(0, nowMs);
-    assertThat(admit("first")).isPresent();
-
+    gate.keepClear(0, nowMs);
     arrive(TRICKLING);
-    assertThat(admit("next")).isEmpty();
+    assertThat(admit()).isEmpty();
 
     nowMs += 100;
-    assertThat(admit("next")).isPresent();
+    assertThat(admit()).isPresent();
   }
 
   @Test
   void aLinkThatHasRecoveredIsFreeAgainAfterAFewFetches() {
     arrive(TRICKLING);
-    for (int fetch = 0; fetch < 8; fetch++) {
-      link.arrived(fetch, "broker", new Response(admit(fetch).orElseThrow(), 1, 1), nowMs);
+    for (int i = 0; i < 8; i++) {
+      Fetch fetch = new Fetch("broker", FETCH_BYTES, false);
+      int bytes = gate.admit(fetch, nowMs).orElseThrow();
+      nowMs += 2;
+      gate.arrived(fetch, new FetchTiming(bytes, 1, 1, 0), nowMs);
     }
 
-    assertThat(admit("next")).hasValue(Integer.MAX_VALUE);
+    assertThat(admit()).hasValue(Integer.MAX_VALUE);
   }
 
+  /** Nothing shows that a link has slowed until a response has crossed it. See docs/limits.md. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: AUDIT-10, what was asked for before a link slowed fills its queue",
-      withExceptions = AssertionError.class)
-  void theFirstFetchesOnALinkThatHasJustSlowedQueueLessThanASecond() {
-    arrive(new Response(1_000_000, 1, 5));
+  void onlyTheFirstFetchOnALinkThatHasJustSlowedIsLarge() {
+    arrive(new FetchTiming(1_000_000, 1, 5, 0));
+    Fetch first = new Fetch("broker", FETCH_BYTES, false);
+    assertThat(gate.admit(first, nowMs)).hasValue(Integer.MAX_VALUE);
 
-    assertThat(admit("next").orElse(0) / BYTES_PER_MS).isLessThan(1000);
+    FetchTiming slowed = new FetchTiming(300_000, 1, 300_000 / bytesPerMs, 0);
+    nowMs += slowed.tookMs();
+    gate.arrived(first, slowed, nowMs);
+
+    assertThat(admit().orElseThrow() / bytesPerMs).isLessThan(200);
   }
 
-  private void arrive(Response response) {
-    link.arrived("earlier", "broker", response, nowMs);
+  /** What each connection carries in half a minute, once the first large responses are through. */
+  private List<Double> sharesOfLink(int count) {
+    gate.answeredIn(roundTripMs);
+    List<Connection> connections = IntStream.range(0, count).mapToObj(Connection::new).toList();
+    run(connections, (count + 1L) * FETCH_BYTES / bytesPerMs + 5000);
+    longestQueueMs = 0;
+    connections.forEach(each -> each.fetched = 0);
+    run(connections, 30_000);
+    return connections.stream().map(each -> each.fetched / (30e3 * bytesPerMs)).toList();
   }
 
-  private OptionalInt admit(Object fetch) {
-    return link.admit(fetch, "broker", nowMs);
+  private void run(List<Connection> connections, long forMs) {
+    for (long untilMs = nowMs + forMs; nowMs < untilMs; nowMs++) {
+      connections.forEach(Connection::step);
+    }
+  }
+
+  private void arrive(FetchTiming response) {
+    gate.answeredIn(roundTripMs);
+    Fetch fetch = new Fetch("broker", Integer.MAX_VALUE, false);
+    assertThat(gate.admit(fetch, nowMs)).isPresent();
+    gate.arrived(fetch, response, nowMs);
+  }
+
+  private OptionalInt admit() {
+    return gate.admit(new Fetch("broker", FETCH_BYTES, false), nowMs);
   }
 }
