@@ -1,0 +1,68 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.cli.local.ChildProcess;
+import dev.weir.cli.watch.WindowSummary;
+import dev.weir.gateway.health.Trouble;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.quota.ClientQuotaAlteration;
+import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FetchQuotaIT {
+
+  private static final double QUOTA_BYTES_PER_SECOND = 300_000;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LogAppendTime", "CreateTime"})
+  void aNodeLearnsAQuotaNamesItAndShedsToFit(String timestampType, @TempDir Path folder)
+      throws Exception {
+    try (Site site = new Site(folder, "8s");
+        Admin admin = site.kafka().admin()) {
+      site.createInput(2, timestampType);
+      var readers = new ClientQuotaEntity(Map.of("client-id", site.input() + "-fetch"));
+      var limit = new ClientQuotaAlteration.Op("consumer_byte_rate", QUOTA_BYTES_PER_SECOND);
+      admin.alterClientQuotas(List.of(new ClientQuotaAlteration(readers, List.of(limit)))).all().get();
+      Path client = site.write("client.properties", "client.id=" + site.input());
+      ChildProcess node = site.startNode("--roles", "reader,merger", "--kafka-config", client);
+      site.awaitWindowsPast(0);
+      site.start(
+          "generate",
+          "--topic=" + site.input(),
+          "--scenario=steady",
+          "--campaigns=5",
+          "--rate=15000",
+          "--duration=0",
+          "--max-lag=120");
+
+      await()
+          .atMost(Site.PATIENCE)
+          .untilAsserted(
+              () -> assertThat(site.status().troubles()).extracting(Trouble::subject).contains("fetch quota"));
+      long learntMs = System.currentTimeMillis();
+      site.awaitWindows(
+          windows ->
+              windows.size() >= 5
+                  && windows.subList(windows.size() - 5, windows.size()).stream()
+                      .allMatch(window -> window.windowStart() > learntMs && isShedInTime(window)));
+
+      assertThat(node.output()).contains("paces its fetches");
+      assertThat(site.status().nodes().get(0).fetchQuotas().values())
+          .singleElement()
+          .satisfies(learnt -> assertThat(learnt / QUOTA_BYTES_PER_SECOND).isBetween(0.3, 1.3));
+    }
+  }
+
+  private static boolean isShedInTime(WindowSummary window) {
+    return !window.late()
+        && !window.reasons().contains("missing_input")
+        && window.eventsDecoded() < window.events();
+  }
+}
