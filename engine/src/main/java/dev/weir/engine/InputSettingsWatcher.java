@@ -3,6 +3,7 @@ package dev.weir.engine;
 import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.RepeatedFailure;
 import dev.weir.kafka.TopicSpec;
 import java.util.List;
 import java.util.Optional;
@@ -21,11 +22,11 @@ import org.slf4j.LoggerFactory;
  * Checks the input topic's settings every two seconds. A batch that is fetched is checked by its
  * own header. This check covers the offsets that are skipped, and tells the operator what to fix.
  */
-public final class InputSettingsWatcher implements WorkerThread.Task {
+public final class InputSettingsWatcher {
 
   private static final Logger LOG = LoggerFactory.getLogger(InputSettingsWatcher.class);
 
-  private static final int EVERY_MS = 2000;
+  public static final int EVERY_MS = 2000;
   private static final int STEPS_BETWEEN_IDS = 4;
   private static final int ANSWER_MS = 1000;
   private static final long REMINDER_MS = 30_000;
@@ -39,6 +40,8 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
   private final String topic;
   private final JobManifest manifest;
   private final LogClock clock;
+  private final RepeatedFailure failures =
+      RepeatedFailure.tolerated("The input's settings cannot be read");
 
   private volatile long lookedMs;
   private volatile long unfitUntilMs = -1;
@@ -137,12 +140,6 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
     return topicId;
   }
 
-  @Override
-  public void step() {
-    WorkerThread.rest(EVERY_MS);
-    look();
-  }
-
   /** Looks at the settings now. Windows by arrival do without them if they are hidden. */
   public void look() {
     var options = new DescribeConfigsOptions().timeoutMs(ANSWER_MS);
@@ -163,8 +160,9 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
         var found = await(admin.describeTopics(List.of(topic), soon).allTopicNames());
         topicId = found.get(topic).topicId().toString();
       }
+      failures.succeeded();
     } catch (KafkaException e) {
-      LOG.debug("The input's settings cannot be read", e);
+      failures.failed(e);
     }
   }
 
@@ -180,7 +178,4 @@ public final class InputSettingsWatcher implements WorkerThread.Task {
       LOG.error("Windows may be missing input. {}", fault.get());
     }
   }
-
-  @Override
-  public void finish() {}
 }

@@ -9,15 +9,16 @@ import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.log.SoundCopies;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.query.JobFile;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -79,22 +80,22 @@ public final class JobHistory {
 
   private static Optional<JobHistory> read(
       KafkaSettings kafka, TopicNames topics, LongConsumer endCheck) {
-    JobHistory history = empty();
-    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {
-      if (consumer.partitionsFor(topics.job()).isEmpty()) {
+    AtomicReference<JobHistory> history = new AtomicReference<>(empty());
+    try (TopicReader reader = new TopicReader(kafka)) {
+      if (reader.partitionsOf(topics.job()).isEmpty()) {
         return Optional.empty();
       }
       TopicPartition partition = new TopicPartition(topics.job(), 0);
-      consumer.assign(List.of(partition));
-      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      long end = reader.end(partition);
       endCheck.accept(end);
-      while (consumer.position(partition) < end) {
-        for (var record : new SoundCopies(kafka).poll(consumer, Duration.ofMillis(100))) {
-          history = history.plus(record.value(), topics);
-        }
-      }
+      reader.readRange(
+          partition,
+          0,
+          end,
+          RecordSink.of(record -> history.set(history.get().plus(record.value(), topics)))
+              .onDamage(RecordSink.Damage.MEND_OR_FAIL));
     }
-    return Optional.of(history).filter(found -> !found.versions.isEmpty());
+    return Optional.of(history.get()).filter(found -> !found.versions.isEmpty());
   }
 
   private static JobHistory empty() {

@@ -5,14 +5,19 @@ import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.JobIdHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.FollowFrom;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicFollower;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * What the threads of one node share, for one version of the job. Each part is safe for any thread.
@@ -124,6 +129,21 @@ public record NodeContext(
   /** Where the next version begins, as far as this node has heard. */
   public long endMs() {
     return history.get().endMs(manifest);
+  }
+
+  /** Gives this job's records of a partition to a listener, which must not block. */
+  public TopicFollower.Following follow(
+      TopicFollower.Lane lane,
+      TopicPartition partition,
+      FollowFrom from,
+      Consumer<ConsumerRecord<byte[], byte[]>> listener) {
+    return TopicFollower.follow(
+        kafka,
+        lane,
+        partition,
+        from,
+        RecordSink.of(listener).unless(this::isForeign),
+        failure::completeExceptionally);
   }
 
   public WorkerThread start(String name, WorkerThread.Task task) {

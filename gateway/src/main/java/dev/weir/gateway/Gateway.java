@@ -12,7 +12,7 @@ import dev.weir.gateway.http.ApiDataSource;
 import dev.weir.gateway.http.HttpListener;
 import dev.weir.gateway.http.MonitoringPort;
 import dev.weir.gateway.http.Router;
-import dev.weir.gateway.log.BrokerAndDeadLetterWatcher;
+import dev.weir.gateway.log.ClusterStateFollower;
 import dev.weir.gateway.log.StoreRebuildSupervisor;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
@@ -87,7 +87,7 @@ public final class Gateway implements AutoCloseable {
   private final String urlHost;
   private volatile StoreRebuildSupervisor follower;
   private volatile CoverageAuditMetrics auditMetrics;
-  private volatile BrokerAndDeadLetterWatcher brokerWatcher;
+  private volatile ClusterStateFollower brokerWatcher;
 
   private Gateway(Options options, InetAddress address, PrometheusMeterRegistry meters) {
     this.options = options;
@@ -150,11 +150,11 @@ public final class Gateway implements AutoCloseable {
     store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
-    follower = new StoreRebuildSupervisor(kafka, store, history, cluster, cpus, this::wake);
+    follower = new StoreRebuildSupervisor(kafka, store, history, cpus, this::wake);
     serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
     brokerWatcher =
-        new BrokerAndDeadLetterWatcher(kafka, job, manifest.byArrival(), cluster, clock);
+        new ClusterStateFollower(kafka, job, manifest.byArrival(), cluster, clock);
     brokerWatcher.start();
   }
 

@@ -1,7 +1,9 @@
 package dev.weir.kafka;
 
+import java.time.Duration;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
 
@@ -9,6 +11,18 @@ import org.apache.kafka.common.errors.InterruptException;
 public final class KafkaFutures {
 
   private KafkaFutures() {}
+
+  /** Waits for it to succeed or fail. An interrupt ends the wait, and stays set. */
+  public static boolean isDoneWithin(Future<?> future, Duration time) {
+    try {
+      future.get(time.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    } catch (ExecutionException | java.util.concurrent.TimeoutException e) {
+      // The future itself says which.
+    }
+    return future.isDone();
+  }
 
   /** The reply, or else Kafka's own exception, as a blocking call would have thrown it. */
   public static <T> T await(Future<T> reply) {

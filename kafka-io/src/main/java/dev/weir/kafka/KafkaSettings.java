@@ -1,6 +1,7 @@
 package dev.weir.kafka;
 
 import dev.weir.core.job.SetupException;
+import dev.weir.kafka.connect.SpareConnections;
 import dev.weir.kafka.connect.StockClients;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,6 +15,8 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
@@ -53,11 +56,38 @@ public final class KafkaSettings {
   private static final SharedClients.Kind<Admin> PROMPT_ADMIN =
       new SharedClients.Kind<>(kafka -> kafka.openAdmin(1000), admin -> admin.close(Duration.ZERO));
 
+  private static final SharedClients.Kind<Producer<byte[], byte[]>> PROMPT_PRODUCER =
+      new SharedClients.Kind<>(
+          kafka ->
+              kafka.producer(
+                  Map.of(
+                      "acks",
+                      "all",
+                      "enable.idempotence",
+                      false,
+                      "linger.ms",
+                      0,
+                      "max.block.ms",
+                      3000,
+                      "delivery.timeout.ms",
+                      3000,
+                      "metadata.max.age.ms",
+                      2000,
+                      "max.request.size",
+                      TopicNames.LARGEST_RECORD_BYTES)),
+          producer -> producer.close(Duration.ZERO));
+
   private final SharedClients shared = new SharedClients(this);
+  private final SpareConnections spares;
   private final String bootstrap;
   private final Map<String, Object> fromUser = new HashMap<>();
 
   public KafkaSettings(String bootstrap, Map<String, ?> fromUser) {
+    this(bootstrap, fromUser, new SpareConnections());
+  }
+
+  private KafkaSettings(String bootstrap, Map<String, ?> fromUser, SpareConnections spares) {
+    this.spares = spares;
     this.bootstrap = bootstrap;
     this.fromUser.putAll(fromUser);
   }
@@ -78,12 +108,12 @@ public final class KafkaSettings {
 
   /** The same cluster, entered at other addresses. */
   public KafkaSettings at(String otherBootstrap) {
-    return new KafkaSettings(otherBootstrap, fromUser);
+    return new KafkaSettings(otherBootstrap, fromUser, spares);
   }
 
   /** The same cluster, for when it answers but too slowly for the usual timeout of a request. */
   public KafkaSettings patient() {
-    KafkaSettings patient = new KafkaSettings(bootstrap, fromUser);
+    KafkaSettings patient = new KafkaSettings(bootstrap, fromUser, spares);
     patient.fromUser.put("request.timeout.ms", PATIENT_REQUEST_TIMEOUT_MS);
     return patient;
   }
@@ -102,7 +132,7 @@ public final class KafkaSettings {
 
   /** The admin client that all users of these settings share. Each closes it when it is done. */
   public Admin admin() {
-    return shared.admin(ADMIN);
+    return shared.leased(ADMIN, Admin.class);
   }
 
   /** One whose questions wait behind nobody else's. */
@@ -115,7 +145,7 @@ public final class KafkaSettings {
    * needed at once.
    */
   public Admin promptAdmin() {
-    return shared.admin(PROMPT_ADMIN);
+    return shared.leased(PROMPT_ADMIN, Admin.class);
   }
 
   private Admin openAdmin(int requestTimeoutMs) {
@@ -182,6 +212,11 @@ public final class KafkaSettings {
         new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer()));
   }
 
+  /** A shared producer that gives a record up after a few seconds, and may write it twice. */
+  public Producer<byte[], byte[]> promptProducer() {
+    return shared.leased(PROMPT_PRODUCER, Producer.class);
+  }
+
   /** Kafka refuses a producer that would give a record up before its first request had ended. */
   private static void fitDeliveryTimeout(Map<String, Object> settings) {
     long leastMs =
@@ -197,9 +232,18 @@ public final class KafkaSettings {
 
   /** A consumer of committed records that commits no offsets and creates no topics. */
   public KafkaConsumer<byte[], byte[]> consumer(Map<String, ?> required) {
+    return StockClients.patient(openConsumer(required));
+  }
+
+  /** A consumer for reading what a topic already holds. See {@link SpareConnections}. */
+  public KafkaConsumer<byte[], byte[]> briefConsumer(IsolationLevel level) {
     return StockClients.patient(
-        new KafkaConsumer<>(
-            ofConsumer(required), new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+        openConsumer(Map.of("isolation.level", level.toString(), "fetch.max.wait.ms", 10)), spares);
+  }
+
+  private KafkaConsumer<byte[], byte[]> openConsumer(Map<String, ?> required) {
+    return new KafkaConsumer<>(
+        ofConsumer(required), new ByteArrayDeserializer(), new ByteArrayDeserializer());
   }
 
   private Map<String, Object> ofConsumer(Map<String, ?> required) {

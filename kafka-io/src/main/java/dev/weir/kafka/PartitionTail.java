@@ -2,7 +2,6 @@ package dev.weir.kafka;
 
 import java.time.Duration;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -60,10 +59,7 @@ public final class PartitionTail {
 
   public static Function<IsolationLevel, Consumer<byte[], byte[]>> consumersOf(
       KafkaSettings kafka) {
-    return level ->
-        kafka.consumer(
-            Map.of(
-                "isolation.level", level.name().toLowerCase(Locale.ROOT), "fetch.max.wait.ms", 10));
+    return kafka::briefConsumer;
   }
 
   /** Makes it read only what is before an offset. */

@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.apache.kafka.clients.admin.Admin;
 
 /** The clients that several parts of a process use. Each is open while anyone has a lease on it. */
 public final class SharedClients {
@@ -69,9 +68,10 @@ public final class SharedClients {
     return new Lease<>(kind, held);
   }
 
-  /** A leased admin client, whose {@code close} ends only the lease. */
-  Admin admin(Kind<Admin> kind) {
-    Lease<Admin> lease = lease(kind);
+  /** A leased client, seen through its interface, whose {@code close} ends only the lease. */
+  @SuppressWarnings("unchecked") // A class literal cannot carry type arguments.
+  <T> T leased(Kind<T> kind, Class<? super T> type) {
+    Lease<T> lease = lease(kind);
     InvocationHandler forward =
         (proxy, method, arguments) -> {
           if (method.getName().equals("close")) {
@@ -84,7 +84,6 @@ public final class SharedClients {
             throw e.getCause();
           }
         };
-    return (Admin)
-        Proxy.newProxyInstance(Admin.class.getClassLoader(), new Class<?>[] {Admin.class}, forward);
+    return (T) Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, forward);
   }
 }

@@ -3,11 +3,11 @@ package dev.weir.engine.merge;
 import dev.weir.core.compose.ComposerLedger;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.sample.SamplingRecord;
-import dev.weir.engine.WorkerThread;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,7 +24,6 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -35,7 +34,7 @@ public final class DecisionsTopicReader implements AutoCloseable {
   private static final long SKEW_MS = 120_000;
 
   private final Admin admin;
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final TopicReader reader;
   private final Map<TopicPartition, Long> ends;
 
   public DecisionsTopicReader(KafkaSettings kafka, TopicNames topics) {
@@ -51,17 +50,15 @@ public final class DecisionsTopicReader implements AutoCloseable {
   }
 
   private DecisionsTopicReader(KafkaSettings kafka, TopicNames topics, IntPredicate wanted) {
-    consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 50, "request.timeout.ms", 10_000));
+    reader = new TopicReader(kafka.patient());
     try {
-      List<TopicPartition> partitions =
-          consumer.partitionsFor(topics.decisions()).stream()
-              .filter(info -> wanted.test(info.partition()))
-              .map(info -> new TopicPartition(info.topic(), info.partition()))
-              .toList();
-      consumer.assign(partitions);
-      ends = consumer.endOffsets(partitions);
+      ends =
+          reader.ends(
+              reader.partitionsOf(topics.decisions()).stream()
+                  .filter(each -> wanted.test(each.partition()))
+                  .toList());
     } catch (KafkaException e) {
-      KafkaSettings.closeNow(consumer);
+      reader.close();
       throw e;
     }
     admin = kafka.admin();
@@ -160,22 +157,17 @@ public final class DecisionsTopicReader implements AutoCloseable {
   private void read(long fromMs, byte[] key, BooleanSupplier enough, Consumer<byte[]> each) {
     long timeMs = Math.max(SKEW_MS, fromMs) - SKEW_MS;
     var found = new TimeSearch(admin).first(ends.keySet(), timeMs);
-    ends.forEach((p, end) -> consumer.seek(p, found.containsKey(p) ? found.get(p).offset() : end));
-    while (!enough.getAsBoolean()
-        && ends.keySet().stream().anyMatch(p -> consumer.position(p) < ends.get(p))) {
-      for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
-        WorkerThread.noteProgress(); // Days of decisions may take minutes.
-        long end = ends.get(new TopicPartition(record.topic(), record.partition()));
-        if (Arrays.equals(record.key(), key) && record.offset() < end) {
-          each.accept(record.value());
-        }
-      }
-    }
+    reader.readRanges(
+        p -> found.containsKey(p) ? found.get(p).offset() : ends.get(p),
+        ends,
+        RecordSink.of(record -> each.accept(record.value()))
+            .unless(record -> !Arrays.equals(record.key(), key)),
+        enough);
   }
 
   @Override
   public void close() {
-    KafkaSettings.closeNow(consumer);
+    reader.close();
     admin.close(Duration.ZERO);
   }
 }

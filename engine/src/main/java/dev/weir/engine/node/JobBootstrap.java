@@ -319,7 +319,8 @@ final class JobBootstrap {
                 : waitedForInput;
         proposal = proposal.withArrival(new JobManifest.Arrival(takesAll));
       }
-      await(producer.send(proposal.toRecord(job)));
+      var record = proposal.toRecord(job);
+      persist(() -> await(producer.send(record)));
     }
     while (history.isEmpty()) {
       history = history();
@@ -353,7 +354,8 @@ final class JobBootstrap {
   private JobHistory withInputId(JobHistory agreed, Producer<byte[], byte[]> producer) {
     JobHistory history = agreed;
     if (history.first().inputId() == null) {
-      await(producer.send(agreed.first().withInputId(inputId()).toRecord(job)));
+      var record = agreed.first().withInputId(inputId()).toRecord(job);
+      persist(() -> await(producer.send(record)));
     }
     while (history.first().inputId() == null) {
       history = history().orElse(agreed);

@@ -6,7 +6,6 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
-import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.TopicSpec;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
@@ -21,7 +20,7 @@ import org.slf4j.LoggerFactory;
  * writes the job's versions again if the job topic has lost them. It ends the node if that topic
  * defines another job, or has gone back to an earlier version.
  */
-final class JobTopicRepairLoop implements WorkerThread.Task {
+final class JobTopicRepairLoop {
 
   private static final Logger LOG = LoggerFactory.getLogger(JobTopicRepairLoop.class);
 
@@ -40,19 +39,16 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
         .register(context.meters());
   }
 
-  @Override
-  public void step() {
-    WorkerThread.rest(JobTopicWatcher.EVERY_MS);
-    unlessKafkaFails(this::keepHistory); // First, so that it repairs no other job's topics.
-    unlessKafkaFails(this::repair);
-    unlessKafkaFails(this::keepHistory);
-  }
-
-  private static void unlessKafkaFails(Runnable check) {
+  void check() {
     try {
-      check.run();
+      keepHistory(); // First, so that it repairs no other job's topics.
     } catch (KafkaException e) {
-      LOG.debug("The job's topics cannot be checked now", e);
+      LOG.debug("The job topic may itself need repair", e);
+    }
+    try {
+      repair();
+    } finally {
+      keepHistory();
     }
   }
 
@@ -88,7 +84,4 @@ final class JobTopicRepairLoop implements WorkerThread.Task {
     versions.forEach(
         each -> await(context.producer().send(each.toRecord(context.compiled().job()))));
   }
-
-  @Override
-  public void finish() {}
 }

@@ -4,7 +4,6 @@ import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
-import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import java.util.List;
@@ -12,21 +11,16 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Ends the node if the job topic defines another job, or has gone back to an earlier version. It is
- * a task of its own on a node that has no {@link JobTopicRepairLoop}.
+ * a check of its own on a node that has no {@link JobTopicRepairLoop}.
  */
-final class JobTopicWatcher implements WorkerThread.Task {
+final class JobTopicWatcher {
 
   static final long EVERY_MS = 10_000;
-
-  private static final Logger LOG = LoggerFactory.getLogger(JobTopicWatcher.class);
 
   private final KafkaSettings kafka;
   private final Admin admin;
@@ -39,16 +33,6 @@ final class JobTopicWatcher implements WorkerThread.Task {
     this.admin = admin;
     this.topics = topics;
     this.history = history;
-  }
-
-  @Override
-  public void step() {
-    WorkerThread.rest(EVERY_MS);
-    try {
-      check(() -> {});
-    } catch (KafkaException e) {
-      LOG.debug("The job topic cannot be checked now", e);
-    }
   }
 
   /** Reads the topic only if it is a new one, or has changed at either end. */
@@ -73,7 +57,4 @@ final class JobTopicWatcher implements WorkerThread.Task {
     history.refresh(); // This ends the node if another job's definition came first.
     lastSeen = seen;
   }
-
-  @Override
-  public void finish() {}
 }

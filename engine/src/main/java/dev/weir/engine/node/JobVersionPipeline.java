@@ -46,7 +46,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     closers.push(() -> RetryingProducers.close(bulk));
     context = node.ofVersion(version, control, bulk);
     plans = new SamplePlanFollower(context);
-    closers.push(context.start("plans", plans)::close);
+    closers.push(plans::close);
     replicas = new MergerReplicas(context);
     readerThreads = new ReaderThreads(context, cpu, plans, replicas::isPublishing);
     warmUp = new JitWarmUp(context, cpu, plans, isWarm);
@@ -74,7 +74,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
         context.start("rescue-planner", new RescuePlannerTask(context, replicas, plans))::close);
     if (reads) {
       closers.push(context.start("vectors", new VectorWarmUp(cpu, warmUp::isQuietMoment))::close);
-      closers.push(context.start("rescue", new RescuePlanFollower(context, readerThreads))::close);
+      closers.push(new RescuePlanFollower(context, readerThreads)::close);
       var progress = new ProgressSender(context, readerThreads, plans, this::isAvailable);
       closers.push(context.start("progress", progress)::close);
     }

@@ -23,6 +23,7 @@ import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;
+import dev.weir.kafka.log.ProbeClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -79,6 +80,7 @@ public final class Node implements AutoCloseable {
   private final Deque<Runnable> closers = new ArrayDeque<>();
   private final WindowCloseTimeRecorder closeTimes = new WindowCloseTimeRecorder();
 
+  private final PeriodicChecks checks = new PeriodicChecks(failure);
   private JobHistoryFollower history;
   private LogClock clock;
   private KafkaSoundness soundness;
@@ -109,7 +111,7 @@ public final class Node implements AutoCloseable {
         JobBootstrap.givenJob(
             options.jobFile(), names -> JobBootstrap.storedHistory(kafka, names, retrier));
     TopicNames topics = new TopicNames(given.namespace());
-    Admin admin = kafka.ownAdmin(); // Each result waits for an answer from it.
+    Admin admin = kafka.admin();
     closers.push(() -> admin.close(Duration.ZERO));
     Job job =
         options.mayChangeJob()
@@ -121,13 +123,15 @@ public final class Node implements AutoCloseable {
     bootstrap.createFirstTopics();
     clock = InputSourceFactory.clock(kafka, admin, job, bootstrap.byArrival());
     closers.push(new WorkerThread("clock", clock, failure)::close);
-    Producer<byte[], byte[]> producer = RetryingProducers.forControl(kafka);
-    closers.push(() -> RetryingProducers.close(producer));
+    Producer<byte[], byte[]> producer = kafka.promptProducer();
+    closers.push(producer::close);
+    closers.push(new ProbeClient(kafka)::close); // Its connections outlast each claim.
+
     clock.awaitFirstReading();
     JobHistory agreed = bootstrap.agree(producer, options, clock);
     bootstrap.createShardedTopics(agreed);
     history = new JobHistoryFollower(kafka, topics, agreed);
-    closers.push(new WorkerThread("history", history, failure)::close);
+    closers.push(history.follow(failure)::close);
 
     notes =
         new NoteAndCloseReportSender(
@@ -145,11 +149,12 @@ public final class Node implements AutoCloseable {
       keepSchemas(kafka, retrier);
       NodeContext context = context(options, admin, producer, meters, retrier);
       work(context, options, bootstrap.sessionTimeoutMs(), request);
-      closers.push(
-          context.start("topics", new JobTopicRepairLoop(context, bootstrap.ownTopics()))::abandon);
+      var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics());
+      checks.every(JobTopicWatcher.EVERY_MS, "Checking the job's topics", repairs::check);
     } else {
       var watcher = new JobTopicWatcher(kafka, admin, topics, history);
-      closers.push(new WorkerThread("job-topic", watcher, failure)::abandon);
+      checks.every(
+          JobTopicWatcher.EVERY_MS, "Checking the job topic", () -> watcher.check(() -> {}));
     }
     closers.push(new WorkerThread("job-file", request, failure)::close);
   }
@@ -161,7 +166,9 @@ public final class Node implements AutoCloseable {
           SchemaArchive.restore(kafka, history.get());
           return true;
         });
-    closers.push(new WorkerThread("schemas", new SchemaArchive(kafka, history), failure)::abandon);
+    SchemaArchive archive = new SchemaArchive(kafka, history, failure);
+    closers.push(archive::close);
+    checks.every(SchemaArchive.EVERY_MS, "Saving schemas", archive::check);
   }
 
   /**
@@ -178,7 +185,7 @@ public final class Node implements AutoCloseable {
     Job job = history.get().job(latest);
     InputSettingsWatcher input = new InputSettingsWatcher(kafka, admin, job.topic(), latest, clock);
     input.description().measure(latest.shards());
-    closers.push(new WorkerThread("input", input, failure)::abandon);
+    checks.every(InputSettingsWatcher.EVERY_MS, "Checking the input's settings", input::look);
     var setup =
         new InputSourceContext(
             kafka, history, clock, input, options.name(), options.heap().cutsBytes(), failure);
@@ -280,6 +287,7 @@ public final class Node implements AutoCloseable {
     if (notes != null && !failure.isDone()) {
       notes.markStoppedInOrder();
     }
+    checks.close();
     while (!closers.isEmpty()) {
       closers.pop().run();
     }

@@ -4,13 +4,18 @@ import dev.weir.engine.NodeNote;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.KafkaFutures;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Sends a node's notes and close reports to the status topic. Notes beyond a few a second are
@@ -19,13 +24,15 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 final class NoteAndCloseReportSender implements WorkerThread.Task {
 
   private static final long EVERY_MS = 250;
+  private static final Duration LAST_WAIT = Duration.ofMillis(200);
 
   private final String node;
   private final Producer<byte[], byte[]> producer;
   private final String topic;
   private final Supplier<List<WindowCloseReport>> closes;
-  private final Queue<NodeNote> waiting = new ArrayBlockingQueue<>(32);
+  private final Queue<Record> waiting = new ArrayBlockingQueue<>(32);
   private volatile boolean stoppedInOrder;
+  private Future<?> lastSent = CompletableFuture.completedFuture(null);
 
   NoteAndCloseReportSender(
       String node,
@@ -53,7 +60,7 @@ final class NoteAndCloseReportSender implements WorkerThread.Task {
   public void step() {
     WorkerThread.rest(EVERY_MS);
     closes.get().forEach(this::send);
-    NodeNote note = waiting.poll();
+    Record note = waiting.poll();
     if (note != null) {
       send(note);
     }
@@ -66,11 +73,18 @@ final class NoteAndCloseReportSender implements WorkerThread.Task {
     } else {
       waiting.forEach(this::send); // These say why it failed.
     }
+    KafkaFutures.isDoneWithin(lastSent, LAST_WAIT);
   }
 
   private void send(Record message) {
     byte[] key = node.getBytes(StandardCharsets.UTF_8);
-    var unused =
-        producer.send(new ProducerRecord<>(topic, key, JsonRecords.writeVersioned(message)));
+    lastSent =
+        producer.send(
+            new ProducerRecord<>(topic, key, JsonRecords.writeVersioned(message)),
+            (saved, error) -> {
+              if (error instanceof RetriableException) {
+                waiting.offer(message);
+              }
+            });
   }
 }

@@ -2,12 +2,11 @@ package dev.weir.engine.node;
 
 import dev.weir.engine.NodeNote;
 import dev.weir.engine.NodeStatus;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import java.time.Duration;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.common.TopicPartition;
@@ -23,19 +22,18 @@ final class RunningNodeFinder {
   static Collection<NodeStatus> read(KafkaSettings kafka, TopicNames topics, long nowMs) {
     Map<String, NodeStatus> byNode = new TreeMap<>();
     TopicPartition status = new TopicPartition(topics.status(), 0);
-    try (var consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 10))) {
-      consumer.assign(List.of(status));
-      long end = consumer.endOffsets(List.of(status)).get(status);
-      var first = consumer.offsetsForTimes(Map.of(status, nowMs - SILENCE_MS)).get(status);
-      consumer.seek(status, first == null ? end : first.offset());
-      while (consumer.position(status) < end) {
-        for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(100))) {
-          NodeStatus.parse(record.value()).ifPresent(report -> byNode.put(report.node(), report));
-          NodeNote.parse(record.value())
-              .filter(note -> note.kind() == NodeNote.Kind.STOPPED)
-              .ifPresent(note -> byNode.remove(note.node()));
-        }
-      }
+    try (TopicReader reader = new TopicReader(kafka)) {
+      reader.readSince(
+          status,
+          nowMs - SILENCE_MS,
+          RecordSink.of(
+              record -> {
+                NodeStatus.parse(record.value())
+                    .ifPresent(report -> byNode.put(report.node(), report));
+                NodeNote.parse(record.value())
+                    .filter(note -> note.kind() == NodeNote.Kind.STOPPED)
+                    .ifPresent(note -> byNode.remove(note.node()));
+              }));
     }
     return byNode.values();
   }

@@ -106,8 +106,8 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
       measure(held);
     } catch (KafkaException e) {
       LOG.debug("Capacity was not measured this time: {}", e.toString());
-      finish();
     }
+    finish();
     WorkerThread.rest(restMs);
     restMs = Math.min(2 * restMs, EVERY_MS);
   }

@@ -11,14 +11,13 @@ import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.ProvenEnd;
-import dev.weir.engine.WorkerThread;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TimeSearch;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.PartitionCountProbe;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -29,6 +28,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -37,7 +37,6 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigException;
@@ -46,9 +45,6 @@ import org.apache.kafka.common.errors.TimeoutException;
 /** Reads stretches of Weir's own topics, and blocks until it has. One thread owns an instance. */
 final class JobTopicRangeReader implements AutoCloseable {
 
-  /** Longer than a merger's transaction can stay open. */
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-
   /** A decision is stamped after its window's end, but for the skew between brokers. */
   private static final long SKEW_MS = 15_000;
 
@@ -56,12 +52,10 @@ final class JobTopicRangeReader implements AutoCloseable {
 
   private final KafkaSettings kafka;
   private final Admin admin;
-  private final KafkaConsumer<byte[], byte[]> consumer;
 
   JobTopicRangeReader(KafkaSettings kafka, Admin admin) {
     this.kafka = kafka;
     this.admin = admin;
-    consumer = kafka.consumer(Map.of("fetch.max.wait.ms", 20, "request.timeout.ms", 5000));
   }
 
   /** The offset after the last record, even if its transaction is still open. */
@@ -80,26 +74,14 @@ final class JobTopicRangeReader implements AutoCloseable {
       long from,
       long to,
       Predicate<ConsumerRecord<byte[], byte[]>> wantsMore) {
-    consumer.assign(List.of(partition));
-    consumer.seek(partition, from);
-    long reached = from;
-    long progressNs = System.nanoTime();
-    while (reached < to) {
-      for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(20))) {
-        if (record.offset() >= to || !wantsMore.test(record)) {
-          return;
-        }
-      }
-      long position = consumer.position(partition, PATIENCE);
-      if (position != reached) {
-        reached = position;
-        WorkerThread.noteProgress();
-        progressNs = System.nanoTime();
-      } else if (System.nanoTime() - progressNs > PATIENCE.toNanos()) {
-        throw new TimeoutException(
-            "Cannot read %s at offset %d. Is a broker down? After a power cut, start a node first."
-                .formatted(partition, reached));
-      }
+    AtomicBoolean hasEnough = new AtomicBoolean();
+    try (TopicReader reader = new TopicReader(kafka.patient())) {
+      reader.readRange(
+          partition,
+          from,
+          to,
+          RecordSink.of(record -> hasEnough.set(!wantsMore.test(record))),
+          hasEnough::get);
     }
   }
 
@@ -301,7 +283,5 @@ final class JobTopicRangeReader implements AutoCloseable {
   }
 
   @Override
-  public void close() {
-    KafkaSettings.closeNow(consumer);
-  }
+  public void close() {}
 }

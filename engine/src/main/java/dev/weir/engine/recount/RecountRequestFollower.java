@@ -6,31 +6,28 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.JobVersionHeader;
-import dev.weir.kafka.KafkaSettings;
-import java.time.Duration;
+import dev.weir.kafka.RepeatedFailure;
+import dev.weir.kafka.follow.FollowFrom;
+import dev.weir.kafka.follow.Inbox;
+import dev.weir.kafka.follow.TopicFollower;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Follows the coordinator's requests, and shares them among a node's recount readers. */
 final class RecountRequestFollower implements WorkerThread.Task {
 
-  private static final Logger LOG = LoggerFactory.getLogger(RecountRequestFollower.class);
-
   /** Long, so that an idle node spends nothing on waking. A request ends the wait. */
   private static final int WAIT_MS = 10_000;
 
-  private final KafkaConsumer<byte[], byte[]> consumer;
+  private final Inbox ledger;
+  private final RepeatedFailure failures =
+      RepeatedFailure.tolerated("Requests for recounts cannot be read");
   private final LogClock clock;
   private final JobHistoryFollower history;
   private final NodeRecountQueue work = new NodeRecountQueue(new SplittableRandom());
@@ -38,26 +35,18 @@ final class RecountRequestFollower implements WorkerThread.Task {
   RecountRequestFollower(NodeContext context) {
     clock = context.clock();
     history = context.history();
-    consumer =
-        context
-            .kafka()
-            .consumer(
-                Map.of(
-                    "isolation.level",
-                    "read_uncommitted",
-                    "auto.offset.reset",
-                    "latest",
-                    "fetch.max.wait.ms",
-                    WAIT_MS,
-                    "request.timeout.ms",
-                    WAIT_MS + 2000));
-    consumer.assign(List.of(new TopicPartition(context.topics().recountLedger(), 0)));
+    ledger =
+        new Inbox(
+            context.kafka(),
+            TopicFollower.Lane.CONTROL,
+            new TopicPartition(context.topics().recountLedger(), 0),
+            FollowFrom.END);
   }
 
   @Override
   public void step() {
     try {
-      for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(WAIT_MS))) {
+      for (var record : ledger.take(WAIT_MS)) {
         if (Arrays.equals(record.key(), RecountPublisher.key(RecountPublisher.REQUESTS))) {
           // Readers must know the version of each window that they are asked for.
           if (history.covering(record).versions().size() >= JobVersionHeader.of(record)) {
@@ -66,8 +55,7 @@ final class RecountRequestFollower implements WorkerThread.Task {
         }
       }
     } catch (KafkaException e) {
-      LOG.debug("Requests for recounts cannot be read", e);
-      WorkerThread.rest(WAIT_MS / 10);
+      failures.failed(e);
     }
   }
 
@@ -111,6 +99,6 @@ final class RecountRequestFollower implements WorkerThread.Task {
 
   @Override
   public void finish() {
-    KafkaSettings.closeNow(consumer);
+    ledger.close();
   }
 }

@@ -9,24 +9,19 @@ import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.merge.PartitionCountWatcher;
-import dev.weir.kafka.DamagedBatches;
-import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import dev.weir.kafka.follow.FollowFrom;
+import dev.weir.kafka.follow.Inbox;
+import dev.weir.kafka.follow.TopicFollower;
 import java.util.function.Supplier;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RetriableException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link RescuePlanner} on Kafka, in the two nodes that merge shard 0. If both die, no
- * rescue could make the window whole and on time anyway. Between closes it sleeps, and then reads
- * the reports of that time in one fetch.
+ * rescue could make the window whole and on time anyway. Between closes it sleeps, and then takes
+ * the reports of that time all at once.
  */
 public final class RescuePlannerTask implements WorkerThread.Task {
 
@@ -42,7 +37,7 @@ public final class RescuePlannerTask implements WorkerThread.Task {
   private final Supplier<LatestSamplePlans> plans;
   private final RescueSchedule times;
   private final PartitionCountWatcher partitionCount;
-  private KafkaConsumer<byte[], byte[]> consumer;
+  private Inbox reports;
   private RescuePlanner planner;
   private long readToMs;
 
@@ -62,33 +57,27 @@ public final class RescuePlannerTask implements WorkerThread.Task {
       WorkerThread.rest(IDLE_MS);
       return;
     }
-    try {
-      if (planner == null) {
-        connect();
-      }
-      long nowMs = context.clock().nowMs();
-      long owedFromMs = Math.max(context.manifest().firstWindowMs(), plans.get().settledBeforeMs());
-      long window = Math.max(times.window(nowMs), owedFromMs);
-      if (nowMs < times.watchFromMs(window) && nowMs - readToMs < MOST_UNREAD_MS) {
-        WorkerThread.rest(Math.min(IDLE_MS, times.watchFromMs(window) - nowMs));
-      } else {
-        watch(window, nowMs);
-      }
-    } catch (RetriableException e) {
-      LOG.debug("The nodes' progress cannot be read", e);
+    if (planner == null) {
+      connect();
+    }
+    long nowMs = context.clock().nowMs();
+    long owedFromMs = Math.max(context.manifest().firstWindowMs(), plans.get().settledBeforeMs());
+    long window = Math.max(times.window(nowMs), owedFromMs);
+    if (nowMs < times.watchFromMs(window)
+        && nowMs - readToMs < MOST_UNREAD_MS
+        && !reports.isFilling()) {
+      WorkerThread.rest(Math.min(IDLE_MS, times.watchFromMs(window) - nowMs));
+    } else {
+      watch(window, nowMs);
     }
   }
 
   /** Starts a window back, to learn the last checkpoints of a node that has just died. */
   private void connect() {
-    var reports = new TopicPartition(context.topics().rescue(), TopicNames.RESCUE_PROGRESS);
-    if (consumer == null) {
-      consumer = context.kafka().consumer(RescuePlanFollower.SETTINGS);
-      consumer.assign(List.of(reports));
-    }
+    var partition = new TopicPartition(context.topics().rescue(), TopicNames.RESCUE_PROGRESS);
     long sinceMs = context.clock().nowMs() - times.schedule().windowLengthMs();
-    var first = consumer.offsetsForTimes(Map.of(reports, sinceMs), Duration.ofMillis(IDLE_MS));
-    Optional.ofNullable(first.get(reports)).ifPresent(at -> consumer.seek(reports, at.offset()));
+    reports =
+        new Inbox(context.kafka(), TopicFollower.Lane.RESCUE, partition, FollowFrom.time(sinceMs));
     planner = new RescuePlanner(times);
   }
 
@@ -98,7 +87,7 @@ public final class RescuePlannerTask implements WorkerThread.Task {
       var unused = partitionCount.isCurrent(nowMs);
     }
     RescuePlan latest = null;
-    for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(times.roundMs()))) {
+    for (var record : reports.take(times.roundMs())) {
       if (context.isForeign(record)) {
         continue;
       }
@@ -120,9 +109,9 @@ public final class RescuePlannerTask implements WorkerThread.Task {
 
   @Override
   public void finish() {
-    if (consumer != null) {
-      KafkaSettings.closeNow(consumer);
-      consumer = null;
+    if (reports != null) {
+      reports.close();
+      reports = null;
       planner = null;
     }
   }

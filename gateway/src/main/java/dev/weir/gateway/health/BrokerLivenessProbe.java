@@ -1,8 +1,10 @@
 package dev.weir.gateway.health;
 
+import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.BrokerClient;
+import dev.weir.kafka.log.ProbeClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,11 +26,12 @@ import org.apache.kafka.common.PartitionInfo;
  * cluster that has lost its controller quorum goes on listing dead brokers as live leaders.
  *
  * <p>Silence is counted in rounds and not in time, so that a pause of this process is not taken for
- * the brokers'. For one thread.
+ * the brokers'. For one thread, which keeps all its state on the {@link ProbeClient}'s.
  */
 public final class BrokerLivenessProbe implements AutoCloseable {
 
   private static final long ROUND_NS = 1_000_000_000;
+  private static final long LOOK_MS = 200;
   private static final int MOST_SILENT_ROUNDS = 3;
 
   /** What is remembered of one broker. */
@@ -44,6 +47,7 @@ public final class BrokerLivenessProbe implements AutoCloseable {
     }
   }
 
+  private final ProbeClient client;
   private final BrokerClient brokers;
   private final Admin admin;
   private final LongSupplier clock;
@@ -63,10 +67,11 @@ public final class BrokerLivenessProbe implements AutoCloseable {
     // Not the clock topic, which keeps a partition for each broker that the cluster has ever had.
     topics.addAll(List.of(own.results(), own.partials(), own.ledger(), own.status()));
     inputTopic.map(InputProbeConfig::topic).ifPresent(topics::add);
-    brokers = new BrokerClient(kafka, own.results());
     admin = kafka.admin();
+    client = new ProbeClient(kafka);
+    brokers = client.call(shared -> shared);
     input = inputTopic.map(topic -> new InputTopicProbe(kafka, admin, brokers, topic, clock));
-    topics.forEach(brokers::partitionsOf);
+    client.execute(shared -> topics.forEach(shared::partitionsOf));
   }
 
   /** One look, for a command. It takes a moment, or a few seconds if a broker is silent. */
@@ -74,13 +79,13 @@ public final class BrokerLivenessProbe implements AutoCloseable {
       KafkaSettings kafka, TopicNames own, Optional<InputProbeConfig> inputTopic) {
     try (BrokerLivenessProbe probe =
         new BrokerLivenessProbe(kafka, own, inputTopic, System::currentTimeMillis)) {
-      while (probe.contacts.isEmpty() && probe.rounds < MOST_SILENT_ROUNDS) {
+      while (probe.holds(probe.contacts::isEmpty) && probe.rounds < MOST_SILENT_ROUNDS) {
         probe.step();
       }
-      for (int left = MOST_SILENT_ROUNDS; left > 0 && !probe.hasHeardAll(); left--) {
+      for (int left = MOST_SILENT_ROUNDS; left > 0 && !probe.holds(probe::hasHeardAll); left--) {
         probe.round(probe::hasHeardAll);
       }
-      return probe.state();
+      return probe.client.call(shared -> probe.state());
     }
   }
 
@@ -90,7 +95,7 @@ public final class BrokerLivenessProbe implements AutoCloseable {
    */
   public KafkaHealthReport step() {
     round(() -> contacts.isEmpty() && topics.stream().anyMatch(this::isListed));
-    return state();
+    return client.call(shared -> state());
   }
 
   private boolean isListed(String topic) {
@@ -103,15 +108,22 @@ public final class BrokerLivenessProbe implements AutoCloseable {
   }
 
   private void round(BooleanSupplier done) {
-    rounds++;
-    brokers.refreshFromReplicas();
-    contacts.values().forEach(this::ask);
-    input.ifPresent(probe -> probe.ask(partitionsOf(probe.topic())));
+    client.execute(
+        shared -> {
+          rounds++;
+          brokers.refreshFromReplicasOf(topics.subList(0, 1));
+          contacts.values().forEach(this::ask);
+          input.ifPresent(probe -> probe.ask(partitionsOf(probe.topic())));
+        });
     long startNs = System.nanoTime();
-    while (System.nanoTime() - startNs < ROUND_NS && !done.getAsBoolean()) {
-      brokers.poll(100);
+    while (System.nanoTime() - startNs < ROUND_NS && !holds(done)) {
+      WorkerThread.rest(LOOK_MS);
     }
-    learnMetadata();
+    client.execute(shared -> learnMetadata());
+  }
+
+  private boolean holds(BooleanSupplier condition) {
+    return client.call(shared -> condition.getAsBoolean());
   }
 
   private void ask(Contact contact) {
@@ -197,7 +209,7 @@ public final class BrokerLivenessProbe implements AutoCloseable {
 
   @Override
   public void close() {
-    brokers.close();
+    client.close();
     admin.close(Duration.ZERO);
   }
 }

@@ -1,7 +1,6 @@
 package dev.weir.gateway.log;
 
 import dev.weir.engine.JobHistoryFollower;
-import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -12,7 +11,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link ResultAndStatusFollower} to keep a store up to date. Much of what a store holds is
+ * Runs a {@link LiveResultFollower} to keep a store up to date. Much of what a store holds is
  * offsets, so if a topic is created again or truncated, this empties the store and starts a new
  * follower.
  */
@@ -24,10 +23,10 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
 
   private final KafkaSettings kafka;
   private final ResultStore store;
-  private final Function<ResultTopicIds, ResultAndStatusFollower> starting;
+  private final Function<ResultTopicIds, LiveResultFollower> starting;
   private final RetryingThread watching = new RetryingThread("weir-origin", this::watch);
 
-  private volatile ResultAndStatusFollower results;
+  private volatile LiveResultFollower results;
   private volatile boolean closed;
   private ResultTopicIds origin;
 
@@ -36,15 +35,12 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
       KafkaSettings kafka,
       ResultStore store,
       JobHistoryFollower history,
-      ClusterState cluster,
       DoubleSupplier rebuildCpus,
       Runnable onWindow) {
     this.kafka = kafka;
     this.store = store;
     starting =
-        found ->
-            new ResultAndStatusFollower(
-                kafka, found, store, history, cluster, rebuildCpus, onWindow);
+        found -> new LiveResultFollower(kafka, found, store, history, rebuildCpus, onWindow);
   }
 
   public void start() {
@@ -53,7 +49,7 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
 
   /** Whether the store was lately seen to hold the end of the results topic. */
   public boolean current() {
-    ResultAndStatusFollower now = results;
+    LiveResultFollower now = results;
     return now != null && now.current();
   }
 
@@ -62,7 +58,7 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
     try (Admin admin = kafka.admin()) {
       while (true) {
         ResultTopicIds found = ResultTopicIds.of(admin, topics);
-        ResultAndStatusFollower old = results;
+        LiveResultFollower old = results;
         if (old != null && (found.replaces(origin) || old.isOutOfRange())) {
           LOG.warn(
               "The results or recounts topic is new or has lost records. Reading both afresh.");
@@ -90,7 +86,7 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
   public synchronized void close() {
     closed = true;
     watching.close();
-    ResultAndStatusFollower last = results;
+    LiveResultFollower last = results;
     if (last != null) {
       last.close();
     }

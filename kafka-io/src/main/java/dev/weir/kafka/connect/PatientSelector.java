@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.common.network.ChannelState;
 import org.apache.kafka.common.network.KafkaChannel;
 import org.apache.kafka.common.network.NetworkReceive;
@@ -84,7 +85,9 @@ public final class PatientSelector implements Selectable {
   private final List<String> connected = new ArrayList<>();
   private final Map<String, ChannelState> disconnected = new HashMap<>();
   private ToIntFunction<String> owedBeforeAdoption;
-  private long links;
+
+  /** Where it goes when its client closes it; null if it is then really closed. */
+  private SpareConnections home;
 
   public PatientSelector(Selector sockets, Time time) {
     this(sockets, time, null);
@@ -130,7 +133,7 @@ public final class PatientSelector implements Selectable {
         byChannel.values().stream()
             .filter(other -> other.address.equals(address) && isSpare(other, node))
             .findFirst()
-            .orElseGet(() -> new Link(address, node + "#" + links++));
+            .orElseGet(() -> new Link(address, unusedChannel(node)));
     if (link.node != null) {
       byNode.remove(link.node);
       endedSincePoll.put(link.node, ChannelState.EXPIRED);
@@ -138,6 +141,14 @@ public final class PatientSelector implements Selectable {
     link.sendBufferBytes = sendBufferBytes;
     link.receiveBufferBytes = receiveBufferBytes;
     give(link, node);
+  }
+
+  /** Ids are used again, since the sockets keep metrics for each one that they have ever seen. */
+  private String unusedChannel(String node) {
+    return Stream.iterate(node, id -> id + "_")
+        .filter(id -> !byChannel.containsKey(id))
+        .findFirst()
+        .orElseThrow();
   }
 
   private static boolean isSpare(Link link, String forNode) {
@@ -179,7 +190,24 @@ public final class PatientSelector implements Selectable {
   @Override
   public void close() {
     unsettled.forEach(link -> link.handshakes.forget(link));
-    sockets.close();
+    if (home == null) {
+      sockets.close();
+      return;
+    }
+    for (Link link : List.copyOf(byChannel.values())) {
+      link.node = null;
+      link.unwantedAnswers = link.owedAnswers;
+      if (!link.isEstablished) {
+        end(link, ChannelState.LOCAL_CLOSE);
+      }
+    }
+    byNode.clear();
+    endedSincePoll.clear();
+    home.keep(this);
+  }
+
+  void returnsTo(SpareConnections spares) {
+    home = spares;
   }
 
   private void end(Link link, ChannelState state) {

@@ -2,6 +2,7 @@ package dev.weir.kafka.connect;
 
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
+import java.util.Optional;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -18,18 +19,24 @@ public final class StockClients {
   private StockClients() {}
 
   public static <K, V> KafkaProducer<K, V> patient(KafkaProducer<K, V> producer) {
-    return install(producer, "sender", "client");
+    return install(producer, null, "sender", "client");
   }
 
   public static <K, V> KafkaConsumer<K, V> patient(KafkaConsumer<K, V> consumer) {
-    return install(consumer, "delegate", "client", "client");
+    return patient(consumer, null);
+  }
+
+  /** The same, on connections that an earlier consumer has left, if there are any. */
+  public static <K, V> KafkaConsumer<K, V> patient(
+      KafkaConsumer<K, V> consumer, SpareConnections spares) {
+    return install(consumer, spares, "delegate", "client", "client");
   }
 
   public static Admin patient(Admin admin) {
-    return install(admin, "client");
+    return install(admin, null, "client");
   }
 
-  private static <T> T install(T client, String... path) {
+  private static <T> T install(T client, SpareConnections spares, String... path) {
     try {
       Object part = client;
       for (String name : path) {
@@ -37,9 +44,13 @@ public final class StockClients {
       }
       NetworkClient network = (NetworkClient) part;
       Field selector = field(NetworkClient.class, "selector");
-      var patient =
-          new PatientSelector(
-              (Selector) selector.get(network), Time.SYSTEM, network::inFlightRequestCount);
+      Selector own = (Selector) selector.get(network);
+      Optional<PatientSelector> spare = Optional.ofNullable(spares).flatMap(SpareConnections::take);
+      spare.ifPresent(any -> own.close());
+      PatientSelector patient =
+          spare.orElseGet(
+              () -> new PatientSelector(own, Time.SYSTEM, network::inFlightRequestCount));
+      patient.returnsTo(spares);
       VarHandle.releaseFence(); // The client's own thread is running already.
       selector.set(network, patient);
       return client;

@@ -12,7 +12,7 @@ import org.apache.kafka.common.errors.InterruptException;
  * full, the partition is not fetched.
  */
 public final class Inbox implements AutoCloseable {
-  private static final int FULL_BYTES = 2 << 20;
+  private static final int FULL_BYTES = 8 << 20;
   private static final int OVERHEAD_BYTES = 200;
 
   private final TopicFollower.Following following;
@@ -37,6 +37,11 @@ public final class Inbox implements AutoCloseable {
 
   private synchronized void fail(Throwable cause) {
     fatal = cause;
+  }
+
+  /** Whether it should be emptied now, by an owner who cannot afford a pause in fetching. */
+  public synchronized boolean isFilling() {
+    return bytes >= FULL_BYTES / 4;
   }
 
   /** All that has come since the last call. If nothing has, it waits up to so long. */

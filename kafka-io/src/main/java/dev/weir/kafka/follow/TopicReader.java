@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
@@ -19,9 +20,6 @@ import org.apache.kafka.common.errors.TimeoutException;
 /**
  * Reads ranges of Weir's own topics, on the caller's thread. Every method throws a {@link
  * KafkaException} if Kafka refuses, or makes no progress for the reader's patience. For one thread.
- *
- * <p>It has a consumer of its own, since one that had been lying idle might take a partition's end
- * from a leader that was deposed meanwhile.
  */
 public final class TopicReader implements AutoCloseable {
   private static final Duration USUAL_PATIENCE = Duration.ofSeconds(30);
@@ -39,7 +37,7 @@ public final class TopicReader implements AutoCloseable {
   public TopicReader(KafkaSettings kafka, IsolationLevel level, Duration patience) {
     this.kafka = kafka;
     this.patience = patience;
-    consumer = kafka.consumer(Map.of("isolation.level", level.toString(), "fetch.max.wait.ms", 10));
+    consumer = kafka.briefConsumer(level);
   }
 
   /** In order; empty if there is no such topic. */
@@ -54,7 +52,11 @@ public final class TopicReader implements AutoCloseable {
   }
 
   public long end(TopicPartition partition) {
-    return consumer.endOffsets(List.of(partition), patience).get(partition);
+    return ends(List.of(partition)).get(partition);
+  }
+
+  public Map<TopicPartition, Long> ends(List<TopicPartition> partitions) {
+    return consumer.endOffsets(partitions, patience);
   }
 
   /** The first offset that is stamped at or after a time, if there is one. */
@@ -66,8 +68,7 @@ public final class TopicReader implements AutoCloseable {
 
   /** Reads all that a topic holds now. One that does not exist holds nothing. */
   public void readAll(String topic, RecordSink sink) {
-    Map<TopicPartition, Long> ends = consumer.endOffsets(partitionsOf(topic), patience);
-    read(ends, 0, sink, () -> false);
+    readRanges(partition -> 0, ends(partitionsOf(topic)), sink, () -> false);
   }
 
   /** Reads from a time to the present end. */
@@ -84,13 +85,17 @@ public final class TopicReader implements AutoCloseable {
   /** The same, but it stops as soon as the caller has had enough. */
   public void readRange(
       TopicPartition partition, long from, long to, RecordSink sink, BooleanSupplier hasEnough) {
-    read(from < to ? Map.of(partition, to) : Map.of(), from, sink, hasEnough);
+    readRanges(any -> from, from < to ? Map.of(partition, to) : Map.of(), sink, hasEnough);
   }
 
-  private void read(
-      Map<TopicPartition, Long> ends, long from, RecordSink sink, BooleanSupplier hasEnough) {
+  /** The same for several partitions at once. */
+  public void readRanges(
+      ToLongFunction<TopicPartition> from,
+      Map<TopicPartition, Long> ends,
+      RecordSink sink,
+      BooleanSupplier hasEnough) {
     consumer.assign(ends.keySet());
-    ends.keySet().forEach(partition -> consumer.seek(partition, from));
+    ends.keySet().forEach(partition -> consumer.seek(partition, from.applyAsLong(partition)));
     long progressNs = System.nanoTime();
     for (long left = offsetsBefore(ends); left > 0 && !hasEnough.getAsBoolean(); ) {
       for (var record : poll(sink)) {
@@ -107,7 +112,9 @@ public final class TopicReader implements AutoCloseable {
       } else if (left > before) {
         throw new TimeoutException(ends.keySet() + " lost records while being read");
       } else if (System.nanoTime() - progressNs > patience.toNanos()) {
-        throw new TimeoutException("Cannot read up to " + ends);
+        throw new TimeoutException(
+            "Cannot read up to %s. Is a broker down? After a power cut, start a node first."
+                .formatted(ends));
       }
     }
   }

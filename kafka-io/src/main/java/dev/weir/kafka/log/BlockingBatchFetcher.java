@@ -8,6 +8,7 @@ import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.common.errors.InterruptException;
@@ -20,12 +21,16 @@ public final class BlockingBatchFetcher implements AutoCloseable {
   /** A new leader's high watermark may lag behind its log for about this long. */
   private static final Duration SHORT_LOG_PATIENCE = Duration.ofSeconds(5);
 
+  /** The least patience until a broker has first answered, since connecting may be slow. */
+  private static final long CONNECTING_NS = TimeUnit.SECONDS.toNanos(10);
+
   private final BrokerClient brokers;
   private final Fetcher fetcher;
   private final boolean skipsDamage;
   private long position;
   private boolean asking;
   private boolean atEnd;
+  private boolean hasBeenAnswered;
   private long endReachedNs;
 
   // Of all that it has fetched, from a guess to begin with.
@@ -84,7 +89,9 @@ public final class BlockingBatchFetcher implements AutoCloseable {
       if (position > reached) {
         reached = position;
         progressNs = System.nanoTime();
-      } else if (!asking && System.nanoTime() - progressNs > patience.toNanos()) {
+      } else if (!asking
+          && System.nanoTime() - progressNs
+              > Math.max(patience.toNanos(), hasBeenAnswered ? 0 : CONNECTING_NS)) {
         throw new TimeoutException("Cannot read " + where(partition));
       } else if (!asking) {
         brokers.poll(10);
@@ -110,6 +117,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
         answers -> {
           asking = false;
           Fetched<FetchedBatch> fetched = answers.get(partition);
+          hasBeenAnswered |= fetched != null;
           if (fetched != null && fetched.outcome() == Outcome.OUT_OF_RANGE) {
             throw new OffsetOutOfRangeException("The log no longer holds " + where(partition));
           }

@@ -262,13 +262,21 @@ public final class BrokerClient implements AutoCloseable {
    * client asks over an idle connection if it has one, so this keeps one open to every replica.
    */
   public void refreshFromReplicas() {
-    replicas().forEach(replica -> client.ready(replica, time.milliseconds()));
+    refreshFromReplicasOf(partitions.topics());
+  }
+
+  public void refreshFromReplicasOf(List<String> names) {
+    replicasOf(names).forEach(replica -> client.ready(replica, time.milliseconds()));
     refresh();
   }
 
   /** The brokers that hold any of the numbered partitions. */
   List<Node> replicas() {
-    return partitions.topics().stream()
+    return replicasOf(partitions.topics());
+  }
+
+  private List<Node> replicasOf(List<String> names) {
+    return names.stream()
         .flatMap(name -> partitionsOf(name).stream())
         .flatMap(partition -> Arrays.stream(partition.replicas()))
         .distinct()

@@ -1,10 +1,13 @@
 package dev.weir.kafka.log;
 
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.requests.MetadataRequest;
@@ -15,10 +18,11 @@ import org.apache.kafka.common.requests.MetadataResponse;
  * is split from the others goes on giving an old count. For one thread.
  */
 public final class PartitionCountProbe implements AutoCloseable {
+  private static final long RETRY_NS = 5_000_000;
 
   private final KafkaSettings kafka;
   private final String topic;
-  private BrokerClient brokers;
+  private ProbeClient client;
   private Node asked;
   private String topicId;
 
@@ -32,17 +36,14 @@ public final class PartitionCountProbe implements AutoCloseable {
 
   /** Puts the question, and does not wait. */
   public void ask(Node broker, String topicId) {
-    if (!broker.equals(asked)) {
-      close();
-      brokers = new BrokerClient(kafka.at(KafkaInternalRules.address(broker)), topic);
-      asked = broker;
-    }
+    client = client == null ? new ProbeClient(kafka) : client;
+    asked = broker;
     this.topicId = topicId;
     var reply = new CompletableFuture<Optional<MetadataResponse>>();
     answer = reply;
     var request = new MetadataRequest.Builder(List.of(topic), false);
-    brokers.send(broker, request, MetadataResponse.class, reply::complete);
-    brokers.poll(0);
+    client.execute(
+        brokers -> brokers.send(broker, request, MetadataResponse.class, reply::complete));
   }
 
   /**
@@ -52,14 +53,13 @@ public final class PartitionCountProbe implements AutoCloseable {
    */
   public int count(long timeoutMs) {
     long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    while (!answer.isDone() || answer.join().isEmpty()) {
-      if (System.nanoTime() - untilNs > 0) {
+    while (!KafkaFutures.isDoneWithin(answer, Duration.ofNanos(untilNs - System.nanoTime()))
+        || answer.join().isEmpty()) {
+      if (System.nanoTime() - untilNs >= 0 || Thread.currentThread().isInterrupted()) {
         throw new TimeoutException(asked + " does not say how many partitions " + topic + " has");
       }
-      if (answer.isDone()) {
-        ask(asked, topicId);
-      }
-      brokers.poll(5);
+      LockSupport.parkNanos(RETRY_NS);
+      ask(asked, topicId);
     }
     return answer.join().orElseThrow().topicMetadata().stream()
         .filter(found -> found.topicId().toString().equals(topicId))
@@ -67,13 +67,12 @@ public final class PartitionCountProbe implements AutoCloseable {
         .sum();
   }
 
-  /** Drops its connection. It makes another when it needs one. */
+  /** It can still be used again. */
   @Override
   public void close() {
-    if (brokers != null) {
-      brokers.close();
-      brokers = null;
-      asked = null;
+    if (client != null) {
+      client.close();
+      client = null;
     }
   }
 }

@@ -1,10 +1,12 @@
 package dev.weir.kafka.log;
 
 import dev.weir.core.fetch.InputLog.Question;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
+import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 
@@ -13,20 +15,18 @@ import org.apache.kafka.common.TopicPartition;
  * metadata, and so for no other broker. For one thread.
  */
 public final class ReadableEndProbe implements AutoCloseable {
-
   private static final int ANY_EPOCH = -1;
 
-  private final BrokerClient brokers;
-  private final OffsetRequests offsets;
-  private final int partition;
+  private final ProbeClient client;
+  private final TopicPartition partition;
   private final Node leader;
-  private boolean asking;
-  private Long answer;
+
+  /** Null unless a question is open. It is completed with null if the broker refuses. */
+  private CompletableFuture<Long> answer;
 
   public ReadableEndProbe(KafkaSettings kafka, TopicPartition partition, Node leader) {
-    brokers = new BrokerClient(kafka.at(KafkaInternalRules.address(leader)), partition.topic());
-    offsets = new OffsetRequests(brokers);
-    this.partition = partition.partition();
+    client = new ProbeClient(kafka);
+    this.partition = partition;
     this.leader = leader;
   }
 
@@ -36,25 +36,25 @@ public final class ReadableEndProbe implements AutoCloseable {
 
   /** Empty if it refuses, or does not answer in time. The next call then gets that answer. */
   public OptionalLong end(long timeoutMs) {
-    if (!asking) {
-      asking = true;
-      offsets.ends(
-          leader,
-          List.of(new Question(partition, ANY_EPOCH, 0)),
-          ends -> {
-            asking = false;
-            answer = ends.get(partition);
-          });
+    if (answer == null) {
+      var reply = new CompletableFuture<Long>();
+      answer = reply;
+      var question = List.of(new Question(partition.partition(), ANY_EPOCH, 0));
+      client.execute(
+          brokers ->
+              new OffsetRequests(brokers, partition.topic())
+                  .ends(leader, question, ends -> reply.complete(ends.get(partition.partition()))));
     }
-    long untilNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-    do {
-      brokers.poll(Math.min(timeoutMs, 5));
-    } while (asking && System.nanoTime() - untilNs < 0);
-    return asking || answer == null ? OptionalLong.empty() : OptionalLong.of(answer);
+    if (!KafkaFutures.isDoneWithin(answer, Duration.ofMillis(timeoutMs))) {
+      return OptionalLong.empty();
+    }
+    Long end = answer.join();
+    answer = null;
+    return end == null ? OptionalLong.empty() : OptionalLong.of(end);
   }
 
   @Override
   public void close() {
-    brokers.close();
+    client.close();
   }
 }

@@ -1,15 +1,12 @@
 package dev.weir.gateway.log;
 
-import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.JobHistoryFollower;
-import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.log.FetchedBatch;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -17,21 +14,18 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Follows the results topic into a store, and the status topic into a view of the cluster, on one
- * thread that sleeps in the broker's long poll. It begins near the end, so that a gateway is soon
- * ready. It takes the past from a snapshot if there is one, and leaves the rest to a {@link
- * HistoryBackfill}. Once it has caught up it starts the backfill, the {@link RecountFollower} and
- * the {@link SnapshotSaver}.
+ * Follows the results topic into a store, on one thread that sleeps in the broker's long poll. It
+ * begins near the end, so that a gateway is soon ready. It takes the past from a snapshot if there
+ * is one, and leaves the rest to a {@link HistoryBackfill}. Once it has caught up it starts the
+ * backfill, the {@link RecountFollower} and the {@link SnapshotSaver}.
  */
-final class ResultAndStatusFollower implements AutoCloseable {
+final class LiveResultFollower implements AutoCloseable {
 
-  private static final Logger LOG = LoggerFactory.getLogger(ResultAndStatusFollower.class);
+  private static final Logger LOG = LoggerFactory.getLogger(LiveResultFollower.class);
 
   private static final long RECENT_MS = 2 * 60_000;
 
@@ -46,7 +40,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   private final ResultTopicIds origin;
   private final TopicNames topics;
   private final ResultStore store;
-  private final ClusterState cluster;
+
   private final DoubleSupplier rebuildCpus;
   private final Runnable onWindow;
   private final ResultReaderFactory readers;
@@ -92,12 +86,11 @@ final class ResultAndStatusFollower implements AutoCloseable {
   }
 
   /** Calls {@code onWindow} whenever a window has been completed. */
-  ResultAndStatusFollower(
+  LiveResultFollower(
       KafkaSettings kafka,
       ResultTopicIds origin,
       ResultStore store,
       JobHistoryFollower history,
-      ClusterState cluster,
       DoubleSupplier rebuildCpus,
       Runnable onWindow) {
     this.kafka = kafka;
@@ -105,7 +98,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
     this.topics = new TopicNames(store.job().namespace());
     this.store = store;
     readers = new ResultReaderFactory(store, history);
-    this.cluster = cluster;
+
     this.rebuildCpus = rebuildCpus;
     this.onWindow = onWindow;
   }
@@ -128,7 +121,7 @@ final class ResultAndStatusFollower implements AutoCloseable {
   }
 
   private void follow() throws InterruptedException {
-    long[] statusPosition;
+
     try (Admin admin = kafka.admin()) {
       readers.catchUp();
       if (sums == null) {
@@ -140,18 +133,14 @@ final class ResultAndStatusFollower implements AutoCloseable {
         positions = start.offsets.clone();
         resultReader = readers.open(ResultTopic.RESULTS, positions, this::add);
       }
-      long sinceMs = System.currentTimeMillis() - ClusterState.TIMELINE_MS;
-      statusPosition = new OffsetsByTime(admin, topics.status(), 1).at(sinceMs);
     }
     try (TopicTailer results =
-            new TopicTailer(kafka, topics.results(), positions, epochs, resultReader::take);
-        TopicTailer statuses =
-            new TopicTailer(kafka, topics.status(), statusPosition, this::takeStatuses)) {
+        new TopicTailer(kafka, topics.results(), positions, epochs, resultReader::take)) {
       while (true) {
         RetryingThread.stopIfClosed();
         results.poll(shard -> true, TopicTailer.WAIT_MS);
         noteProgress(results);
-        pollStatuses(statuses);
+
         readers.catchUp();
         if (TopicTailer.nowMs() - lastWindowAtMs > DELIVERY_MS) {
           store.tidy();
@@ -179,14 +168,6 @@ final class ResultAndStatusFollower implements AutoCloseable {
       addedAsOfMs = Math.max(addedAsOfMs, completeAsOfMs);
     }
     currentAsOfMs = Math.max(currentAsOfMs, Math.min(results.confirmEnds(), awaitingSinceMs));
-  }
-
-  private static void pollStatuses(TopicTailer statuses) {
-    try {
-      statuses.poll(partition -> true, 0);
-    } catch (OffsetOutOfRangeException e) {
-      throw new KafkaException("The status topic has lost records", e); // No need to start again.
-    }
   }
 
   private void restore(Admin admin) {
@@ -234,19 +215,6 @@ final class ResultAndStatusFollower implements AutoCloseable {
     others.add(thread);
     thread.start();
     return thread;
-  }
-
-  private void takeStatuses(FetchedBatch batch, int partition) {
-    if (batch.events() == 0) {
-      return;
-    }
-    for (EventBatch.Events at = batch.open(); at.next(); ) {
-      int end = at.valueStart() + at.valueLength();
-      byte[] json = Arrays.copyOfRange(at.buffer(), at.valueStart(), end);
-      if (!cluster.offer(json, batch.timestampMs())) {
-        LOG.debug("Skipping offset {} of {}-{}", at.offset(), topics.status(), partition);
-      }
-    }
   }
 
   /** Returns once nothing will touch the store again. */
