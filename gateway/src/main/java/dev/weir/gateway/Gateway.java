@@ -153,8 +153,7 @@ public final class Gateway implements AutoCloseable {
     follower = new StoreRebuildSupervisor(kafka, store, history, cpus, this::wake);
     serve(new ApiDataSource(store, cluster, follower::current, clock), PATIENCE);
     follower.start();
-    brokerWatcher =
-        new ClusterStateFollower(kafka, job, manifest.byArrival(), cluster, clock);
+    brokerWatcher = new ClusterStateFollower(kafka, job, manifest.byArrival(), cluster, clock);
     brokerWatcher.start();
   }
 

@@ -39,8 +39,7 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
       Runnable onWindow) {
     this.kafka = kafka;
     this.store = store;
-    starting =
-        found -> new LiveResultFollower(kafka, found, store, history, rebuildCpus, onWindow);
+    starting = found -> new LiveResultFollower(kafka, found, store, history, rebuildCpus, onWindow);
   }
 
   public void start() {

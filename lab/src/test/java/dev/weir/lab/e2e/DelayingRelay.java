@@ -15,6 +15,7 @@ final class DelayingRelay implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
   private volatile long answerDelayMs;
+  private volatile long setupMs;
 
   DelayingRelay(int toPort, long delayMs) throws IOException {
     threads.execute(
@@ -34,6 +35,11 @@ final class DelayingRelay implements AutoCloseable {
     answerDelayMs = delayMs;
   }
 
+  /** New connections carry nothing for this long. */
+  void slowSetup(long delayMs) {
+    setupMs = delayMs;
+  }
+
   private void relayNext(int toPort, long delayMs) {
     try {
       Socket client = listener.accept();
@@ -46,9 +52,10 @@ final class DelayingRelay implements AutoCloseable {
   private void relay(Socket client, int toPort, long delayMs) {
     try (client;
         Socket server = new Socket(LOOPBACK, toPort)) {
+      Thread.sleep(setupMs);
       threads.execute(() -> copy(server, client, answerDelayMs));
       copy(client, server, delayMs);
-    } catch (IOException refused) {
+    } catch (IOException | InterruptedException refused) {
       // The client sees its connection close, and tries again.
     }
   }

@@ -22,9 +22,9 @@ public final class SharedKafka {
   static final String PASSWORD = "correct-horse-battery";
 
   private static final String LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule";
-  private static final String STORE_PASSWORD = "store-secret";
+  static final String STORE_PASSWORD = "store-secret";
   private static final Path FOLDER = temporaryFolder();
-  private static final Path KEYSTORE = selfSignedKeystore();
+  private static final Path KEYSTORE = selfSignedKeystore("broker");
   private static final String SECURE = "127.0.0.1:" + FreePorts.free();
   private static final LocalKafka KAFKA =
       LocalKafka.in(FOLDER).heap("512m").configure(SharedKafka::addSecureListener).start();
@@ -63,8 +63,8 @@ public final class SharedKafka {
         "%s required user_weir=\"%s\";".formatted(LOGIN, PASSWORD));
   }
 
-  private static Path selfSignedKeystore() {
-    Path keystore = FOLDER.resolve("broker.p12");
+  static Path selfSignedKeystore(String name) {
+    Path keystore = FOLDER.resolve(name + ".p12");
     String keytool = Path.of(System.getProperty("java.home"), "bin", "keytool").toString();
     String options =
         "-genkeypair -keyalg EC -dname CN=broker -ext san=ip:127.0.0.1 -storepass "

@@ -113,6 +113,11 @@ final class Site implements AutoCloseable {
     environment = Map.of("WEIR_JAVA_OPTS", "-Xmx" + size);
   }
 
+  /** Adds to the class path of later commands. */
+  void addClasses(Path more) {
+    environment = Map.of("WEIR_CLASSPATH", more.toString());
+  }
+
   void createInput(int partitions, String timestampType)
       throws ExecutionException, InterruptedException {
     try (Admin admin = kafka.admin()) {
