@@ -8,9 +8,9 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import picocli.CommandLine.Option;
 
 /** Names a job that is running or has run. Its definition is read from Kafka. */
@@ -53,8 +53,8 @@ final class RunningJobOptions {
 
   /** The results topic is made after the job's definition is written. */
   private boolean hasBegun(KafkaSettings kafka) {
-    try (var consumer = kafka.consumer(Map.of())) {
-      return !consumer.partitionsFor(topics().results()).isEmpty();
+    try (TopicReader reader = new TopicReader(kafka)) {
+      return !reader.partitionsOf(topics().results()).isEmpty();
     }
   }
 

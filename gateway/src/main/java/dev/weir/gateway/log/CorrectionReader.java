@@ -4,13 +4,12 @@ import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.RepeatedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.InterruptException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Follows the corrections topic, from the time at which a store first hears of stragglers. They are
@@ -18,11 +17,10 @@ import org.slf4j.LoggerFactory;
  */
 final class CorrectionReader implements AutoCloseable {
 
-  private static final Logger LOG = LoggerFactory.getLogger(CorrectionReader.class);
-
   private static final long PATIENCE_MS = 10_000;
 
   private final KafkaSettings kafka;
+  private final RepeatedFailure failures = RepeatedFailure.tolerated("Corrections cannot be read");
   private final ResultStore store;
   private final ResultReaderFactory readers;
   private final List<ShardResult> news = new ArrayList<>();
@@ -56,7 +54,7 @@ final class CorrectionReader implements AutoCloseable {
     } catch (InterruptException stopping) {
       throw stopping;
     } catch (KafkaException e) {
-      LOG.debug("Corrections cannot be read yet", e);
+      failures.failed(e);
       close();
     }
   }

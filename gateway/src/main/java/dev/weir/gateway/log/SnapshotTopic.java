@@ -6,9 +6,10 @@ import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardQuarterHourSums;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -22,12 +23,11 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,13 +76,12 @@ final class SnapshotTopic {
 
   /** The newest snapshot that is whole, and that holds nothing which the log has since lost. */
   Optional<DaySumsSnapshot> load(Admin admin) {
-    Consumer<byte[], byte[]> consumer = consumer();
-    try {
+    try (TopicReader reader = reader()) {
       for (SnapshotIndex snapshotIndex :
-          snapshotIndexes(consumer).stream().limit(SNAPSHOT_INDEXES_TRIED).toList()) {
+          snapshotIndexes(reader).stream().limit(SNAPSHOT_INDEXES_TRIED).toList()) {
         if (isInLog(admin, topics.results(), snapshotIndex.results())
             && isInLog(admin, topics.recounts(), snapshotIndex.recounts())) {
-          List<ShardQuarterHourSums> sums = readParts(consumer, snapshotIndex);
+          List<ShardQuarterHourSums> sums = readParts(reader, snapshotIndex);
           if (sums.size() == snapshotIndex.parts().size()) {
             return Optional.of(
                 new DaySumsSnapshot(snapshotIndex.results(), snapshotIndex.recounts(), sums));
@@ -95,8 +94,6 @@ final class SnapshotTopic {
       }
     } catch (AuthorizationException e) {
       LOG.warn("Let this gateway read {}, or it will be slow to start", topics.sums());
-    } finally {
-      KafkaSettings.closeNow(consumer);
     }
     return Optional.empty();
   }
@@ -109,13 +106,12 @@ final class SnapshotTopic {
     return IntStream.range(0, ends.length).allMatch(shard -> cursor.offset(shard) < ends[shard]);
   }
 
-  private List<ShardQuarterHourSums> readParts(
-      Consumer<byte[], byte[]> consumer, SnapshotIndex snapshotIndex) {
+  private List<ShardQuarterHourSums> readParts(TopicReader reader, SnapshotIndex snapshotIndex) {
     List<ShardQuarterHourSums> found = new ArrayList<>();
     NavigableSet<Long> offsets = new TreeSet<>();
     snapshotIndex.parts().values().forEach(part -> offsets.add(part.offset()));
     read(
-        consumer,
+        reader,
         PARTS,
         offsets,
         (offset, bytes) ->
@@ -138,18 +134,15 @@ final class SnapshotTopic {
     SnapshotIndex best =
         new SnapshotIndex(origin, snapshot.results(), snapshot.recounts(), Map.of());
     long oldestOffset = 0;
-    Consumer<byte[], byte[]> consumer = consumer();
-    try {
-      if (!exists(consumer)) {
+    try (TopicReader reader = reader()) {
+      if (!exists(reader)) {
         return; // Nodes make it again within seconds.
       }
       if (trusted) {
-        best = snapshotIndexes(consumer).stream().findFirst().orElse(best);
+        best = snapshotIndexes(reader).stream().findFirst().orElse(best);
         var parts = new TopicPartition(topics.sums(), PARTS);
-        oldestOffset = consumer.beginningOffsets(List.of(parts)).get(parts);
+        oldestOffset = reader.start(parts);
       }
-    } finally {
-      KafkaSettings.closeNow(consumer);
     }
     if (best.lacks(snapshot) >= worthSaving) {
       write(snapshot, best, oldestOffset);
@@ -195,31 +188,23 @@ final class SnapshotTopic {
         .offset();
   }
 
-  private Consumer<byte[], byte[]> consumer() {
-    return kafka.consumer(
-        Map.of(
-            "fetch.max.wait.ms",
-            10,
-            "request.timeout.ms",
-            5000,
-            "default.api.timeout.ms",
-            (int) PATIENCE_MS,
-            "isolation.level",
-            "read_uncommitted"));
+  private TopicReader reader() {
+    return new TopicReader(
+        kafka.patient(), IsolationLevel.READ_UNCOMMITTED, Duration.ofMillis(PATIENCE_MS));
   }
 
-  private boolean exists(Consumer<byte[], byte[]> consumer) {
-    return consumer.partitionsFor(topics.sums()).size() > PARTS;
+  private boolean exists(TopicReader reader) {
+    return reader.partitionsOf(topics.sums()).size() > PARTS;
   }
 
   /** The newest of this origin, the most advanced first. */
-  private List<SnapshotIndex> snapshotIndexes(Consumer<byte[], byte[]> consumer) {
+  private List<SnapshotIndex> snapshotIndexes(TopicReader reader) {
     List<SnapshotIndex> found = new ArrayList<>();
-    if (exists(consumer)) {
+    if (exists(reader)) {
       var partition = new TopicPartition(topics.sums(), SNAPSHOT_INDEXES);
-      long end = consumer.endOffsets(List.of(partition)).get(partition);
+      long end = reader.end(partition);
       read(
-          consumer,
+          reader,
           SNAPSHOT_INDEXES,
           new TreeSet<>(LongStream.range(end - SNAPSHOT_INDEXES_READ, end).boxed().toList()),
           (offset, bytes) ->
@@ -232,31 +217,20 @@ final class SnapshotTopic {
 
   /** Hands over the records at those of some offsets that exist, in order. */
   private void read(
-      Consumer<byte[], byte[]> consumer,
+      TopicReader reader,
       int partitionNumber,
       NavigableSet<Long> offsets,
       BiConsumer<Long, byte[]> onRecord) {
-    List<TopicPartition> all = List.of(new TopicPartition(topics.sums(), partitionNumber));
-    TopicPartition partition = all.get(0);
-    consumer.assign(all);
-    long end = consumer.endOffsets(all).get(partition);
-    consumer.seekToBeginning(all);
-    long progressMs = TopicTailer.nowMs();
-    for (Long next = offsets.ceiling(consumer.position(partition));
-        next != null && next < end;
-        next = offsets.ceiling(consumer.position(partition))) {
-      if (next > consumer.position(partition)) {
-        consumer.seek(partition, next);
+    var partition = new TopicPartition(topics.sums(), partitionNumber);
+    long end = reader.end(partition);
+    RecordSink sink = RecordSink.of(record -> onRecord.accept(record.offset(), record.value()));
+    for (Long from = offsets.ceiling(reader.start(partition)); from != null && from < end; ) {
+      long to = from + 1;
+      while (to < end && offsets.contains(to)) {
+        to++;
       }
-      for (var record : DamagedBatches.pollPast(consumer, Duration.ofMillis(TopicTailer.WAIT_MS))) {
-        progressMs = TopicTailer.nowMs();
-        if (offsets.contains(record.offset())) {
-          onRecord.accept(record.offset(), record.value());
-        }
-      }
-      if (TopicTailer.nowMs() - progressMs > PATIENCE_MS) {
-        throw new TimeoutException("No answer from the leader of " + partition);
-      }
+      reader.readRange(partition, from, to, sink);
+      from = offsets.higher(to);
     }
   }
 }

@@ -38,13 +38,19 @@ import org.apache.kafka.common.errors.WakeupException;
 public final class TopicFollower {
   /** Each has its own connections, so that neither waits behind the other's records. */
   public enum Lane {
-    CONTROL(20),
-    RESCUE(0);
+    CONTROL(1000, 20),
+    RESCUE(500, 0);
+
+    /**
+     * How long an idle broker holds a fetch. A record ends the wait, but a new partition does not.
+     */
+    private final int waitMs;
 
     /** A pause after each fetch, so that a thousand nodes' reports do not cost a fetch each. */
     private final long gatherMs;
 
-    Lane(long gatherMs) {
+    Lane(int waitMs, long gatherMs) {
+      this.waitMs = waitMs;
       this.gatherMs = gatherMs;
     }
 
@@ -52,11 +58,6 @@ public final class TopicFollower {
     private final SharedClients.Kind<TopicFollower> kind =
         new SharedClients.Kind<>(kafka -> new TopicFollower(kafka, this), TopicFollower::stop);
   }
-
-  /**
-   * How long an idle broker holds a fetch. A record ends the wait, but a new partition does not.
-   */
-  private static final int WAIT_MS = 1000;
 
   private static final long RETRY_MS = 100;
   private static final long SET_ASIDE_MS = 1000;
@@ -117,6 +118,7 @@ public final class TopicFollower {
   private final KafkaSettings kafka;
   private final KafkaConsumer<byte[], byte[]> consumer;
   private final Admin admin;
+  private final Lane lane;
   private final List<Following> all = new CopyOnWriteArrayList<>();
   private final RepeatedFailure failures = new RepeatedFailure("The job's topics cannot be read");
   private Map<TopicPartition, List<Following>> reading = Map.of();
@@ -124,11 +126,12 @@ public final class TopicFollower {
 
   private TopicFollower(KafkaSettings kafka, Lane lane) {
     this.kafka = kafka;
+    this.lane = lane;
     consumer =
         kafka.consumer(
             Map.of(
                 "fetch.max.wait.ms",
-                WAIT_MS,
+                lane.waitMs,
                 "request.timeout.ms",
                 5000,
                 "auto.offset.reset",
@@ -136,8 +139,7 @@ public final class TopicFollower {
                 "max.poll.records",
                 Integer.MAX_VALUE));
     admin = kafka.admin();
-    Thread thread =
-        new Thread(() -> run(lane), "weir-follow-" + lane.name().toLowerCase(Locale.ROOT));
+    Thread thread = new Thread(this::run, "weir-follow-" + lane.name().toLowerCase(Locale.ROOT));
     thread.setDaemon(true);
     thread.start();
   }
@@ -161,7 +163,7 @@ public final class TopicFollower {
     return following;
   }
 
-  private void run(Lane lane) {
+  private void run() {
     try {
       while (!isStopped) {
         try {
@@ -227,7 +229,7 @@ public final class TopicFollower {
       return;
     }
     try {
-      consumer.poll(Duration.ofMillis(WAIT_MS)).forEach(this::deliver);
+      consumer.poll(Duration.ofMillis(lane.waitMs)).forEach(this::deliver);
     } catch (LogTruncationException e) {
       e.partitions()
           .forEach(
