@@ -53,9 +53,6 @@ public final class KafkaSettings {
   private static final SharedClients.Kind<Admin> ADMIN =
       new SharedClients.Kind<>(KafkaSettings::ownAdmin, admin -> admin.close(Duration.ZERO));
 
-  private static final SharedClients.Kind<Admin> PROMPT_ADMIN =
-      new SharedClients.Kind<>(kafka -> kafka.openAdmin(1000), admin -> admin.close(Duration.ZERO));
-
   private static final SharedClients.Kind<Producer<byte[], byte[]>> PROMPT_PRODUCER =
       new SharedClients.Kind<>(
           kafka ->
@@ -140,15 +137,13 @@ public final class KafkaSettings {
     return openAdmin(PATIENT_REQUEST_TIMEOUT_MS);
   }
 
-  /**
-   * A second shared one. It soon gives up on a frozen broker, for questions whose answers are
-   * needed at once.
-   */
+  /** The same, but it soon gives up on a frozen broker, for answers that are needed at once. */
   public Admin promptAdmin() {
-    return shared.leased(PROMPT_ADMIN, Admin.class);
+    return openAdmin(1000);
   }
 
   private Admin openAdmin(int requestTimeoutMs) {
+
     try {
       return StockClients.patient(
           Admin.create(

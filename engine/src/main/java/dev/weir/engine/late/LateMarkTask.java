@@ -40,6 +40,7 @@ public final class LateMarkTask implements WorkerThread.Task {
   private static final long REST_NEAR_CLOSE_MS = 300;
   private static final long NEAR_CLOSE_MS = 1500;
   private static final int ANSWER_MS = 3000;
+  private static final Duration ANSWER_TIME = Duration.ofMillis(ANSWER_MS);
   private static final long SAVE_EVERY_NS = TimeUnit.SECONDS.toNanos(30);
   private static final long WARN_AFTER_NS = TimeUnit.MINUTES.toNanos(1);
 
@@ -52,8 +53,7 @@ public final class LateMarkTask implements WorkerThread.Task {
   private final Map<TopicPartition, ShardLateMarker> markers = new HashMap<>();
   private BlockingBatchFetcher log;
 
-  /** Not the node's, in which a takeover's questions would queue behind one that is unanswered. */
-  private Admin admin;
+  private final Admin admin;
 
   private long savedNs = System.nanoTime() - SAVE_EVERY_NS;
   private long workedNs = System.nanoTime();
@@ -62,6 +62,7 @@ public final class LateMarkTask implements WorkerThread.Task {
       NodeContext context, Supplier<Set<Integer>> merging, Supplier<Set<Integer>> publishing) {
     this.merging = merging;
     this.context = context;
+    admin = context.admin();
     this.publishing = publishing;
   }
 
@@ -101,10 +102,8 @@ public final class LateMarkTask implements WorkerThread.Task {
       if (log == null) {
         log = BlockingBatchFetcher.ofOwnTopic(context.kafka(), partition.topic());
       }
-      if (admin == null) {
-        admin = context.kafka().promptAdmin();
-      }
-      long end = offsetOf(partition, OffsetSpec.latest());
+
+      long end = log.end(partition.partition(), IsolationLevel.READ_UNCOMMITTED, ANSWER_TIME);
       ShardLateMarker marker = markers.get(partition);
       if (marker == null || marker.isBeyond(end)) {
         marker = new ShardLateMarker(context, partition, start(partition, end));
@@ -115,7 +114,7 @@ public final class LateMarkTask implements WorkerThread.Task {
           log,
           end,
           isFirst,
-          () -> find(partition, OffsetSpec.latest(), IsolationLevel.READ_COMMITTED).offset());
+          () -> log.end(partition.partition(), IsolationLevel.READ_COMMITTED, ANSWER_TIME));
       return true;
     } catch (KafkaException | SetupException e) {
       if (e instanceof OffsetOutOfRangeException) {
@@ -138,19 +137,17 @@ public final class LateMarkTask implements WorkerThread.Task {
     if (saved != null && saved.offset() <= end) {
       return Math.max(earliest, saved.offset());
     }
-    long newestMs =
-        find(partition, OffsetSpec.maxTimestamp(), IsolationLevel.READ_UNCOMMITTED).timestamp();
+    long newestMs = find(partition, OffsetSpec.maxTimestamp()).timestamp();
     OffsetSpec recent = OffsetSpec.forTimestamp(Math.max(0, newestMs - LOOK_BACK_MS));
     return Math.max(earliest, offsetOf(partition, recent));
   }
 
   private long offsetOf(TopicPartition partition, OffsetSpec spec) {
-    return find(partition, spec, IsolationLevel.READ_UNCOMMITTED).offset();
+    return find(partition, spec).offset();
   }
 
-  private ListOffsetsResultInfo find(
-      TopicPartition partition, OffsetSpec spec, IsolationLevel level) {
-    var options = new ListOffsetsOptions(level).timeoutMs(ANSWER_MS);
+  private ListOffsetsResultInfo find(TopicPartition partition, OffsetSpec spec) {
+    var options = new ListOffsetsOptions().timeoutMs(ANSWER_MS);
     var found = admin.listOffsets(Map.of(partition, spec), options);
     return await(found.partitionResult(partition));
   }
@@ -171,10 +168,6 @@ public final class LateMarkTask implements WorkerThread.Task {
     if (log != null) {
       log.close();
       log = null;
-    }
-    if (admin != null) {
-      admin.close(Duration.ZERO);
-      admin = null;
     }
   }
 }

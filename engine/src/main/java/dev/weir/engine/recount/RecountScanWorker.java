@@ -44,6 +44,7 @@ final class RecountScanWorker implements WorkerThread.Task {
   private static final Logger LOG = LoggerFactory.getLogger(RecountScanWorker.class);
 
   private static final long PATIENCE_MS = 10_000;
+  private static final long LONGEST_IDLE_MS = 60_000;
   private static final long SCHEMA_PAUSE_MS = 200;
 
   private final NodeContext context;
@@ -88,6 +89,9 @@ final class RecountScanWorker implements WorkerThread.Task {
   public void step() {
     if (task == null) {
       task = requests.take(live.get().readerThreads().partitions()).orElse(null);
+      if (task == null && context.clock().nowMs() - begunMs > LONGEST_IDLE_MS) {
+        finish();
+      }
     } else if (!requests.isWanted(task)) {
       endTask();
     } else if (throttle.isInLastingBurst() && requests.isOutranked(task)) {

@@ -2,15 +2,22 @@ package dev.weir.kafka.log;
 
 import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Outcome;
+import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.kafka.InputPartitions;
 import dev.weir.kafka.KafkaSettings;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.Node;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.OffsetOutOfRangeException;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -89,15 +96,50 @@ public final class BlockingBatchFetcher implements AutoCloseable {
       if (position > reached) {
         reached = position;
         progressNs = System.nanoTime();
-      } else if (!asking
-          && System.nanoTime() - progressNs
-              > Math.max(patience.toNanos(), hasBeenAnswered ? 0 : CONNECTING_NS)) {
+      } else if (!asking && hasRunOut(patience, progressNs)) {
         throw new TimeoutException("Cannot read " + where(partition));
       } else if (!asking) {
         brokers.poll(10);
       }
     }
     return position;
+  }
+
+  /** A partition's end, from its leader. It looks out for a new one while it waits. */
+  public long end(int partition, IsolationLevel level, Duration patience) {
+    var offsets =
+        level == IsolationLevel.READ_COMMITTED
+            ? new OffsetRequests(brokers)
+            : OffsetRequests.ofUncommitted(brokers);
+    Map<Integer, Long> ends = new HashMap<>();
+    Set<Node> asked = new HashSet<>();
+    for (long beganNs = System.nanoTime(); ends.isEmpty(); brokers.poll(50)) {
+      if (Thread.currentThread().isInterrupted() || hasRunOut(patience, beganNs)) {
+        throw new TimeoutException("Cannot find the end of " + brokers.topic() + "-" + partition);
+      }
+      brokers
+          .leaderOf(partition)
+          .ifPresent(
+              leader -> {
+                brokers.doubt(leader.node());
+                if (asked.add(leader.node())) {
+                  offsets.ends(
+                      leader.node(),
+                      List.of(new Question(partition, leader.epoch(), 0)),
+                      found -> {
+                        asked.remove(leader.node());
+                        ends.putAll(found);
+                      });
+                }
+              });
+    }
+    hasBeenAnswered = true;
+    return ends.get(partition);
+  }
+
+  private boolean hasRunOut(Duration patience, long sinceNs) {
+    return System.nanoTime() - sinceNs
+        > Math.max(patience.toNanos(), hasBeenAnswered ? 0 : CONNECTING_NS);
   }
 
   /** A topic that was created again may have fewer partitions. */
