@@ -1,6 +1,7 @@
 package dev.weir.cli;
 
 import dev.weir.cli.doctor.ClusterFacts;
+import dev.weir.cli.doctor.ClusterLimits;
 import dev.weir.cli.doctor.ClusterSettingsRules;
 import dev.weir.cli.doctor.DoctorFinding;
 import dev.weir.engine.JobManifest;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "doctor",
     description =
-        "Name dead brokers, and the Kafka settings that cost time or safety. Exits 1 if Weir cannot run.",
+        "Name dead brokers, the cluster's limits, and the settings that cost time or safety. Exits 1 if Weir cannot run.",
     sortOptions = false)
 final class DoctorCommand implements Callable<Integer> {
 
@@ -71,12 +72,8 @@ final class DoctorCommand implements Callable<Integer> {
     }
     boolean byArrival = manifest.map(JobManifest::byArrival).orElse(true);
     int shards = manifest.map(JobManifest::shards).orElse(1);
-    List<TopicSpec> own =
-        new ArrayList<>(
-            TopicSpec.all(
-                topics.ofVersion(manifest.map(JobManifest::jobVersion).orElse(1)),
-                shards,
-                byArrival));
+    TopicNames latest = topics.ofVersion(manifest.map(JobManifest::jobVersion).orElse(1));
+    List<TopicSpec> own = new ArrayList<>(TopicSpec.all(latest, shards, byArrival));
     if (manifest.isEmpty()) { // A job may yet begin with either kind of window.
       TopicSpec.unsharded(topics, false).stream()
           .filter(spec -> !own.contains(spec))
@@ -92,8 +89,13 @@ final class DoctorCommand implements Callable<Integer> {
     ClusterFacts facts;
     try (Admin admin = kafka.admin()) {
       facts = ClusterFacts.take(admin, names);
+      findings.addAll(ClusterSettingsRules.of(facts, input, byArrival, own));
+      findings.addAll(ClusterLimits.ofQuotas(admin, kafka.clientId()));
+      findings.addAll(ClusterLimits.ofTopics(facts, latest, own));
+      if (manifest.isEmpty()) {
+        findings.addAll(ClusterLimits.ofPolicy(admin, facts, own));
+      }
     }
-    findings.addAll(ClusterSettingsRules.of(facts, input, byArrival, own));
     String survival =
         facts.topics().stream()
             .filter(found -> found.name().equals(input))

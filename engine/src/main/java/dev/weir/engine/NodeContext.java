@@ -24,6 +24,7 @@ import org.apache.kafka.common.TopicPartition;
  *
  * @param node a name that is unique to the process
  * @param folder its own, which may be empty at every start
+ * @param largestPartialBytes what the job's topics accepted when the node started
  * @param producer for small control messages; it retries for ever
  * @param bulkProducer the same for partials, sampling records and dead letters. It has connections
  *     of its own, so that a heartbeat never waits behind them.
@@ -37,6 +38,7 @@ public record NodeContext(
     JobHistoryFollower history,
     boolean exact,
     HeapBudget heap,
+    int largestPartialBytes,
     KafkaSettings kafka,
     TopicNames topics,
     Admin admin,
@@ -63,6 +65,7 @@ public record NodeContext(
         history,
         exact,
         heap,
+        largestPartialBytes,
         kafka,
         topics,
         admin,
@@ -87,6 +90,7 @@ public record NodeContext(
         history,
         exact,
         heap,
+        largestPartialBytes,
         kafka,
         topics.ofVersion(version.jobVersion()),
         admin,

@@ -1,8 +1,8 @@
 package dev.weir.engine;
-import java.util.Map;
 
 import dev.weir.kafka.JsonRecords;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.DoubleStream;
@@ -28,7 +28,8 @@ import java.util.stream.Stream;
  * @param format the newest format of job that it can take part in; 0 from a build that has only 1
  * @param asksFor the earlier version of the job that it was started to bring back, or 0
  * @param heapBytes the most that its heap can grow to; 0 from an older version
- * @param fetchQuotas by the address of each broker whose quota holds it up: the bytes of input that it may fetch a second
+ * @param fetchQuotas by the address of each broker whose quota holds it up: the bytes of input that
+ *     it may fetch a second
  */
 public record NodeStatus(
     String node,

@@ -151,7 +151,8 @@ final class Scene implements AutoCloseable {
         1,
         2,
         0,
-        1 << 30, Map.of());
+        1 << 30,
+        Map.of());
   }
 
   @Override

@@ -25,6 +25,9 @@ public record TopicSpec(
   /** The largest batch that a topic accepts. Kafka's default is too small for a partial. */
   public static final String MAX_BATCH = "max.message.bytes";
 
+  /** As a topic's retention, in time or in bytes. */
+  public static final String UNLIMITED = "-1";
+
   /** Brokers stamp every topic, since they refuse a producer's stamp that is an hour ahead. */
   public TopicSpec {
     required = new TreeMap<>(required);
@@ -94,7 +97,7 @@ public record TopicSpec(
         Map.of("cleanup.policy", "delete"),
         Map.of(
             "retention.ms", Long.toString(retention.toMillis()),
-            "retention.bytes", "-1",
+            "retention.bytes", UNLIMITED,
             "segment.ms", Long.toString(retention.toMillis() / 2)));
   }
 
@@ -102,8 +105,8 @@ public record TopicSpec(
     return new TopicSpec(
         name,
         1,
-        Map.of("cleanup.policy", "delete", "retention.ms", "-1", "retention.bytes", "-1"),
-        Map.of());
+        Map.of("cleanup.policy", "delete"),
+        Map.of("retention.ms", UNLIMITED, "retention.bytes", UNLIMITED));
   }
 
   private static TopicSpec compacted(String name, int partitions) {
@@ -127,6 +130,21 @@ public record TopicSpec(
     Map<String, String> more = new TreeMap<>(preferred);
     more.put(setting, value);
     return new TopicSpec(name, partitions, required, more);
+  }
+
+  /** All that it is created with if the cluster allows, but for how it is replicated. */
+  public Map<String, String> settings() {
+    Map<String, String> all = new TreeMap<>();
+    all.put("unclean.leader.election.enable", "false");
+    all.put(MAX_BATCH, Integer.toString(TopicNames.LARGEST_RECORD_BYTES));
+    all.putAll(preferred);
+    all.putAll(required);
+    return all;
+  }
+
+  /** Whether its records must be written again before they expire, if the cluster lets them. */
+  public boolean isKeptForEver() {
+    return UNLIMITED.equals(preferred.get("retention.ms"));
   }
 
   /** Whether its records should survive every broker losing power at once. */

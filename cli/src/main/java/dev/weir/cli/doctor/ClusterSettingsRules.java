@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
+import java.util.regex.Pattern;
 
 /** The rules that turn a {@link ClusterFacts} into findings. */
 public final class ClusterSettingsRules {
@@ -22,6 +24,11 @@ public final class ClusterSettingsRules {
   private record Ceiling(String setting, long most, String why) {}
 
   private static final long HOUR_MS = 3_600_000;
+  private static final long LONGEST_TRANSACTION_MS = 60_000;
+
+  private static final Pattern CONNECTION_LIMIT =
+      Pattern.compile(
+          "(listener\\.name\\..+\\.)?max\\.connection(s|s\\.per\\.ip|\\.creation\\.rate)");
 
   private static final List<Ceiling> WHEN_A_NODE_FAILS =
       List.of(
@@ -77,6 +84,7 @@ public final class ClusterSettingsRules {
       ClusterFacts facts, String inputTopic, boolean byArrival, List<TopicSpec> own) {
     ClusterSettingsRules diagnosis = new ClusterSettingsRules(facts);
     diagnosis.checkBrokers();
+    diagnosis.checkBrokersLimits();
     for (Topic topic : facts.topics()) {
       if (topic.name().equals(inputTopic)) {
         diagnosis.checkDurability(topic);
@@ -127,6 +135,16 @@ public final class ClusterSettingsRules {
     String why = "The job depends on it. A node changes it if it may, and else refuses to start.";
     spec.unmetBy(topic.settings()::get)
         .forEach((name, value) -> change(SAFETY, topic, name, value, why));
+    for (String retention : List.of("retention.bytes", "retention.ms")) {
+      if (spec.isKeptForEver() && !has(topic, retention, TopicSpec.UNLIMITED)) {
+        change(
+            SAFETY,
+            topic,
+            retention,
+            TopicSpec.UNLIMITED,
+            "Running nodes renew the job's definition. If it expires while all are stopped, the job cannot resume.");
+      }
+    }
     if (topic.partitions() < spec.partitions()) {
       findings.add(
           new DoctorFinding(
@@ -173,24 +191,51 @@ public final class ClusterSettingsRules {
     }
   }
 
-  /** Brokers that share a bad value share a finding. */
+  private void checkBrokersLimits() {
+    check(
+        Cost.LIMIT,
+        "transaction.max.timeout.ms",
+        value -> value < LONGEST_TRANSACTION_MS,
+        "Nodes ask for shorter transactions, in which a large result may not have time to commit.",
+        "set transaction.max.timeout.ms=" + LONGEST_TRANSACTION_MS + " in server.properties");
+    facts.brokers().values().stream()
+        .flatMap(settings -> settings.keySet().stream())
+        .filter(CONNECTION_LIMIT.asMatchPredicate())
+        .distinct()
+        .forEach(
+            setting ->
+                check(
+                    Cost.LIMIT,
+                    setting,
+                    value -> value < Integer.MAX_VALUE,
+                    "A node opens a few dozen connections to each broker, and again after its restart.",
+                    "allow for that many for each node, or run fewer and larger nodes"));
+  }
+
   private void check(Cost cost, Ceiling ceiling) {
+    String fix = "set " + ceiling.setting() + "=" + ceiling.most() + " in server.properties";
+    check(cost, ceiling.setting(), value -> value > ceiling.most(), ceiling.why(), fix);
+  }
+
+  /** Brokers that share a bad value share a finding. */
+  private void check(Cost cost, String setting, LongPredicate isBad, String why, String fix) {
     Map<Long, List<Integer>> brokersByValue = new TreeMap<>();
     facts
         .brokers()
         .forEach(
-            (id, settings) -> {
-              long value = Long.parseLong(settings.getOrDefault(ceiling.setting(), "0"));
-              if (value > ceiling.most()) {
-                brokersByValue.computeIfAbsent(value, any -> new ArrayList<>()).add(id);
-              }
-            });
-    String fix = "set " + ceiling.setting() + "=" + ceiling.most() + " in server.properties";
+            (id, settings) ->
+                Optional.ofNullable(settings.get(setting))
+                    .map(Long::valueOf)
+                    .filter(isBad::test)
+                    .ifPresent(
+                        value ->
+                            brokersByValue
+                                .computeIfAbsent(value, any -> new ArrayList<>())
+                                .add(id)));
     brokersByValue.forEach(
         (value, ids) ->
             findings.add(
-                new DoctorFinding(
-                    cost, "brokers " + ids, ceiling.setting() + "=" + value, ceiling.why(), fix)));
+                new DoctorFinding(cost, "brokers " + ids, setting + "=" + value, why, fix)));
   }
 
   private void checkDurability(Topic topic) {

@@ -3,7 +3,7 @@ package dev.weir.cli.doctor;
 import dev.weir.gateway.health.Trouble;
 
 /**
- * One setting that is worth changing, or an outage.
+ * One setting that is worth changing, a limit, or an outage.
  *
  * @param subject the topic or the brokers that have it
  */
@@ -18,7 +18,9 @@ public record DoctorFinding(Cost cost, String subject, String setting, String wh
     /** Events or results can be lost. */
     SAFETY,
     /** Results stay right, but a fault makes more of them late. */
-    TIME
+    TIME,
+    /** A limit of the cluster's, which Weir works within. */
+    LIMIT
   }
 
   public static DoctorFinding of(Trouble outage) {

@@ -88,7 +88,8 @@ class JsonFuzzTest {
             1,
             1,
             1,
-            1 << 30, Map.of());
+            1 << 30,
+            Map.of());
     List<NodeStatus> read =
         junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
 

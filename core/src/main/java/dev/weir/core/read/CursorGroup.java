@@ -263,7 +263,7 @@ public final class CursorGroup {
     boolean taken =
         cursor.take(
             BatchSlice.of(batch, cursor.position(), batch.nextOffset()), decodesAll(), nowMs);
-    if (partials.areTooMany()) {
+    if (partials.mustBeSent()) {
       partials.sendAll();
     }
     return taken;
@@ -293,7 +293,7 @@ public final class CursorGroup {
    */
   public void sendDue(long nowMs) {
     partials.sendClosed();
-    if (isDrained(nowMs) || partials.areTooMany()) {
+    if (isDrained(nowMs) || partials.mustBeSent()) {
       partials.sendAll();
       sentMs = nowMs;
       drainingSinceMs = NEVER;

@@ -214,9 +214,20 @@ final class OpenPartials {
                         > WORTH_A_NEW_PARTIAL * s.level());
   }
 
-  /** Whether the partials must be sent now, to keep memory bounded. */
-  boolean areTooMany() {
+  /** Whether the partials must be sent now, to keep memory bounded or to fit in a record. */
+  boolean mustBeSent() {
+    for (Window window : windows.values()) {
+      if (window.scanner != null
+          && scanners.sizeLimit.isNear(window.scanner)
+          && cutsNoSampleShort()) {
+        return true;
+      }
+    }
     return windows.size() > MOST_WINDOWS;
+  }
+
+  private boolean cutsNoSampleShort() {
+    return cursors.stream().allMatch(cursor -> cursor.circularSample() == null);
   }
 
   /** Whether some partial should be sent soon, since it is large or its strata may overflow. */
@@ -227,7 +238,8 @@ final class OpenPartials {
             scanner ->
                 scanner != null
                     && (scanner.detailBytes() > MOST_DETAIL_BYTES
-                        || scanner.strata() > scanners.room * 3L / 4));
+                        || scanners.sizeLimit.isNear(scanner)
+                        || scanner.roomUsed() > scanners.room * 3L / 4));
   }
 
   /** Whether some partial holds so many events that sending it costs little beside reading them. */
@@ -269,7 +281,7 @@ final class OpenPartials {
       if (!window.spans.isEmpty()) {
         var header =
             new Partial.Header(ids.getAsLong(), source, windowMs, List.copyOf(window.spans));
-        outputs.add(scanner(windowMs).finish(header));
+        outputs.add(scanners.sizeLimit.finish(scanner(windowMs), header));
         window.spans.clear();
         scanners.strata = Math.max(window.scanner.strata(), scanners.strata / 2);
         if (stays) { // Its reservoirs carry on into the next partial.

@@ -5,6 +5,7 @@ import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.PartialSizeLimit;
 import dev.weir.core.sample.SampleAllocation;
 import java.util.Collection;
 import java.util.List;
@@ -256,6 +257,11 @@ public final class Reader {
   /** Sets how many strata a partial may hold. */
   public void room(int strata) {
     scanners.room = strata;
+  }
+
+  /** Sets the size of the largest partial that the log accepts. */
+  public void limitPartialsTo(int bytes) {
+    scanners.sizeLimit = new PartialSizeLimit(bytes);
   }
 
   /**

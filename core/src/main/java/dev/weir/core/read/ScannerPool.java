@@ -4,6 +4,7 @@ import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.PartialSizeLimit;
 import dev.weir.core.sample.PpsReservoir;
 import dev.weir.core.sample.SampleAllocation;
 import dev.weir.core.sample.SamplingStage;
@@ -37,6 +38,7 @@ final class ScannerPool implements SampleAllocation {
 
   SampleAllocation allocation;
   int room = 1 << 16;
+  PartialSizeLimit sizeLimit = new PartialSizeLimit(Integer.MAX_VALUE);
 
   /** How many decodes a window has time for, and about how many strata share them. */
   double spareDecodes = Double.POSITIVE_INFINITY;

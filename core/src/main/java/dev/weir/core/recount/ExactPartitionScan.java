@@ -6,6 +6,7 @@ import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.PartialSizeLimit;
 import dev.weir.core.sample.SampleAllocation;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
    */
   private final int sliceOffsets;
 
+  private PartialSizeLimit sizeLimit = new PartialSizeLimit(Integer.MAX_VALUE);
   private BatchScanner scanner;
   private long position;
   private boolean started;
@@ -67,6 +69,11 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     allocation = new LatestSamplePlans(setup.compiled(), setup.shards());
   }
 
+  /** Sets the size of the largest partial that the log accepts. */
+  public void limitPartialsTo(int bytes) {
+    sizeLimit = new PartialSizeLimit(bytes);
+  }
+
   public CompletenessCheckedRead read() {
     return read;
   }
@@ -88,7 +95,9 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     position = batch.baseOffset();
     if (!started) {
       beginSpan();
-    } else if (scanner.roomUsed() > 2 * sliceOffsets || scanner.detailBytes() > MOST_ROW_BYTES) {
+    } else if (scanner.roomUsed() > 2 * sliceOffsets
+        || scanner.detailBytes() > MOST_ROW_BYTES
+        || sizeLimit.isNear(scanner)) {
       finishSpan(false);
       beginSpan();
     }
@@ -116,6 +125,6 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
         new OffsetSpan(range.partition(), spanFrom, position, spanOpens, closes, false);
     var header = new Partial.Header(spanId + spanFrom, spanId, range.fromMs(), List.of(span));
     spanOpens = false;
-    sink.accept(scanner.finish(header).partials());
+    sink.accept(sizeLimit.finish(scanner, header).partials());
   }
 }

@@ -273,6 +273,7 @@ class InputFeedTest {
                   case "passedMs" -> nowMs - brokerBehindMs;
                   case "mayTrustUnseen", "isOriginal" -> true;
                   case "isBeforeKnownCuts" -> false;
+                  case "allowedBytesPerMs" -> Double.POSITIVE_INFINITY;
                   case "refresh", "doubt" -> null;
                   case "recordedOffset" -> OptionalLong.empty();
                   case "leaderOf" -> Optional.of(new InputLog.Leader(0, epoch, List.of(0), "id"));

@@ -56,6 +56,16 @@ class ReaderTest {
   }
 
   @Test
+  void aPartialThatNearsTheLogsLimitIsSentAtOnce() {
+    reader.limitPartialsTo(100);
+    read(block(0, 5, window(0)), block(5, 9, window(0)));
+    assertThat(partials).hasSize(2);
+
+    read(block(9, 10, window(1)));
+    assertExact(0, 0, 9);
+  }
+
+  @Test
   void aReaderThatFollowsAnotherFetchesNothingBeforeItsFirstWindow() {
     reader = reader(Toy.COMPILED, Checkpoint.startOf(window(1)));
     reader.beginAt(window(1));

@@ -1,21 +1,26 @@
 package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
+import static dev.weir.kafka.TopicPolicyProbe.refusalOf;
 import static java.util.stream.Collectors.joining;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.TopicPolicyProbe;
 import dev.weir.kafka.TopicSpec;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.Config;
@@ -24,11 +29,7 @@ import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.InvalidPartitionsException;
-import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.apache.kafka.common.errors.TopicExistsException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -42,17 +43,29 @@ final class JobTopicMaintainer {
 
   private static final String MAX_BATCH = Integer.toString(TopicNames.LARGEST_RECORD_BYTES);
 
+  /** Partials are cut to fit, and every other record is smaller than this. */
+  private static final int ENOUGH_BATCH_BYTES = 8 << 20;
+
+  /** A policy seldom changes, and each refusal is a line in somebody's audit log. */
+  private static final long ASK_AGAIN_NS = TimeUnit.MINUTES.toNanos(10);
+
+  private record Refusal(long timeNs, String message) {}
+
   private final Admin admin;
   private final String bootstrap;
   private final List<Integer> brokers;
   private final int inputReplicas;
   private final Map<String, String> shortcomings = new TreeMap<>();
+  private final Map<List<String>, Refusal> refusalsByTopicAndSetting = new HashMap<>();
+  private final TopicPolicyProbe policy;
+  private OptionalLong jobRetentionMs = OptionalLong.empty();
 
   JobTopicMaintainer(Admin admin, String bootstrap, List<Integer> brokers, int inputReplicas) {
     this.admin = admin;
     this.bootstrap = bootstrap;
     this.brokers = brokers;
     this.inputReplicas = inputReplicas;
+    policy = new TopicPolicyProbe(admin);
   }
 
   /**
@@ -93,39 +106,37 @@ final class JobTopicMaintainer {
     var replies =
         admin.createTopics(forms.values().stream().map(each -> each.get(0)).toList()).values();
     for (TopicSpec spec : specs) {
-      Optional<ApiException> refusal = refusalOf(replies.get(spec.name()));
-      List<NewTopic> left = forms.get(spec.name());
-      for (int next = 1; refusal.isPresent() && next < left.size(); next++) {
-        LOG.warn(
-            "Kafka refused {} ({}), so a plainer one is tried",
-            describe(left.get(next - 1)),
-            refusal.get().getMessage());
-        refusal = refusalOf(admin.createTopics(List.of(left.get(next))).all());
-      }
-      if (refusal.isPresent()) {
-        NewTopic least = left.get(left.size() - 1);
-        String options = "--create --partitions " + least.numPartitions() + " --config ";
-        Map<String, String> settings = new HashMap<>(spec.required());
-        settings.put(TopicSpec.MAX_BATCH, MAX_BATCH);
-        throw refused(
-            "create " + describe(least),
-            refusal.get(),
-            command("topics", spec, options + text(settings, " --config ")));
-      }
+      refusalOf(replies.get(spec.name()))
+          .ifPresent(refusal -> createNearest(spec, forms.get(spec.name()), refusal));
     }
   }
 
-  /**
-   * The ways to create a topic, from the best to the plainest, since hosted clusters refuse chosen
-   * replicas and some settings.
-   */
+  private void createNearest(TopicSpec spec, List<NewTopic> forms, ApiException ofBest) {
+    Optional<NewTopic> nearest = policy.nearest(forms, spec.required());
+    Optional<ApiException> refusal =
+        nearest.isEmpty()
+            ? Optional.of(ofBest)
+            : refusalOf(admin.createTopics(List.of(nearest.get())).all());
+    if (refusal.isPresent()) {
+      int partitions = forms.get(forms.size() - 1).numPartitions();
+      Map<String, String> settings = new HashMap<>(spec.required());
+      settings.put(TopicSpec.MAX_BATCH, MAX_BATCH);
+      String options = "--create --partitions " + partitions + " --config ";
+      throw refused(
+          "create topic %s with %s".formatted(spec.name(), text(spec.required(), ", ")),
+          refusal.get(),
+          command("topics", spec, options + text(settings, " --config ")));
+    }
+    LOG.warn(
+        "Kafka refused what Weir first asked for ({}), so it created {}",
+        ofBest.getMessage(),
+        describe(nearest.get()));
+  }
+
+  /** The ways to replicate a topic, the best first, since hosted clusters refuse some. */
   private List<NewTopic> formsOf(TopicSpec spec, TopicReplicaPlacement placement) {
-    Map<String, String> all = new HashMap<>();
-    all.put("min.insync.replicas", Integer.toString(placement.leastInSync()));
-    all.put("unclean.leader.election.enable", "false");
-    all.put(TopicSpec.MAX_BATCH, MAX_BATCH);
-    all.putAll(spec.preferred());
-    all.putAll(spec.required());
+    Map<String, String> all = new HashMap<>(spec.settings());
+    all.putIfAbsent("min.insync.replicas", Integer.toString(placement.leastInSync()));
     Map<Integer, List<Integer>> homes = placement.homesOf(spec);
     int partitions = Math.max(spec.partitions(), homes.size());
     List<NewTopic> forms = new ArrayList<>();
@@ -135,7 +146,7 @@ final class JobTopicMaintainer {
     forms.add(new NewTopic(spec.name(), partitions, (short) placement.replicas()).configs(all));
     forms.add(
         new NewTopic(spec.name(), Optional.of(partitions), Optional.empty())
-            .configs(spec.required()));
+            .configs(spec.settings()));
     return forms;
   }
 
@@ -147,8 +158,7 @@ final class JobTopicMaintainer {
     var configs = admin.describeConfigs(specs.stream().map(JobTopicMaintainer::resource).toList());
     for (TopicSpec spec : specs) {
       Config config = await(configs.values().get(resource(spec)));
-      Map<String, String> unmet =
-          spec.unmetBy(name -> config.get(name) == null ? null : config.get(name).value());
+      Map<String, String> unmet = spec.unmetBy(name -> valueOf(config, name).orElse(null));
       if (!unmet.isEmpty()) {
         set(spec, unmet);
       }
@@ -174,28 +184,79 @@ final class JobTopicMaintainer {
    * settings, and most jobs can do without them, so a refusal stops nothing.
    */
   private void setWhatWasLeftOut(TopicNames topics, TopicSpec spec, Config config) {
-    Map<String, String> wanted = new TreeMap<>();
-    ConfigEntry limit = config.get(TopicSpec.MAX_BATCH);
     if (topics.withLargeRecords().contains(spec.name())
-        && limit != null
-        && Long.parseLong(limit.value()) < TopicNames.LARGEST_RECORD_BYTES) {
-      wanted.put(TopicSpec.MAX_BATCH, MAX_BATCH);
+        && raise(spec, config, TopicSpec.MAX_BATCH) < ENOUGH_BATCH_BYTES) {
+      noteShortcoming(spec, TopicSpec.MAX_BATCH);
+    }
+    if (spec.isKeptForEver()) {
+      raise(spec, config, "retention.bytes");
+      long retentionMs = raise(spec, config, "retention.ms");
+      jobRetentionMs = retentionMs < 0 ? OptionalLong.empty() : OptionalLong.of(retentionMs);
     }
     ConfigEntry flush = config.get(TopicSpec.FLUSH);
     if (spec.isFlushed()
         && flush != null
         && flush.source() != ConfigEntry.ConfigSource.DYNAMIC_TOPIC_CONFIG
-        && !flush.value().equals("1")) {
-      wanted.put(TopicSpec.FLUSH, "1");
+        && !flush.value().equals("1")
+        && setFirstAllowed(spec, TopicSpec.FLUSH, List.of("1")).isEmpty()) {
+      noteShortcoming(spec, TopicSpec.FLUSH);
     }
-    wanted.forEach(
-        (name, value) -> {
-          try {
-            set(spec, Map.of(name, value));
-          } catch (SetupException refusal) {
-            shortcomings.putIfAbsent(spec.name(), refusal.getMessage());
-          }
-        });
+  }
+
+  /** Brings a limit as near to the wanted one as Kafka allows, and gives what it then is. */
+  private long raise(TopicSpec spec, Config config, String setting) {
+    String wanted = spec.settings().get(setting);
+    long actual = Long.parseLong(valueOf(config, setting).orElse(wanted));
+    List<String> higher =
+        TopicPolicyProbe.valuesFor(setting, wanted).stream()
+            .filter(value -> Long.compareUnsigned(Long.parseLong(value), actual) > 0) // -1 is most.
+            .toList();
+    return setFirstAllowed(spec, setting, higher).map(Long::parseLong).orElse(actual);
+  }
+
+  private Optional<String> setFirstAllowed(TopicSpec spec, String setting, List<String> values) {
+    List<String> key = List.of(spec.name(), setting);
+    refusalsByTopicAndSetting
+        .values()
+        .removeIf(old -> System.nanoTime() - old.timeNs() > ASK_AGAIN_NS);
+    if (refusalsByTopicAndSetting.containsKey(key)) {
+      return Optional.empty();
+    }
+    for (String value : values) {
+      try {
+        set(spec, Map.of(setting, value));
+        return Optional.of(value);
+      } catch (SetupException e) {
+        refusalsByTopicAndSetting.putIfAbsent(key, new Refusal(System.nanoTime(), e.getMessage()));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private void noteShortcoming(TopicSpec spec, String setting) {
+    shortcomings.putIfAbsent(
+        spec.name(), refusalsByTopicAndSetting.get(List.of(spec.name(), setting)).message());
+  }
+
+  private static Optional<String> valueOf(Config config, String setting) {
+    return Optional.ofNullable(config.get(setting)).map(ConfigEntry::value);
+  }
+
+  /** How long the job topic kept its records at the last check. Empty if that is for ever. */
+  OptionalLong jobRetentionMs() {
+    return jobRetentionMs;
+  }
+
+  /** The largest partial that a version's topics accept now. */
+  int largestPartialBytes(TopicNames topics) {
+    var both =
+        Stream.of(topics.partials(), topics.recountPartials())
+            .map(name -> new ConfigResource(ConfigResource.Type.TOPIC, name))
+            .toList();
+    return await(admin.describeConfigs(both).all()).values().stream()
+        .flatMap(config -> valueOf(config, TopicSpec.MAX_BATCH).stream())
+        .mapToInt(Integer::parseInt)
+        .reduce(TopicNames.LARGEST_RECORD_BYTES, Math::min);
   }
 
   /** What it has found wrong since the last call and could not put right, though a job can run. */
@@ -231,21 +292,6 @@ final class JobTopicMaintainer {
       throw refused(what, refusal.get(), command);
     }
     LOG.warn("This node had to {}, which the job needs", what);
-  }
-
-  private static Optional<ApiException> refusalOf(Future<Void> reply) {
-    try {
-      await(reply);
-      return Optional.empty();
-    } catch (TopicExistsException | InvalidPartitionsException anotherNodeWasQuicker) {
-      return Optional.empty();
-    } catch (RetriableException e) {
-      throw e;
-    } catch (InvalidReplicationFactorException tooFewBrokersAreUp) {
-      throw new TimeoutException(tooFewBrokersAreUp.getMessage());
-    } catch (ApiException refusal) {
-      return Optional.of(refusal);
-    }
   }
 
   private static SetupException refused(String what, ApiException refusal, String command) {

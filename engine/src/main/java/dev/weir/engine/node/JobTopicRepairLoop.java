@@ -7,18 +7,24 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.TopicSpec;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
 import io.micrometer.core.instrument.Gauge;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps the job's own topics in order while it runs, as {@link JobBootstrap} did at the start, and
- * writes the job's versions again if the job topic has lost them. It ends the node if that topic
- * defines another job, or has gone back to an earlier version.
+ * writes the job's versions again if the job topic has lost them or soon will. It ends the node if
+ * that topic defines another job, or has gone back to an earlier version.
  */
 final class JobTopicRepairLoop {
 
@@ -28,6 +34,7 @@ final class JobTopicRepairLoop {
   private final JobTopicMaintainer ownTopics;
   private final JobTopicWatcher watcher;
   private volatile String fault = "";
+  private long nextLookMs;
 
   JobTopicRepairLoop(NodeContext context, JobTopicMaintainer ownTopics) {
     this.context = context;
@@ -50,6 +57,33 @@ final class JobTopicRepairLoop {
     } finally {
       keepHistory();
     }
+    ownTopics.jobRetentionMs().ifPresent(this::renewHistory);
+  }
+
+  /**
+   * Where retention is capped, keeps a copy of every version that is younger than a quarter of it.
+   * A node looks before it writes, so that there is about one copy however many nodes there are.
+   */
+  private void renewHistory(long retentionMs) {
+    long nowMs = context.clock().nowMs();
+    if (nowMs < nextLookMs) {
+      return;
+    }
+    Set<Integer> young = new HashSet<>();
+    try (TopicReader reader = new TopicReader(context.kafka())) {
+      reader.readSince(
+          new TopicPartition(context.topics().job(), 0),
+          nowMs - retentionMs / 5,
+          RecordSink.of(
+              record ->
+                  JobManifest.parse(record.value())
+                      .map(JobManifest::jobVersion)
+                      .ifPresent(young::add)));
+    }
+    if (young.size() < context.history().refresh().versions().size()) {
+      writeHistory();
+    }
+    nextLookMs = nowMs + ThreadLocalRandom.current().nextLong(1 + retentionMs / 20);
   }
 
   private void repair() {
@@ -72,16 +106,25 @@ final class JobTopicRepairLoop {
   }
 
   private void keepHistory() {
-    watcher.check(this::writeHistory);
+    watcher.check(
+        () -> {
+          LOG.warn(
+              "Topic {} has lost the job's definition, so this node writes it again",
+              context.topics().job());
+          writeHistory();
+        });
   }
 
   private void writeHistory() {
-    LOG.warn(
-        "Topic {} has lost the job's definition, so this node writes it again",
-        context.topics().job());
-    List<JobManifest> versions = new ArrayList<>(context.history().get().versions());
+    JobHistory history = context.history().get();
+    List<JobManifest> versions = new ArrayList<>(history.versions());
     Collections.reverse(versions); // So that no node finds the job at an earlier version.
     versions.forEach(
         each -> await(context.producer().send(each.toRecord(context.compiled().job()))));
+    versions.removeAll(history.unfinished());
+    for (JobManifest done : versions) {
+      await(
+          context.producer().send(JobHistory.finishedRecord(context.topics(), done.jobVersion())));
+    }
   }
 }

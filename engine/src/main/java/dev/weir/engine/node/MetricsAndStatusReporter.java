@@ -1,6 +1,4 @@
 package dev.weir.engine.node;
-import dev.weir.kafka.log.BrokerClient;
-import java.util.Map;
 
 import dev.weir.core.read.Reader;
 import dev.weir.engine.JobManifest;
@@ -12,6 +10,7 @@ import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.node.JobVersionPipelines.Total;
 import dev.weir.engine.read.ReaderThreads;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.log.BrokerClient;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import java.io.IOException;
@@ -19,6 +18,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.IntSupplier;
@@ -150,7 +150,9 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
     }
     Map<String, Long> quotas = BrokerClient.fetchQuotasOfThisProcess();
     if (!quotas.isEmpty() && !isUnderQuota) {
-      LOG.warn("Kafka throttles this node, which now paces its fetches to fit the quota. Bytes a second, by broker: {}", quotas);
+      LOG.warn(
+          "Kafka throttles this node, which now paces its fetches to fit the quota. Bytes a second, by broker: {}",
+          quotas);
     } else if (quotas.isEmpty() && isUnderQuota) {
       LOG.info("No quota of Kafka's holds this node up any more");
     }

@@ -22,7 +22,6 @@ import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.ProbeClient;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.nio.file.Path;
@@ -147,7 +146,8 @@ public final class Node implements AutoCloseable {
     if (options.roles().contains(Role.READER) || options.roles().contains(Role.MERGER)) {
       bootstrap.requireRecordOfResults(agreed);
       keepSchemas(kafka, retrier);
-      NodeContext context = context(options, admin, producer, meters, retrier);
+      NodeContext context =
+          context(options, admin, bootstrap.ownTopics(), producer, meters, retrier);
       work(context, options, bootstrap.sessionTimeoutMs(), request);
       var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics());
       checks.every(JobTopicWatcher.EVERY_MS, "Checking the job's topics", repairs::check);
@@ -177,6 +177,7 @@ public final class Node implements AutoCloseable {
   private NodeContext context(
       Options options,
       Admin admin,
+      JobTopicMaintainer ownTopics,
       Producer<byte[], byte[]> producer,
       MeterRegistry meters,
       StartupRetrier retrier) {
@@ -192,6 +193,7 @@ public final class Node implements AutoCloseable {
     InputSource source =
         retrier.waitFor("Kafka to serve the input", () -> InputSourceFactory.open(setup));
     closers.push(source::close);
+    TopicNames topics = new TopicNames(job.namespace(), latest.jobVersion());
     return new NodeContext(
         options.name(),
         options.folder(),
@@ -200,8 +202,10 @@ public final class Node implements AutoCloseable {
         history,
         options.exact(),
         options.heap(),
+        retrier.waitFor(
+            "Kafka to describe the job's topics", () -> ownTopics.largestPartialBytes(topics)),
         kafka,
-        new TopicNames(job.namespace(), latest.jobVersion()),
+        topics,
         admin,
         producer,
         producer,

@@ -100,6 +100,7 @@ final class ReaderThread implements WorkerThread.Task {
             new Reader.Setup(
                 scanning, context.exact(), outbox, ids::nextLong, Decoders.decodableNow(job)));
     reader.room(shared.room());
+    reader.limitPartialsTo(context.largestPartialBytes());
     if (context.manifest().jobVersion() > 1) {
       reader.beginAt(context.manifest().firstWindowMs());
     }

@@ -163,6 +163,7 @@ final class RecountScanWorker implements WorkerThread.Task {
     schemasSettledMs = task.windowMs() + job.windowLengthMs() + Decoder.SCHEMA_LAG_MS;
     spanId = random.nextLong();
     scan = new ExactPartitionScan(scanning, task, spanId, scanBytes, this::send);
+    scan.limitPartialsTo(context.largestPartialBytes());
     input.begin(scan.read());
   }
 

@@ -163,7 +163,8 @@ class RebalancePlannerTest {
         rebalances,
         2,
         0,
-        1 << 30, Map.of());
+        1 << 30,
+        Map.of());
   }
 
   private void place() {

@@ -1,13 +1,11 @@
 package dev.weir.gateway.health;
-import static dev.weir.gateway.health.TroubleFigureFormatter.whole;
-import java.util.TreeMap;
-import java.util.Map;
 
 import static dev.weir.gateway.health.TroubleFigureFormatter.clock;
 import static dev.weir.gateway.health.TroubleFigureFormatter.cpus;
 import static dev.weir.gateway.health.TroubleFigureFormatter.duration;
 import static dev.weir.gateway.health.TroubleFigureFormatter.named;
 import static dev.weir.gateway.health.TroubleFigureFormatter.percent;
+import static dev.weir.gateway.health.TroubleFigureFormatter.whole;
 
 import dev.weir.engine.NodeStatus;
 import dev.weir.gateway.health.ClusterState.Member;
@@ -15,7 +13,9 @@ import dev.weir.gateway.health.Trouble.Cause;
 import dev.weir.gateway.health.Trouble.Severity;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** The rules of {@link TroubleDetector} about Weir's own nodes, for when Kafka is known to work. */
 final class NodeTroubleDetector {
@@ -97,7 +97,9 @@ final class NodeTroubleDetector {
 
   private static Optional<Trouble> slowness(Member node) {
     NodeStatus status = node.status();
-    if (node.recent().size() < ClusterState.RECENT_REPORTS || status.partitions().isEmpty() || !status.fetchQuotas().isEmpty()) {
+    if (node.recent().size() < ClusterState.RECENT_REPORTS
+        || status.partitions().isEmpty()
+        || !status.fetchQuotas().isEmpty()) {
       return Optional.empty();
     }
     boolean behind = node.recent().stream().allMatch(each -> each.backlogMs() > FAR_BEHIND_MS);

@@ -443,7 +443,9 @@ public final class BrokerClient implements AutoCloseable {
     return FetchGate.OF_THIS_PROCESS.quotas(Time.SYSTEM.hiResClockMs());
   }
 
-  /** From now on its fetches use only the room that others leave, under a quota or on a slow link. */
+  /**
+   * From now on its fetches use only the room that others leave, under a quota or on a slow link.
+   */
   public void giveWay() {
     givesWay = true;
   }

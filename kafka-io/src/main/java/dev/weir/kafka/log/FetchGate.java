@@ -130,7 +130,9 @@ final class FetchGate {
     return inFlight.isEmpty() && waiting.size() == 1 ? room : Math.min(room, limit / 2);
   }
 
-  /** Of the fetches that want the same room, the oldest goes first, and those that give way last. */
+  /**
+   * Of the fetches that want the same room, the oldest goes first, and those that give way last.
+   */
   private boolean isNext(Fetch fetch, long nowMs) {
     boolean isOlder = true;
     for (Fetch other : waiting) {
@@ -188,7 +190,9 @@ final class FetchGate {
     return brokerAt(address, nowMs).liveBytes;
   }
 
-  /** The bytes a second that are allowed, for each broker whose quota has lately held fetches up. */
+  /**
+   * The bytes a second that are allowed, for each broker whose quota has lately held fetches up.
+   */
   synchronized SortedMap<String, Long> quotas(long nowMs) {
     SortedMap<String, Long> quotas = new TreeMap<>();
     brokers.forEach(

@@ -5,9 +5,9 @@ package dev.weir.kafka.log;
  *
  * <p>A broker limits the bytes of the last eleven seconds or so. A client can spend them all at
  * once, and then neither it nor any other under the same quota gets anything for seconds. At the
- * moment of a throttle that window is full. So the bytes that this process has in it, divided by the
- * window plus the throttle time, are its share of the quota, after what other nodes and the job's
- * own topics take. It keeps a little under that share, by a token bucket.
+ * moment of a throttle that window is full. So the bytes that this process has in it, divided by
+ * the window plus the throttle time, are its share of the quota, after what other nodes and the
+ * job's own topics take. It keeps a little under that share, by a token bucket.
  *
  * <p>Nothing tells a client that a quota has been raised. So the pace rises again, slowly at first,
  * until the next throttle or until the quota is forgotten. Since the window was then filled evenly,

@@ -94,18 +94,28 @@ public final class Fetcher {
         timing -> {
           sizer.accept(timing);
           brokers.gate.arrived(fetch, timing, nowMs());
-          shareOf(broker).fetched(timing.bytes(), brokers.gate.liveBytes(addressOf(broker), nowMs()), nowMs());
+          shareOf(broker)
+              .fetched(timing.bytes(), brokers.gate.liveBytes(addressOf(broker), nowMs()), nowMs());
         };
     brokers.sendWhenAble(
         () -> {
           OptionalInt allowed = brokers.gate.admit(fetch, nowMs());
           allowed.ifPresent(
-              bytes -> send(broker, request(wants, waitMs, Math.min(bytes, limit.bytes())), !limit.canShrink(), meter, handler));
+              bytes ->
+                  send(
+                      broker,
+                      request(wants, waitMs, Math.min(bytes, limit.bytes())),
+                      !limit.canShrink(),
+                      meter,
+                      handler));
           return allowed.isPresent();
         });
   }
 
-  /** How fast a broker's quota lets this fetcher go, beside the process's others. It may be infinite. */
+  /**
+   * How fast a broker's quota lets this fetcher go, beside the process's others. It may be
+   * infinite.
+   */
   public double allowedBytesPerMs(Node broker) {
     return brokers.gate.paceBytesPerMs(addressOf(broker), nowMs()) * shareOf(broker).share();
   }
@@ -147,9 +157,9 @@ public final class Fetcher {
               Optional.of(want.leaderEpoch()),
               want.lastEpoch()));
     }
-    return         FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), waitMs, 1, data)
-            .isolationLevel(isolation)
-            .setMaxBytes(maxBytes);
+    return FetchRequest.Builder.forConsumer(ApiKeys.FETCH.latestVersion(), waitMs, 1, data)
+        .isolationLevel(isolation)
+        .setMaxBytes(maxBytes);
   }
 
   private void send(
@@ -176,7 +186,8 @@ public final class Fetcher {
               bytes += FetchResponse.recordsSize(part);
             }
           }
-          meter.accept(brokers.timing(bytes, response.map(FetchResponse::throttleTimeMs).orElse(0)));
+          meter.accept(
+              brokers.timing(bytes, response.map(FetchResponse::throttleTimeMs).orElse(0)));
           handler.accept(answers);
         });
   }

@@ -18,7 +18,8 @@ class FetchQuotaTest {
   private static final int FETCH_BYTES = 1 << 20;
   private static final double ENDLESS = 1e6;
 
-  private final MetricConfig window = new MetricConfig().samples(11).timeWindow(1, TimeUnit.SECONDS);
+  private final MetricConfig window =
+      new MetricConfig().samples(11).timeWindow(1, TimeUnit.SECONDS);
   private final Rate used = new Rate();
   private final List<Client> clients = new ArrayList<>();
   private double quotaPerMs = 4000;

@@ -29,7 +29,10 @@ class FetchQuotaIT {
       site.createInput(2, timestampType);
       var readers = new ClientQuotaEntity(Map.of("client-id", site.input() + "-fetch"));
       var limit = new ClientQuotaAlteration.Op("consumer_byte_rate", QUOTA_BYTES_PER_SECOND);
-      admin.alterClientQuotas(List.of(new ClientQuotaAlteration(readers, List.of(limit)))).all().get();
+      admin
+          .alterClientQuotas(List.of(new ClientQuotaAlteration(readers, List.of(limit))))
+          .all()
+          .get();
       Path client = site.write("client.properties", "client.id=" + site.input());
       ChildProcess node = site.startNode("--roles", "reader,merger", "--kafka-config", client);
       site.awaitWindowsPast(0);
@@ -45,7 +48,10 @@ class FetchQuotaIT {
       await()
           .atMost(Site.PATIENCE)
           .untilAsserted(
-              () -> assertThat(site.status().troubles()).extracting(Trouble::subject).contains("fetch quota"));
+              () ->
+                  assertThat(site.status().troubles())
+                      .extracting(Trouble::subject)
+                      .contains("fetch quota"));
       long learntMs = System.currentTimeMillis();
       site.awaitWindows(
           windows ->

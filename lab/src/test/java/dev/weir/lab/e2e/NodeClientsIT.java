@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeClientsIT {
-  private static final int MOST_CLIENTS = 25;
+  private static final int MOST_CLIENTS = 28;
 
   @TempDir private Path folder;
   private final int port = FreePorts.free();
@@ -69,13 +69,13 @@ class NodeClientsIT {
   @Test
   void aNodeThatCannotClaimItsShardIsNotReadyAndNamesTheSetting() throws Exception {
     try (LocalKafka kafka =
-            LocalKafka.in(folder).heap("512m").set("transaction.max.timeout.ms", 1000).start();
+            LocalKafka.in(folder).heap("512m").set("transaction.state.log.replication.factor", 3).start();
         Site site = new Site(folder, "30s", JobFile.defaultText(), kafka.settings())) {
       site.createInput(1, "LogAppendTime");
       site.startNodeOn(port, "--cpus", 1);
       awaitReadiness(
           reply ->
-              reply.statusCode() == 503 && reply.body().contains("transaction.max.timeout.ms"));
+              reply.statusCode() == 503 && reply.body().contains("transaction.state.log.replication.factor=3"));
     }
   }
 

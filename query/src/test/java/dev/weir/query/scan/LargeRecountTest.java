@@ -69,6 +69,20 @@ class LargeRecountTest {
   /** As the topic holds them. */
   private final List<byte[]> partials = new ArrayList<>();
 
+  private int largestPartialBytes = Integer.MAX_VALUE;
+
+  @Test
+  void partialsAreCutToFitATopicThatTakesLess() {
+    scan(0, campaigns(100_000));
+    largestPartialBytes = partials.stream().mapToInt(each -> each.length).max().orElseThrow() - 1;
+    partials.clear();
+
+    scan(0, campaigns(100_000));
+
+    assertThat(partials).allMatch(each -> each.length <= largestPartialBytes);
+    assertThat(spend(recount(1000, this::handOver).get(1))).isEqualTo(Map.of("eu", 300_000.0));
+  }
+
   @Test
   void aLongNameGetsARowOfItsOwnAndCostsTheOthersNothing() {
     String odd = "x".repeat(200_000);
@@ -187,6 +201,7 @@ class LargeRecountTest {
     var scan =
         new ExactPartitionScan(
             setup, task, 0, heapBytes, sent -> partials.add(sent.get(0).toBytes()));
+    scan.limitPartialsTo(largestPartialBytes);
     scan.read().locatedExactly(0);
     scan.read().take(new SaleBlock(0, ads));
     scan.read().provenEnd();

@@ -1,0 +1,40 @@
+package dev.weir.core.sample;
+
+/**
+ * Says when a partial must end if it is to fit in one record of the log. Its size is known only
+ * once it is written, so this goes by the size of the last for each stratum, and stops at half the
+ * limit. That leaves room for the next batch of events. For one thread.
+ */
+public final class PartialSizeLimit {
+
+  /** The header of a smaller partial would be taken for a cost of its strata. */
+  private static final int LEAST_ROOM_TO_LEARN_FROM = 64;
+
+  private final int largestBytes;
+
+  /** At first, about twice what a sampled stratum with a few measures takes. */
+  private double bytesPerRoom = 256;
+
+  public PartialSizeLimit(int largestBytes) {
+    this.largestBytes = largestBytes;
+  }
+
+  /** Whether a scanner's partial should be finished before it reads more. */
+  public boolean isNear(BatchScanner scanner) {
+    return bytesPerRoom * scanner.roomUsed() + (double) scanner.detailBytes() > largestBytes / 2.0;
+  }
+
+  /** Finishes a scanner's partial, and learns from its largest shard. */
+  public BatchScanner.Output finish(BatchScanner scanner, Partial.Header header) {
+    int room = scanner.roomUsed();
+    long detailBytes = scanner.detailBytes();
+    BatchScanner.Output output = scanner.finish(header);
+    int largest = output.partials().stream().mapToInt(Partial::bytes).max().orElse(0);
+    long ofStrata = largest - detailBytes / output.partials().size();
+    if (room >= LEAST_ROOM_TO_LEARN_FROM && ofStrata > 0) {
+      // It falls slowly, since the next partial may be sampled where this one was exact.
+      bytesPerRoom = Math.max((double) ofStrata / room, 0.9 * bytesPerRoom);
+    }
+    return output;
+  }
+}
