@@ -19,8 +19,8 @@ public final class HostedTopicPolicy implements CreateTopicPolicy, AlterConfigPo
   @Override
   public void validate(AlterConfigPolicy.RequestMetadata request) {
     check(request.configs());
-    if (request.configs().containsKey("retention.ms")) {
-      throw new PolicyViolationException("Not allowed");
+    if (request.resource().name().endsWith(".job")) { // Short enough for a test to outlast.
+      require(request.configs().get("retention.ms"), 0, 30_000);
     }
   }
 
