@@ -38,6 +38,8 @@ class FetchQuotaIT {
       site.awaitWindowsPast(0);
       site.start(
           "generate",
+          // Kafka's default. The quota would allow a partition under four larger ones a window.
+          "--kafka-config=" + site.write("producer.properties", "batch.size=16384"),
           "--topic=" + site.input(),
           "--scenario=steady",
           "--campaigns=5",
