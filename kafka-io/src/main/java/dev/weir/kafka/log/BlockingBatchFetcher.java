@@ -115,7 +115,7 @@ public final class BlockingBatchFetcher implements AutoCloseable {
     Set<Node> asked = new HashSet<>();
     for (long beganNs = System.nanoTime(); ends.isEmpty(); brokers.poll(50)) {
       if (Thread.currentThread().isInterrupted() || hasRunOut(patience, beganNs)) {
-        throw new TimeoutException("Cannot find the end of " + brokers.topic() + "-" + partition);
+        throw new TimeoutException("Cannot find the end of " + brokers.partitions().at(partition));
       }
       brokers
           .leaderOf(partition)

@@ -1,10 +1,10 @@
 package dev.weir.kafka.log;
 
 import dev.weir.kafka.InputPartitions;
-import java.util.List;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.SharedClients;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -69,13 +69,17 @@ class NodeClientsIT {
   @Test
   void aNodeThatCannotClaimItsShardIsNotReadyAndNamesTheSetting() throws Exception {
     try (LocalKafka kafka =
-            LocalKafka.in(folder).heap("512m").set("transaction.state.log.replication.factor", 3).start();
+            LocalKafka.in(folder)
+                .heap("512m")
+                .set("transaction.state.log.replication.factor", 3)
+                .start();
         Site site = new Site(folder, "30s", JobFile.defaultText(), kafka.settings())) {
       site.createInput(1, "LogAppendTime");
       site.startNodeOn(port, "--cpus", 1);
       awaitReadiness(
           reply ->
-              reply.statusCode() == 503 && reply.body().contains("transaction.state.log.replication.factor=3"));
+              reply.statusCode() == 503
+                  && reply.body().contains("transaction.state.log.replication.factor=3"));
     }
   }
 
