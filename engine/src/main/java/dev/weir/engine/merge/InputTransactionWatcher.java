@@ -56,7 +56,7 @@ final class InputTransactionWatcher implements WorkerThread.Task {
 
   /** Transactions that ended before {@code sinceMs} do not count. */
   InputTransactionWatcher(KafkaSettings kafka, Job job, long sinceMs, LongSupplier clockMs) {
-    admin = kafka.promptAdmin();
+    admin = kafka.admin();
     this.job = job;
     this.sinceMs = sinceMs;
     this.clockMs = clockMs;
