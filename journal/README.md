@@ -69,6 +69,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 ## Queries and formats
 
 - [Scalar expressions](expressions.md)
+- [An event is valid or not for each query](validity-by-query.md)
 - [Placing events in event time](event-time.md)
 - [Composing windows of panes](composing.md)
 - [Sums of values that may be negative](signed-sums.md)

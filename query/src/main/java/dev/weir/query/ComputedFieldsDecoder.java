@@ -7,6 +7,7 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.Job;
+import dev.weir.query.format.BadFields;
 import dev.weir.query.format.FullEventReader;
 import dev.weir.query.format.LargeEvents;
 import dev.weir.query.format.TextBuffer;
@@ -23,6 +24,7 @@ import java.util.StringJoiner;
 final class ComputedFieldsDecoder implements Decoder, FullEventReader {
 
   private final Decoder members;
+  private final BadFields bad;
   private final List<Field> fields;
   private final int first;
   private final int[] inputs;
@@ -41,6 +43,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
 
   ComputedFieldsDecoder(Job job, Decoder members) {
     this.members = members;
+    bad = new BadFields(job);
     fields = job.fields();
     first = job.members().size();
     computations =
@@ -85,20 +88,20 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   public String decode(byte[] buffer, int start, int length, Event into) {
     failed = -1;
     String problem = members.decode(buffer, start, length, into);
-    if (problem != null) {
+    if (problem != null && !into.hasBadFields()) {
       return problem;
     }
     if (!LargeEvents.isLarge(length)) {
-      return computeAll(into);
+      return computeAll(problem, into);
     }
     for (int field = first; field < values.length; field++) {
       into.setNull(field); // Every thread may be waiting here with its last event's texts.
     }
-    return LargeEvents.inTurn(() -> computeAndForget(into));
+    return LargeEvents.inTurn(() -> computeAndForget(problem, into));
   }
 
-  private String computeAndForget(Event into) {
-    String problem = computeAll(into);
+  private String computeAndForget(String ofMembers, Event into) {
+    String problem = computeAll(ofMembers, into);
     for (int field = 0; field < values.length; field++) {
       values[field] = InvalidEventMessages.clippedIfText(values[field]);
       failures[field] = (String) InvalidEventMessages.clippedIfText(failures[field]);
@@ -106,21 +109,36 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
     return problem;
   }
 
-  private String computeAll(Event into) {
+  /** Gives the first reason, which is that of the members if they have one. */
+  private String computeAll(String ofMembers, Event into) {
     for (int field : inputs) {
       values[field] = into.isNumber(field) ? (Object) into.number(field) : into.text(field);
     }
     for (int field = first; field < values.length; field++) {
-      failures[field] = compute(field);
+      if (ofMembers != null && hasBadInput(field, into)) {
+        values[field] = fields.get(field).standIn();
+        failures[field] = null;
+        bad.mark(field, into);
+      } else {
+        failures[field] = compute(field);
+      }
       store(field, into);
     }
+    String problem = ofMembers;
     for (int field = first; field < values.length; field++) {
       if (failures[field] != null && isNeeded(field, into)) {
-        failed = field;
-        return InvalidEventMessages.uncomputable(fields.get(field));
+        bad.mark(field, into);
+        if (problem == null) {
+          failed = field;
+          problem = InvalidEventMessages.uncomputable(fields.get(field));
+        }
       }
     }
-    return null;
+    return problem;
+  }
+
+  private boolean hasBadInput(int field, Event event) {
+    return computations[field].formula().inputs().stream().anyMatch(event::isBad);
   }
 
   /** WHERE and FILTER go by a well-formed key, even if the value contradicts it. */

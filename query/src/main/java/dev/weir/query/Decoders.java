@@ -22,7 +22,7 @@ public final class Decoders {
       job ->
           JsonDecoder.canRead(job)
               ? new JsonDecoder(job)
-              : new PeeklessDecoder(job, new NestedJsonReader(job.members()));
+              : new PeeklessDecoder(job, new NestedJsonReader(job));
 
   private static final Format BINARY =
       job -> new PeeklessDecoder(job, new ValidatingBinaryEventReader(job));

@@ -72,7 +72,7 @@ final class EventTimeDecoder implements Decoder {
   @Override
   public String decode(byte[] buffer, int start, int length, Event into) {
     String problem = fields.decode(buffer, start, length, into);
-    if (problem == null) {
+    if (problem == null || into.hasBadFields()) {
       place(into);
     }
     return problem;

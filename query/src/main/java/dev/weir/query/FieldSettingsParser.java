@@ -1,25 +1,45 @@
 package dev.weir.query;
 
+import dev.weir.core.job.EpochUnit;
 import dev.weir.core.job.Field;
+import dev.weir.core.job.FieldReading;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.query.sql.SqlTableSchema;
+import java.time.DateTimeException;
+import java.time.ZoneId;
 import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Reads the {@code fields} of a job file. */
 final class FieldSettingsParser {
 
   private static final int MAX_FIELDS = 64;
   private static final int MAX_SCALE = 18;
+  private static final int LONGEST_NULL_TEXT = 1000;
+
+  /** An index in brackets, as one more step of a path. */
+  private static final Pattern INDEX = Pattern.compile("\\[(0|[1-9]\\d*)](?=$|[.\\[])");
 
   private FieldSettingsParser() {}
 
-  static List<Field> read(JobFileYamlNode fields) {
+  static List<Field> read(JobFileYamlNode fields, JobFileRules rules) {
+    return read(fields, !rules.isBeforeFormat4());
+  }
+
+  /** A lookup table's cells are written for the job, so they have only the plainest spellings. */
+  static List<Field> readColumns(JobFileYamlNode columns) {
+    return read(columns, false);
+  }
+
+  private static List<Field> read(JobFileYamlNode fields, boolean hasReadings) {
     if (fields.entries().size() > MAX_FIELDS) {
       throw fields.wrong("a job reads at most %d. List only those that it needs.", MAX_FIELDS);
     }
-    return fields.entries().stream().map(FieldSettingsParser::field).toList();
+    return fields.entries().stream().map(entry -> field(entry, hasReadings)).toList();
   }
 
-  private static Field field(JobFileYamlNode entry) {
+  private static Field field(JobFileYamlNode entry, boolean hasReadings) {
     if (entry.name().equals(SqlTableSchema.LOG_TIME)) {
       throw entry.wrong("%s names the log's clock, so no field can have that name.", entry.name());
     }
@@ -28,43 +48,110 @@ final class FieldSettingsParser {
           "in SQL that is an edge of the query's window. Give the field another name, and `path: %s`.",
           entry.name());
     }
-    entry.allowOnly("type", "optional", "path", "values", "scale", "min", "max");
+    entry.allowOnly(options(List.of(Field.Type.values()), hasReadings));
     JobFileYamlNode type = entry.require("type", "text");
     Field typed =
         switch (type.text()) {
           case "text" -> text(entry);
           case "integer" -> number(entry, false);
           case "decimal" -> number(entry, true);
-          case "boolean" -> Field.bool(plainName(entry));
-          case "timestamp" -> Field.timestamp(plainName(entry));
+          case "boolean" -> Field.bool(JobFile.name(entry));
+          case "timestamp" -> Field.timestamp(JobFile.name(entry));
           default ->
               throw type.wrong(
                   "there is no type '%s'. Use text, integer, decimal, boolean or timestamp.",
                   type.text());
         };
-    Field field = entry.find("path").map(path -> typed.at(path(path))).orElse(typed);
+    entry.allowOnly(options(List.of(typed.type()), hasReadings));
+    Field field =
+        entry
+            .find("path")
+            .map(path -> typed.at(path(path, hasReadings)))
+            .orElse(typed)
+            .readAs(hasReadings ? reading(entry) : FieldReading.STRICT);
     return entry.find("optional").map(JobFileYamlNode::flag).orElse(false)
         ? field.asOptional()
         : field;
   }
 
-  private static String plainName(JobFileYamlNode entry) {
-    entry.allowOnly("type", "optional", "path");
-    return JobFile.name(entry);
+  private static String[] options(List<Field.Type> types, boolean hasReadings) {
+    Stream<String> ofTypes =
+        types.stream()
+            .flatMap(
+                type ->
+                    switch (type) {
+                      case TEXT -> Stream.of("values");
+                      case INTEGER -> Stream.of("min", "max");
+                      case DECIMAL -> Stream.of("scale", "min", "max", "round");
+                      case BOOLEAN -> Stream.empty();
+                      case TIMESTAMP -> Stream.of("unit", "zone");
+                    });
+    return Stream.concat(Stream.of("type", "optional", "path", "null_if"), ofTypes)
+        .filter(name -> hasReadings || !List.of("null_if", "round", "unit", "zone").contains(name))
+        .distinct()
+        .toArray(String[]::new);
   }
 
-  private static List<String> path(JobFileYamlNode path) {
-    List<String> names = List.of(path.text().split("\\.", -1));
+  private static FieldReading reading(JobFileYamlNode entry) {
+    return new FieldReading(
+        false,
+        entry.find("unit").map(FieldSettingsParser::unit).orElse(FieldReading.USUAL.unit()),
+        entry.find("zone").map(FieldSettingsParser::zone).orElse(FieldReading.USUAL.zone()),
+        entry.find("null_if").stream()
+            .flatMap(list -> list.items().stream())
+            .map(FieldSettingsParser::nullText)
+            .toList(),
+        entry.find("round").map(FieldSettingsParser::rounds).orElse(FieldReading.USUAL.rounds()));
+  }
+
+  private static EpochUnit unit(JobFileYamlNode unit) {
+    return Stream.of(EpochUnit.values())
+        .filter(each -> each.word().equals(unit.text()))
+        .findAny()
+        .orElseThrow(() -> unit.wrong("use s, ms, us or ns."));
+  }
+
+  private static ZoneId zone(JobFileYamlNode zone) {
+    try {
+      return ZoneId.of(zone.text()).normalized();
+    } catch (DateTimeException unknown) {
+      throw zone.wrong(
+          "there is no time zone '%s'. Use a name such as Europe/Oslo, or an offset such as \"+01:00\".",
+          zone.text());
+    }
+  }
+
+  private static String nullText(JobFileYamlNode item) {
+    if (!(item.node().isTextual() || item.node().isIntegralNumber())
+        || item.node().asText().length() > LONGEST_NULL_TEXT) {
+      throw item.wrong(
+          "list texts of up to %d characters, or whole numbers, as in [\"-\", -1].",
+          LONGEST_NULL_TEXT);
+    }
+    return item.node().asText();
+  }
+
+  private static boolean rounds(JobFileYamlNode round) {
+    return switch (round.text()) {
+      case "nearest" -> true;
+      case "never" -> false;
+      default -> throw round.wrong("use nearest or never.");
+    };
+  }
+
+  private static List<String> path(JobFileYamlNode path, boolean hasIndexes) {
+    String dotted = hasIndexes ? INDEX.matcher(path.text()).replaceAll(".$1") : path.text();
+    List<String> names = List.of(dotted.split("\\.", -1));
     if (!names.stream().allMatch(JobFile::isName)) {
       throw path.wrong(
-          "join members' names with dots, as in user.address.city. Each may use ASCII letters,"
-              + " digits and the signs _ @ $ -");
+          "join members' names with dots, as in user.address.city or bids[0].price."
+              + " Each may use ASCII letters, digits and the signs _ @ $ -");
     }
     return names;
   }
 
   private static Field text(JobFileYamlNode entry) {
-    entry.allowOnly("type", "optional", "path", "values");
+
     List<JobFileYamlNode> values =
         entry.find("values").map(JobFileYamlNode::items).orElse(List.of());
     return Field.text(
@@ -72,11 +159,7 @@ final class FieldSettingsParser {
   }
 
   private static Field number(JobFileYamlNode entry, boolean decimal) {
-    if (!decimal) {
-      entry.allowOnly("type", "optional", "path", "min", "max");
-    } else {
-      entry.allowOnly("type", "optional", "path", "scale", "min", "max");
-    }
+
     int scale = decimal ? entry.require("scale", "2").whole(0, MAX_SCALE) : 0;
     long min = entry.find("min").map(limit -> limit.units(scale)).orElse(Long.MIN_VALUE);
     long max = entry.find("max").map(limit -> limit.units(scale)).orElse(Long.MAX_VALUE);

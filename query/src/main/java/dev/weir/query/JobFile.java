@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
-import dev.weir.core.job.Condition;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Field;
@@ -108,7 +107,7 @@ public final class JobFile {
     SqlTableSchema schema =
         new SqlTableSchema(
             topic,
-            FieldSettingsParser.read(file.require("fields", "{region: {type: text}}")),
+            FieldSettingsParser.read(file.require("fields", "{region: {type: text}}"), rules),
             LookupTableSettingsParser.read(file),
             rules);
     Encoding encoding = EncodingSettingsParser.read(file, schema.fields(), rules);
@@ -271,7 +270,7 @@ public final class JobFile {
     Stream<Integer> filtered =
         aggregates(query)
             .filter(aggregate -> aggregate.field() == Aggregate.COUNT)
-            .flatMap(count -> fieldsRead(count.filter()))
+            .flatMap(count -> count.filter().fields())
             .filter(field -> fields.get(field).computation().isEmpty())
             .filter(
                 field ->
@@ -293,14 +292,5 @@ public final class JobFile {
   private static Stream<Aggregate> aggregates(Query query) {
     return query.measures().stream()
         .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()));
-  }
-
-  private static Stream<Integer> fieldsRead(Condition condition) {
-    if (condition instanceof Condition.Leaf leaf) {
-      return Stream.of(leaf.field());
-    }
-    List<Condition> parts =
-        condition instanceof Condition.All all ? all.parts() : ((Condition.Any) condition).parts();
-    return parts.stream().flatMap(JobFile::fieldsRead);
   }
 }

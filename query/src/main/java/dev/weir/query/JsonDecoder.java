@@ -5,11 +5,10 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.json.FieldReader;
+import dev.weir.query.json.JsonFields;
 import dev.weir.query.json.KeyReader;
-import dev.weir.query.json.LastIllegalValue;
 import dev.weir.query.json.MemberNameSearch;
 import dev.weir.query.json.ValidatingJsonScanner;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -22,8 +21,7 @@ import java.util.stream.IntStream;
 public final class JsonDecoder implements Decoder {
 
   private final List<Field> fields;
-  private final FieldReader[] readers;
-  private final LastIllegalValue illegal = new LastIllegalValue();
+  private final JsonFields values;
   private final int[] strata;
   private final boolean[] isOptional;
   private final int[] summed;
@@ -40,8 +38,7 @@ public final class JsonDecoder implements Decoder {
     fields = job.members();
     List<Integer> stratumFields =
         job.stratumInputs().stream().filter(f -> f < fields.size()).toList();
-    readers = new FieldReader[fields.size()];
-    Arrays.setAll(readers, field -> new FieldReader(field, fields.get(field)));
+    values = new JsonFields(job);
     strata = stratumFields.stream().mapToInt(Integer::intValue).toArray();
     isOptional = new boolean[strata.length];
     for (int i = 0; i < strata.length; i++) {
@@ -51,10 +48,7 @@ public final class JsonDecoder implements Decoder {
     peeksSizes = job.peek() && summed.length > 0;
 
     List<FieldReader> keyParts =
-        job.keyFields().stream()
-            .filter(stratumFields::contains)
-            .map(field -> readers[field])
-            .toList();
+        job.keyFields().stream().filter(stratumFields::contains).map(values::reader).toList();
     keys = job.keySeparator().map(separator -> new KeyReader(keyParts, separator)).orElse(null);
     validator =
         new ValidatingJsonScanner(fields.stream().map(field -> field.path().get(0)).toList());
@@ -81,7 +75,7 @@ public final class JsonDecoder implements Decoder {
   @Override
   public void peekSizes(byte[] buffer, int start, int length, Event into) {
     if (peeksSizes) {
-      sizeSearch.search(buffer, start, start + length);
+      sizeSearch.search(buffer, values.jsonStart(buffer, start, length), start + length);
     }
     setSizes(sizeSearch, buffer, start + length, into);
   }
@@ -89,16 +83,18 @@ public final class JsonDecoder implements Decoder {
   @Override
   public boolean peek(byte[] buffer, int start, int length, Event into) {
     int end = start + length;
-    sizeAndStratumSearch.search(buffer, start, end);
+    int first = values.jsonStart(buffer, start, length);
+    sizeAndStratumSearch.search(buffer, first, end);
     setSizes(sizeAndStratumSearch, buffer, end, into);
     for (int i = 0; i < strata.length; i++) {
       int at = sizeAndStratumSearch.valueStart(summed.length + i);
-      if (at == MemberNameSearch.ABSENT || !readers[strata[i]].readJson(buffer, at, end, into)) {
+      if (at == MemberNameSearch.ABSENT
+          || !values.reader(strata[i]).readJson(buffer, at, end, into)) {
         return false;
       }
-      // The search gives a nested member only if there is none at the top. That makes the event
-      // invalid, unless the field is optional, as an event time may be.
-      if (isOptional[i] && !MemberNameSearch.isTopLevel(buffer, start, at)) {
+      // The search gives a nested member only if there is none at the top. That makes the field
+      // bad, unless it is optional, as an event time may be.
+      if (isOptional[i] && !MemberNameSearch.isTopLevel(buffer, first, at)) {
         into.setNull(strata[i]);
       }
     }
@@ -111,8 +107,9 @@ public final class JsonDecoder implements Decoder {
       int at = search.valueStart(i);
       if (!peeksSizes) {
         into.setNumber(field, fields.get(field).max());
-      } else if (at == MemberNameSearch.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
-        // Either the field is null or the event is invalid, and so it adds nothing.
+      } else if (at == MemberNameSearch.ABSENT
+          || !values.reader(field).readJson(buffer, at, end, into)) {
+        // The field is null or bad, and so it adds nothing.
         into.setNumber(field, 0);
       }
     }
@@ -120,31 +117,14 @@ public final class JsonDecoder implements Decoder {
 
   @Override
   public String decode(byte[] buffer, int start, int length, Event into) {
-    int end = start + length;
-    String problem = validator.check(buffer, start, end);
-    if (problem != null) {
-      illegal.set(buffer, ValidatingJsonScanner.ABSENT, end);
-      return problem;
-    }
-    for (int field = 0; field < readers.length; field++) {
-      int at = validator.valueStart(field);
-      if (at == ValidatingJsonScanner.ABSENT || !readers[field].readJson(buffer, at, end, into)) {
-        // The value is known to be well formed, so if it begins with an n it is null.
-        if (!fields.get(field).optional()
-            || (at != ValidatingJsonScanner.ABSENT && buffer[at] != 'n')) {
-          illegal.set(buffer, at, end);
-          return at == ValidatingJsonScanner.ABSENT
-              ? readers[field].missing()
-              : readers[field].illegal();
-        }
-        into.setNull(field);
-      }
-    }
-    return null;
+    String problem = values.check(validator, buffer, start, length, into);
+    return problem != null
+        ? problem
+        : values.read(buffer, validator.valueStarts(), start + length, into);
   }
 
   @Override
   public String illegalValue() {
-    return illegal.text();
+    return values.illegalValue();
   }
 }

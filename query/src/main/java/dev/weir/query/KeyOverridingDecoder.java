@@ -59,7 +59,7 @@ final class KeyOverridingDecoder implements Decoder {
   @Override
   public String decode(byte[] buffer, int start, int length, Event into) {
     String problem = values.decode(buffer, start, length, into);
-    if (problem == null) {
+    if (problem == null || into.hasBadFields()) {
       override(into);
     }
     return problem;

@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.dataformat.csv.CsvMapper;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import dev.weir.core.job.Field;
-import dev.weir.query.json.TimestampParser;
+import dev.weir.query.format.TimestampParser;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.sql.LookupTable;
 import java.io.IOException;
@@ -37,7 +37,8 @@ final class LookupTableSettingsParser {
 
   private static LookupTable table(JobFileYamlNode entry) {
     entry.allowOnly("columns", "rows", CSV, CSV_FILE);
-    List<Field> columns = FieldSettingsParser.read(entry.require("columns", "{id: {type: text}}"));
+    List<Field> columns =
+        FieldSettingsParser.readColumns(entry.require("columns", "{id: {type: text}}"));
     Optional<JobFileYamlNode> inline = entry.find("rows");
     Optional<JobFileYamlNode> csv = entry.find(CSV);
     if (inline.isPresent() == csv.isPresent() || entry.find(CSV_FILE).isPresent()) {

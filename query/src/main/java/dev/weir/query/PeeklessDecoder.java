@@ -17,6 +17,7 @@ final class PeeklessDecoder implements Decoder {
   private final Job job;
   private final FullEventReader values;
   private final int[] summed;
+  private final int[] stratumInputs;
 
   /** Null if the job reads no keys. */
   private final KeyReader keys;
@@ -25,6 +26,7 @@ final class PeeklessDecoder implements Decoder {
     this.job = job;
     this.values = values;
     summed = job.summedFields().stream().mapToInt(Integer::intValue).toArray();
+    stratumInputs = job.stratumInputs().stream().mapToInt(Integer::intValue).toArray();
     List<FieldReader> parts =
         job.keyFields().stream().map(i -> new FieldReader(i, job.fields().get(i))).toList();
     keys = job.keySeparator().map(separator -> new KeyReader(parts, separator)).orElse(null);
@@ -48,19 +50,26 @@ final class PeeklessDecoder implements Decoder {
 
   @Override
   public void peekSizes(byte[] buffer, int start, int length, Event into) {
-    setSizes(job.peek() && summed.length > 0 && decode(buffer, start, length, into) == null, into);
+    setSizes(job.peek() && summed.length > 0 && isWellFormed(buffer, start, length, into), into);
   }
 
   @Override
   public boolean peek(byte[] buffer, int start, int length, Event into) {
-    boolean valid = decode(buffer, start, length, into) == null;
-    setSizes(valid, into);
-    return valid;
+    boolean hasStratum = isWellFormed(buffer, start, length, into);
+    setSizes(hasStratum, into);
+    for (int field : stratumInputs) {
+      hasStratum &= !into.isBad(field);
+    }
+    return hasStratum;
   }
 
-  private void setSizes(boolean valid, Event into) {
+  private boolean isWellFormed(byte[] buffer, int start, int length, Event into) {
+    return decode(buffer, start, length, into) == null || into.hasBadFields();
+  }
+
+  private void setSizes(boolean hasValues, Event into) {
     for (int field : summed) {
-      long value = valid ? into.number(field) : 0;
+      long value = hasValues ? into.number(field) : 0;
       into.setNumber(field, job.peek() ? value : job.fields().get(field).max());
     }
   }

@@ -37,6 +37,7 @@ final class QuerySettingsParser {
     long earlinessMs = wholeSeconds(file, "earliness").orElse(DEFAULT_EARLINESS_MS);
     List<ComposedQuery> all = new ArrayList<>();
     for (JobFileYamlNode entry : file.require("queries", "{totals: {sql: SELECT ...}}").entries()) {
+      schema.beginQuery(entry.name());
       SqlQuery sql = sql(entry, schema);
       Optional<EventTime> time =
           sql.timeField().map(f -> schema.addSlot(f, sql.windows(), latenessMs, earlinessMs));

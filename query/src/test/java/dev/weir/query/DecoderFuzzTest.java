@@ -7,6 +7,8 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
+import dev.weir.core.job.Validity;
 import dev.weir.query.json.MemberNameSearch;
 import dev.weir.query.json.VectorApiSwitch;
 import java.util.List;
@@ -27,10 +29,21 @@ class DecoderFuzzTest {
 
   private static final int EVENTS_PER_TRY = 50;
 
+  /** The reference knows only the plainest spellings, which are all that these jobs read. */
+  @Provide
+  Arbitrary<Job> strictJobs() {
+    return files().map(file -> JobFile.parse(file, JobFileRules.STORED_FORMAT_3));
+  }
+
   @Provide
   Arbitrary<Job> jobs() {
+    return files().map(JobFile::parse);
+  }
+
+  @Provide
+  Arbitrary<String> files() {
     return Arbitraries.of(
-        JobFile.parse(JobFile.defaultText()),
+        JobFile.defaultText(),
         // Names of one letter, names that look like escapes, and one that begins another.
         job("a", "u0061", "00", "aa"),
         job("n", "c0063", "b", "t"),
@@ -42,9 +55,8 @@ class DecoderFuzzTest {
             "Zoned.JSON-@$_name"));
   }
 
-  private static Job job(String text, String integer, String summed, String optional) {
-    return JobFile.parse(
-        """
+  private static String job(String text, String integer, String summed, String optional) {
+    return """
         topic: t
         key: "%1$s:%2$s:listed_values_only"
         fields:
@@ -58,11 +70,11 @@ class DecoderFuzzTest {
           q:
             sql: SELECT SUM("%3$s") AS s, SUM("%4$s") AS o FROM t GROUP BY TUMBLE(INTERVAL '1' SECOND)
         """
-            .formatted(text, integer, summed, optional));
+        .formatted(text, integer, summed, optional);
   }
 
   @Property
-  void decodeAgreesWithTheReference(@ForAll("jobs") Job job, @ForAll long seed) {
+  void decodeAgreesWithTheReference(@ForAll("strictJobs") Job job, @ForAll long seed) {
     List<Integer> all = IntStream.range(0, job.fields().size()).boxed().toList();
     forEvents(
         job,
@@ -75,7 +87,8 @@ class DecoderFuzzTest {
   }
 
   @Property
-  void sizesAreTrueForValidEventsAndInRangeForAll(@ForAll("jobs") Job job, @ForAll long seed) {
+  void sizesAreTrueForValidEventsAndInRangeForAll(
+      @ForAll("strictJobs") Job job, @ForAll long seed) {
     forEvents(
         job,
         seed,
@@ -86,7 +99,7 @@ class DecoderFuzzTest {
   }
 
   @Property
-  void peekIsRightForValidEventsAndLegalForAll(@ForAll("jobs") Job job, @ForAll long seed) {
+  void peekIsRightForValidEventsAndLegalForAll(@ForAll("strictJobs") Job job, @ForAll long seed) {
     forEvents(
         job,
         seed,
@@ -99,6 +112,49 @@ class DecoderFuzzTest {
           for (int field : job.strata()) {
             assertThat(Reference.legal(job.fields().get(field), into.text(field))).isNotNull();
             truth.ifPresent(values -> assertThat(into.text(field)).isEqualTo(values.get(field)));
+          }
+        });
+  }
+
+  @Property
+  void anEventOfPlainValuesMeansTheSameInEveryFormat(@ForAll("jobs") Job job, @ForAll long seed) {
+    List<Integer> all = IntStream.range(0, job.fields().size()).boxed().toList();
+    forEvents(
+        job,
+        seed,
+        (decoder, slice, into, truth) -> {
+          String problem = decoder.decode(slice.buffer(), slice.start(), slice.length(), into);
+          if (truth.isPresent()) {
+            assertThat(problem).isNull();
+            assertThat(texts(into, all)).isEqualTo(truth.get());
+          }
+        });
+  }
+
+  @Property
+  void aPeekIsRightAboutEveryGoodFieldWhateverTheOthersAre(
+      @ForAll("jobs") Job job, @ForAll long seed) {
+    Event decoded = new Event(job.fields().size());
+    Validity validity = new Validity(job);
+    forEvents(
+        job,
+        seed,
+        (decoder, slice, into, truth) -> {
+          if (decoder.decode(slice.buffer(), slice.start(), slice.length(), decoded) != null
+              && !decoded.hasBadFields()) {
+            return;
+          }
+          decoder.peekSizes(slice.buffer(), slice.start(), slice.length(), into);
+          job.summedFields().stream()
+              .filter(decoded::has)
+              .forEach(f -> assertThat(into.number(f)).isEqualTo(decoded.number(f)));
+          if (decoder.peek(slice.buffer(), slice.start(), slice.length(), into)) {
+            job.summedFields().stream()
+                .filter(decoded::has)
+                .forEach(f -> assertThat(into.number(f)).isEqualTo(decoded.number(f)));
+            job.strata().stream()
+                .filter(f -> validity.isRead(f) && !decoded.isBad(f))
+                .forEach(f -> assertThat(into.text(f)).isEqualTo(decoded.text(f)));
           }
         });
   }

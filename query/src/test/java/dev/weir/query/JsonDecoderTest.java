@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.management.ThreadMXBean;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import java.lang.management.ManagementFactory;
 import java.util.Random;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -32,6 +34,8 @@ class JsonDecoderTest {
           'cost_micros':1000000                                   | 1000000
           'cost_micros' :  -0                                     | 0
           'cost_micros':1,'cost_micros':900                       | 900
+          'cost_micros':'900'                                     | 900
+          'cost_micros':9.0e2                                     | 900
           'cost_micros':'bad','cost_micros':900                   | 900
           'cost_micros':1,'\\u0063ost\\u005Fmicros':900           | 900
           'bid':{'cost_micros':1},'cost_micros':900               | 900
@@ -59,7 +63,7 @@ class JsonDecoderTest {
           """
           'a':{'cost_micros':1}           | cost_micros is missing
           'cost_micros':1000001           | cost_micros must be an integer from 0 to 1000000. Found: 1000001
-          'cost_micros':1.0               | cost_micros must be an integer from 0 to 1000000. Found: 1.0
+          'cost_micros':1.5               | cost_micros must be an integer from 0 to 1000000. Found: 1.5
           'cost_micros':1,'type':'view'   | type must be one of impression, click. Found: "view"
           'cost_micros':1,'region':''     | region must be text that is not empty. Found: ""
           'cost_micros':[1]               | cost_micros must be an integer from 0 to 1000000. Found: [...]
@@ -84,7 +88,8 @@ class JsonDecoderTest {
           'cost_micros':19.99   | cost_micros must be an integer from 0 to 1000000. Found: 19.99
           'cost_micros':-5      | cost_micros must be an integer from 0 to 1000000. Found: -5
           'cost_micros':1000001 | cost_micros must be an integer from 0 to 1000000. Found: 1000001
-          'cost_micros':'5'     | cost_micros must be an integer from 0 to 1000000. Found: "5"
+          'cost_micros':''      |
+          'cost_micros':'5c'    | cost_micros must be an integer from 0 to 1000000. Found: "5c"
           """)
   void anOptionalFieldMayBeAbsentOrNullButNotIllegal(String members, String reason) {
     String optional = JobFile.defaultText().replace("min: 0", "optional: true, min: 0");
@@ -148,30 +153,41 @@ class JsonDecoderTest {
   }
 
   @Test
-  void readingAllocatesNothing() {
+  void readingPlainValuesAllocatesNothing() {
+    JsonDecoder strict =
+        new JsonDecoder(JobFile.parse(JobFile.defaultText(), JobFileRules.STORED_FORMAT_3));
+    checkAllocatesNothing(strict, slice -> true);
+    checkAllocatesNothing(
+        decoder,
+        slice -> strict.decode(slice.buffer(), slice.start(), slice.length(), event) == null);
+  }
+
+  private void checkAllocatesNothing(JsonDecoder by, Predicate<Slice> isPlain) {
     Random random = new Random(1);
     Mischief mischief = new Mischief(job, random);
     Slice[] slices =
         Stream.generate(() -> random.nextBoolean() ? mischief.event() : mischief.key())
             .limit(20_000)
             .map(bytes -> Slice.among(bytes, random))
+            .filter(isPlain)
             .toArray(Slice[]::new);
+    assertThat(slices).hasSizeGreaterThan(1000);
     ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    readEveryWay(slices); // Links the call sites and grows the buffers for escaped text.
+    readEveryWay(by, slices); // Links the call sites and grows the buffers for escaped text.
 
     long before = threads.getCurrentThreadAllocatedBytes();
-    readEveryWay(slices);
+    readEveryWay(by, slices);
     long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - before;
 
     assertThat(allocatedBytes / (double) slices.length).isLessThan(0.5); // An object is 16.
   }
 
-  private void readEveryWay(Slice[] slices) {
+  private void readEveryWay(JsonDecoder decoder, Slice[] slices) {
     for (Slice slice : slices) {
       decoder.readKey(slice.buffer(), slice.start(), slice.length(), event);
       decoder.peekSizes(slice.buffer(), slice.start(), slice.length(), event);
       decoder.peek(slice.buffer(), slice.start(), slice.length(), event);
-      decode(slice);
+      decoder.decode(slice.buffer(), slice.start(), slice.length(), event);
     }
   }
 

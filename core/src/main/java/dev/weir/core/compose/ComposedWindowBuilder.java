@@ -135,8 +135,9 @@ final class ComposedWindowBuilder {
                 ? OptionalLong.of((long) drawnOn.missing)
                 : OptionalLong.empty(),
             drawnOn.unread,
-            during.invalid,
+            0,
             List.of(answer))
+        .withInvalid(during.invalid)
         .withEdges(composition.eventTime().isPresent() ? edges.inEventTime() : edges);
   }
 

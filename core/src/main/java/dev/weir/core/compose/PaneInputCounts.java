@@ -5,6 +5,7 @@ import dev.weir.core.job.EventTime;
 import dev.weir.core.job.LateAge;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
@@ -27,7 +28,7 @@ final class PaneInputCounts {
   long decoded;
   long unopened;
   long unread;
-  long invalid;
+  InvalidEvents invalid = InvalidEvents.NONE;
 
   /** Infinite if even their number is unknown. */
   double missing;
@@ -68,7 +69,7 @@ final class PaneInputCounts {
       all.decoded = Math.max(all.decoded, result.eventsDecoded());
       all.unopened = Math.max(all.unopened, result.eventsUnopened());
       all.unread = Math.max(all.unread, result.eventsUnread());
-      all.invalid += result.eventsInvalid();
+      all.invalid = all.invalid.plus(result.invalid().only(columns.query));
       all.recounted |= pane.recounted();
       all.extendBy(result.edges()); // Shards have the same, unless one did not know them.
       all.obstacle = all.obstacle.or(pane::obstacle);
@@ -119,7 +120,7 @@ final class PaneInputCounts {
     decoded += other.decoded;
     unopened += other.unopened;
     unread += other.unread;
-    invalid += other.invalid;
+    invalid = invalid.plus(other.invalid);
     missing += other.missing;
     late += other.late;
     wild += other.wild;
@@ -133,7 +134,7 @@ final class PaneInputCounts {
   }
 
   void write(WireWriter out) {
-    out.number(events).number(decoded).number(unopened).number(unread).number(invalid);
+    invalid.write(out.number(events).number(decoded).number(unopened).number(unread));
     out.real(missing).real(late).real(wild);
     edges.orElse(WindowEdges.SOUND).write(out.flag(recounted));
     out.text(obstacle.map(Enum::name).orElse(null));
@@ -149,7 +150,7 @@ final class PaneInputCounts {
     read.decoded = in.number();
     read.unopened = in.number();
     read.unread = in.number();
-    read.invalid = in.number();
+    read.invalid = InvalidEvents.read(in);
     read.missing = in.real();
     read.late = in.real();
     read.wild = in.real();

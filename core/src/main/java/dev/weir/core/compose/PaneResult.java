@@ -5,7 +5,9 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.Stragglers;
 import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.EnumSet;
@@ -75,7 +77,7 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
     out.number(result.windowMs()).number(result.shard()).number(result.events());
     out.number(result.eventsDecoded()).number(result.eventsUnopened());
     out.number(result.eventsMissing().orElse(-1)).number(result.eventsUnread());
-    out.number(result.eventsInvalid()).list(result.answers(), PaneResult::write);
+    result.invalid().write(out).list(result.answers(), PaneResult::write);
     result.edges().write(out);
     return out.flag(recounted).text(obstacle.map(Enum::name).orElse(null)).seal();
   }
@@ -124,16 +126,17 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
   private static PaneResult read(CompiledJob compiled, WireReader in) {
     Result result =
         new Result(
-                in.number(),
-                in.integer(),
-                in.number(),
-                in.number(),
-                in.number(),
-                knownUnlessNegative(in.number()),
-                in.number(),
-                in.number(),
-                in.list(from -> readAnswer(compiled, from)))
-            .withEdges(WindowEdges.read(in));
+            in.number(),
+            in.integer(),
+            in.number(),
+            in.number(),
+            in.number(),
+            knownUnlessNegative(in.number()),
+            in.number(),
+            InvalidEvents.read(in),
+            in.list(from -> readAnswer(compiled, from)),
+            WindowEdges.read(in),
+            Stragglers.NONE);
     return in.last(
         new PaneResult(
             result, in.flag(), Optional.ofNullable(in.text()).map(UnrecountableReason::valueOf)));

@@ -23,10 +23,16 @@ public final class CompiledJob {
   /**
    * One sum that readers keep.
    *
-   * @param knownFromKey true only of term 0, the plain count, which needs no decode if the event
-   *     has a key
+   * @param knownFromKey true only of a plain count, which needs no decode if the event has a key
+   * @param rule the {@link Validity} rule by which it takes events
    */
-  public record Term(int channel, Condition residual, boolean knownFromKey) {}
+  public record Term(int channel, Condition residual, boolean knownFromKey, int rule) {
+    /** Whether an event that is valid for every query adds its whole size. */
+    public boolean isWhole() {
+      return knownFromKey
+          || (channel > 0 && residual instanceof Condition.All all && all.parts().isEmpty());
+    }
+  }
 
   /**
    * Where an aggregate comes from: a term, added over the strata that pass a condition.
@@ -44,8 +50,9 @@ public final class CompiledJob {
    *
    * @param aggregate whose filter includes its query's WHERE
    * @param labelFields its query's group fields that are outside the stratum
+   * @param rule its query's {@link Validity} rule
    */
-  public record Extreme(Aggregate aggregate, List<Integer> labelFields) {}
+  public record Extreme(Aggregate aggregate, List<Integer> labelFields, int rule) {}
 
   /**
    * A query and its distinct sources. Source 0 counts its events, and so says if a group exists.
@@ -67,6 +74,7 @@ public final class CompiledJob {
   private static final int LONGEST_LABEL_BYTES = 256;
 
   private final Job job;
+  private final Validity validity;
   private final int longestStratumBytes;
   private final int longestLabelBytes;
   private final List<Integer> summedFields;
@@ -86,8 +94,11 @@ public final class CompiledJob {
     this.longestLabelBytes = longestLabelBytes;
     this.job = job;
     summedFields = job.summedFields();
+    validity = new Validity(job);
     for (int channel = 0; channel < channels(); channel++) {
-      terms.add(new Term(channel, Condition.ALWAYS, channel == 0));
+      terms.add(
+          new Term(
+              channel, Condition.ALWAYS, channel == 0, validity.ruleCovering(usersOf(channel))));
     }
     outputs =
         job.queries().stream()
@@ -97,6 +108,14 @@ public final class CompiledJob {
         job.keyFields().stream()
             .filter(field -> job.queries().stream().allMatch(q -> q.groupBy().contains(field)))
             .toList();
+  }
+
+  private List<Query> usersOf(int channel) {
+    return job.queries().stream()
+        .filter(
+            query ->
+                channel == 0 || job.summedFields(query).contains(summedFields.get(channel - 1)))
+        .toList();
   }
 
   private Output compile(Query query) {
@@ -159,16 +178,20 @@ public final class CompiledJob {
     List<Condition> onStrata = new ArrayList<>();
     List<Condition> onEvents = new ArrayList<>();
     conjuncts(new Condition.All(List.of(query.where(), aggregate.filter(), hasValue)))
-        .forEach(part -> (part.readsOnly(job.strata()) ? onStrata : onEvents).add(part));
+        .forEach(
+            part ->
+                (part.fields().allMatch(job.strata()::contains) ? onStrata : onEvents).add(part));
     Condition strata = new Condition.All(onStrata);
     Condition residual = new Condition.All(onEvents);
+    int rule = validity.ruleOf(query);
     if (job.isBreakdown(query)) {
-      int term = intern(terms, new Term(channel, residual, false));
+      int term = intern(terms, new Term(channel, residual, false, rule));
       Division division = new Division(term, labelFields(query));
       return new Source(term, channel, strata, intern(divisions, division));
     }
     Term term =
-        new Term(channel, residual, channel == 0 && onEvents.isEmpty() && !aggregate.isExtreme());
+        new Term(
+            channel, residual, channel == 0 && onEvents.isEmpty() && !aggregate.isExtreme(), rule);
     return new Source(intern(terms, term), channel, strata, -1);
   }
 
@@ -179,7 +202,10 @@ public final class CompiledJob {
   /** Which of the {@link #extremes} a query's MIN or MAX is. */
   public Extreme extremeOf(Query query, Aggregate extreme) {
     Condition filter = new Condition.All(List.of(query.where(), extreme.filter()));
-    return new Extreme(new Aggregate(extreme.field(), filter, extreme.kind()), labelFields(query));
+    return new Extreme(
+        new Aggregate(extreme.field(), filter, extreme.kind()),
+        labelFields(query),
+        validity.ruleOf(query));
   }
 
   private static Stream<Condition> conjuncts(Condition condition) {
@@ -207,6 +233,10 @@ public final class CompiledJob {
     return job;
   }
 
+  public Validity validity() {
+    return validity;
+  }
+
   public int channels() {
     return summedFields.size() + 1;
   }
@@ -221,7 +251,10 @@ public final class CompiledJob {
     return channel == 0 ? 1 : (double) job.fields().get(fieldOf(channel)).max();
   }
 
-  /** Term {@code c} is the whole of channel {@code c}; terms with conditions come after those. */
+  /**
+   * Term {@code c} is the whole of channel {@code c}, and no less than any other term of it. Terms
+   * with conditions or stricter rules come after those.
+   */
   public List<Term> terms() {
     return terms;
   }

@@ -1,7 +1,7 @@
 package dev.weir.core.job;
 
-import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A WHERE or FILTER clause, with every NOT pushed into its leaves. As in SQL, a comparison with a
@@ -13,8 +13,8 @@ public sealed interface Condition {
 
   boolean test(Event event);
 
-  /** Whether the condition reads no field outside {@code fields}. */
-  boolean readsOnly(Collection<Integer> fields);
+  /** The fields that it tests, perhaps more than once. */
+  Stream<Integer> fields();
 
   /** True when every part is. */
   record All(List<Condition> parts) implements Condition {
@@ -29,8 +29,8 @@ public sealed interface Condition {
     }
 
     @Override
-    public boolean readsOnly(Collection<Integer> fields) {
-      return parts.stream().allMatch(part -> part.readsOnly(fields));
+    public Stream<Integer> fields() {
+      return parts.stream().flatMap(Condition::fields);
     }
   }
 
@@ -47,8 +47,8 @@ public sealed interface Condition {
     }
 
     @Override
-    public boolean readsOnly(Collection<Integer> fields) {
-      return parts.stream().allMatch(part -> part.readsOnly(fields));
+    public Stream<Integer> fields() {
+      return parts.stream().flatMap(Condition::fields);
     }
   }
 
@@ -57,8 +57,8 @@ public sealed interface Condition {
     int field();
 
     @Override
-    default boolean readsOnly(Collection<Integer> fields) {
-      return fields.contains(field());
+    default Stream<Integer> fields() {
+      return Stream.of(field());
     }
   }
 

@@ -10,7 +10,7 @@ import java.util.Set;
  * <p>No method throws on any input, and each is a pure function of the record and its pane, because
  * replay must see what the reader saw. Buffers have at least {@link #PADDING} readable bytes of
  * arbitrary content after the slice, so code may load whole words. A JSON job without expressions
- * allocates nothing to read an event.
+ * allocates nothing to read an event whose values have their plainest spellings.
  */
 public interface Decoder {
 
@@ -71,14 +71,15 @@ public interface Decoder {
 
   /**
    * The cheapest look, for an event whose key gave its stratum. Sets each of {@link
-   * Job#summedFields()} to a size between 0 and the field's cap. If the event is valid, no field's
-   * true value is above its size; the size should be the true value wherever that is cheap to find.
+   * Job#summedFields()} to a size between 0 and the field's cap. In a well-formed value, no good
+   * field's true value is above its size; the size should be the true value wherever that is cheap
+   * to find.
    */
   void peekSizes(byte[] buffer, int start, int length, Event into);
 
   /**
    * The cheapest look for an event without a key. If it returns true, the stratum fields are legal
-   * values and, if the event is valid, the true ones; sizes are as for {@link #peekSizes}.
+   * values and, where a decode finds them good, the true ones; sizes are as for {@link #peekSizes}.
    *
    * @return false if only a decode can tell
    */
@@ -87,7 +88,8 @@ public interface Decoder {
   /**
    * Validates the whole event and sets every field.
    *
-   * @return null if the event is valid; otherwise why not, and the fields are unspecified
+   * @return null if the event is valid for every query; otherwise why not. The fields are then
+   *     unspecified, unless it {@linkplain Event#hasBadFields marks} the bad ones.
    */
   String decode(byte[] buffer, int start, int length, Event into);
 

@@ -17,12 +17,15 @@ public final class Event {
   private final byte[][] buffers;
   private final int[] starts;
   private final int[] lengths;
+  private final boolean[] bad;
+  private boolean hasBadFields;
 
   public Event(int fields) {
     numbers = new long[fields];
     buffers = new byte[fields][];
     starts = new int[fields];
     lengths = new int[fields];
+    bad = new boolean[fields];
     clear();
   }
 
@@ -30,6 +33,29 @@ public final class Event {
   public void clear() {
     Arrays.fill(lengths, NULL);
     Arrays.fill(buffers, null);
+    forgetBadFields();
+  }
+
+  /** Notes that a field is missing, illegal or uncomputable in a value that is well formed. */
+  public void markBad(int field) {
+    bad[field] = hasBadFields = true;
+  }
+
+  /** Every decode that may mark a field begins with this. */
+  public void forgetBadFields() {
+    if (hasBadFields) {
+      Arrays.fill(bad, false);
+      hasBadFields = false;
+    }
+  }
+
+  public boolean isBad(int field) {
+    return bad[field];
+  }
+
+  /** After a decode that gave a reason: whether only the marked fields are of no use. */
+  public boolean hasBadFields() {
+    return hasBadFields;
   }
 
   /** It lets go of the last text too, which may be huge. */

@@ -14,14 +14,17 @@ import java.util.Optional;
  * merging know only text and integers, and {@link #literal} restores the type in a result.
  *
  * @param name what results call it
- * @param path the names of the members that lead to it, from the top of the event
+ * @param path the names of the members, or indexes of the items, that lead to it, from the top of
+ *     the event
  * @param scale the digits after a decimal's point; 0 for other types
  * @param min the least legal value, in units
  * @param max the greatest legal value, in units: its cap
- * @param values the legal values of a text field, or empty if any non-empty text is legal
+ * @param values the legal values of a text field, or empty if any is. Only an optional field's text
+ *     may be empty.
  * @param optional whether it may be absent or null. An illegal value makes the event invalid either
  *     way.
  * @param computation present if it is computed from other fields, and not read at its path
+ * @param reading how a value at its path becomes its own
  */
 public record Field(
     String name,
@@ -32,7 +35,8 @@ public record Field(
     long max,
     List<String> values,
     boolean optional,
-    Optional<FieldComputation> computation) {
+    Optional<FieldComputation> computation,
+    FieldReading reading) {
 
   /** The first millisecond of the year 1, and the last of the year 9999, as in SQL. */
   private static final long EARLIEST_MS = -62_135_596_800_000L;
@@ -60,7 +64,16 @@ public record Field(
 
   public static Field text(String name, String... values) {
     return new Field(
-        name, List.of(name), Type.TEXT, 0, 0, 0, List.of(values), false, Optional.empty());
+        name,
+        List.of(name),
+        Type.TEXT,
+        0,
+        0,
+        0,
+        List.of(values),
+        false,
+        Optional.empty(),
+        FieldReading.USUAL);
   }
 
   public static Field integer(String name, long min, long max) {
@@ -82,29 +95,43 @@ public record Field(
 
   private static Field ofUnits(String name, Type type, int scale, long min, long max) {
     return new Field(
-        name, List.of(name), type, scale, min, max, List.of(), false, Optional.empty());
+        name,
+        List.of(name),
+        type,
+        scale,
+        min,
+        max,
+        List.of(),
+        false,
+        Optional.empty(),
+        FieldReading.USUAL);
   }
 
   public Field asOptional() {
-    return new Field(name, path, type, scale, min, max, values, true, computation);
+    return new Field(name, path, type, scale, min, max, values, true, computation, reading);
   }
 
   public Field at(List<String> otherPath) {
-    return new Field(name, otherPath, type, scale, min, max, values, optional, computation);
+    return new Field(
+        name, otherPath, type, scale, min, max, values, optional, computation, reading);
   }
 
   public Field named(String otherName) {
-    return new Field(otherName, path, type, scale, min, max, values, optional, computation);
+    return new Field(
+        otherName, path, type, scale, min, max, values, optional, computation, reading);
+  }
+
+  public Field readAs(FieldReading how) {
+    return new Field(name, path, type, scale, min, max, values, optional, computation, how);
   }
 
   public Field computedBy(FieldComputation how) {
-    return new Field(name, List.of(), type, scale, min, max, values, optional, Optional.of(how));
+    return new Field(
+        name, List.of(), type, scale, min, max, values, optional, Optional.of(how), reading);
   }
 
   Field withoutRows() {
-    return computation
-        .map(how -> computedBy(new FieldComputation(how.formula().withoutRows(), how.needed())))
-        .orElse(this);
+    return computation.map(how -> computedBy(how.withoutRows())).orElse(this);
   }
 
   public boolean isText() {

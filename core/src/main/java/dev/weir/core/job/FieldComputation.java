@@ -1,5 +1,10 @@
 package dev.weir.core.job;
 
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BinaryOperator;
+
 /**
  * How a field gets its value when no member of the event holds it.
  *
@@ -8,5 +13,29 @@ package dev.weir.core.job;
  * empty text or its legal value nearest to 0, from which nothing that is derived can overflow.
  *
  * @param needed passed by every event for which some query uses the value
+ * @param neededByQuery the same for each query that has the field, by name
  */
-public record FieldComputation(FieldFormula formula, Condition needed) {}
+public record FieldComputation(
+    FieldFormula formula, Condition needed, Map<String, Condition> neededByQuery) {
+  /** One that is not yet any query's. */
+  public FieldComputation(FieldFormula formula, Condition needed) {
+    this(formula, needed, Map.of());
+  }
+
+  public Condition neededBy(String query) {
+    return neededByQuery.getOrDefault(query, needed);
+  }
+
+  /** The same, if a query uses the value for these events too. */
+  public FieldComputation alsoNeededBy(String query, Condition where) {
+    BinaryOperator<Condition> either =
+        (one, other) -> one.equals(other) ? one : new Condition.Any(List.of(one, other));
+    Map<String, Condition> byQuery = new HashMap<>(neededByQuery);
+    byQuery.merge(query, where, either);
+    return new FieldComputation(formula, either.apply(needed, where), Map.copyOf(byQuery));
+  }
+
+  FieldComputation withoutRows() {
+    return new FieldComputation(formula.withoutRows(), needed, neededByQuery);
+  }
+}

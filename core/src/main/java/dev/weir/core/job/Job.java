@@ -9,8 +9,9 @@ import java.util.stream.Stream;
 /**
  * What to read and what to answer. All queries share one window length and one pass over the log.
  *
- * <p>An invalid event with a well-formed key counts as an event whose stratum fields come from the
- * key and whose other fields are all null. An invalid event without one counts for nothing.
+ * <p>An event is {@linkplain Validity valid or not for each query}. An invalid event with a
+ * well-formed key counts as an event whose stratum fields come from the key and whose other fields
+ * are all null. An invalid event without one counts for nothing.
  *
  * @param namespace the prefix of Weir's own topics and groups
  * @param strata the fields that make a stratum, none optional; in key order if there is a key
@@ -197,13 +198,18 @@ public record Job(
    */
   public List<Integer> summedFields() {
     return queries.stream()
-        .flatMap(query -> PositiveOrNegativePart.split(this, query).measures().stream())
+        .flatMap(query -> summedFields(query).stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  List<Integer> summedFields(Query query) {
+    return PositiveOrNegativePart.split(this, query).measures().stream()
         .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
         .filter(aggregate -> !aggregate.isExtreme())
         .map(Aggregate::field)
         .filter(field -> field != Aggregate.COUNT)
-        .distinct()
-        .sorted()
         .toList();
   }
 

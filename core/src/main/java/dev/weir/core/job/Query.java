@@ -3,6 +3,7 @@ package dev.weir.core.job;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * One aggregate query over the job's tumbling window.
@@ -46,6 +47,16 @@ public record Query(
       double confidence,
       long deadlineMs) {
     this(name, groupBy, where, measures, target, confidence, deadlineMs, Map.of());
+  }
+
+  /** The fields that it groups by, tests or measures, perhaps more than once. */
+  Stream<Integer> fields() {
+    Stream<Integer> measured =
+        measures.stream()
+            .flatMap(Measure::aggregates)
+            .flatMap(each -> Stream.concat(Stream.of(each.field()), each.filter().fields()))
+            .filter(field -> field != Aggregate.COUNT);
+    return Stream.concat(Stream.concat(groupBy.stream(), where.fields()), measured);
   }
 
   public Query withMeasures(List<Measure> others) {

@@ -204,7 +204,7 @@ public record MergeDecision(
       extents = readExtents(in);
     }
     if (!isKnown(method)) {
-      PriorWindowEvidence none = new PriorWindowEvidence(false, List.of(), List.of());
+      PriorWindowEvidence none = new PriorWindowEvidence(0, List.of(), List.of());
       return new MergeDecision(
           windowMs,
           shard,

@@ -4,6 +4,7 @@ import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Query;
+import dev.weir.core.sample.InvalidEvents;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
@@ -11,7 +12,7 @@ import java.util.Set;
 
 /**
  * One shard's final result for one window. The counts are of all shards together, but for {@code
- * eventsInvalid}.
+ * invalid}.
  *
  * @param eventsUnopened the offsets that were skipped
  * @param eventsMissing empty if even their number is unknown
@@ -26,7 +27,7 @@ public record Result(
     long eventsUnopened,
     OptionalLong eventsMissing,
     long eventsUnread,
-    long eventsInvalid,
+    InvalidEvents invalid,
     List<Answer> answers,
     WindowEdges edges,
     Stragglers stragglers) {
@@ -50,7 +51,7 @@ public record Result(
         eventsUnopened,
         eventsMissing,
         eventsUnread,
-        eventsInvalid,
+        new InvalidEvents(eventsInvalid),
         answers,
         WindowEdges.SOUND,
         Stragglers.NONE);
@@ -62,6 +63,30 @@ public record Result(
 
   public Result withStragglers(Stragglers found) {
     return with(answers, edges, found);
+  }
+
+  public Result withInvalid(InvalidEvents counts) {
+    return new Result(
+        windowMs,
+        shard,
+        events,
+        eventsDecoded,
+        eventsUnopened,
+        eventsMissing,
+        eventsUnread,
+        counts,
+        answers,
+        edges,
+        stragglers);
+  }
+
+  /** Those of this shard's events that were seen to be invalid for any query. */
+  public long eventsInvalid() {
+    return invalid.seen();
+  }
+
+  public InvalidEvents.Count invalidIn(Query query) {
+    return invalid.of(query);
   }
 
   public Result withAnswers(List<Answer> others) {
@@ -77,7 +102,7 @@ public record Result(
         eventsUnopened,
         eventsMissing,
         eventsUnread,
-        eventsInvalid,
+        invalid,
         others,
         cut,
         found);

@@ -101,29 +101,31 @@ public final class ResultBuilder {
       int shard,
       WindowSums sums,
       PriorWindowEvidence priorEvidence) {
-    Set<Reason> reasons = EnumSet.noneOf(Reason.class);
-    if (sums.missing().orElse(1) > 0) {
-      reasons.add(Reason.MISSING_INPUT);
-    }
     boolean sampled = sums.counts().decoded() < sums.counts().events();
-    if (sums.counts().invalid() > 0 || (sampled && priorEvidence.recentInvalid())) {
-      reasons.add(Reason.INVALID_INPUT);
-    }
     List<Result.Answer> answers = new ArrayList<>();
     for (CompiledJob.Output output : compiled.outputs()) {
+      Set<Reason> reasons = EnumSet.noneOf(Reason.class);
+      if (sums.missing().orElse(1) > 0) {
+        reasons.add(Reason.MISSING_INPUT);
+      }
+      if (sums.counts().invalid().of(output.query()).seen() > 0
+          || (sampled && priorEvidence.sawInvalid(compiled.validity().ruleOf(output.query())))) {
+        reasons.add(Reason.INVALID_INPUT);
+      }
       answers.add(
           new ResultBuilder(compiled, output, sums, reasons).answer(priorEvidence, answers.size()));
     }
     return new Result(
-        windowMs,
-        shard,
-        sums.events(),
-        sums.counts().decoded(),
-        sums.unopened().events(),
-        sums.missing(),
-        sums.coverage().unread(),
-        sums.invalidHere(),
-        answers);
+            windowMs,
+            shard,
+            sums.events(),
+            sums.counts().decoded(),
+            sums.unopened().events(),
+            sums.missing(),
+            sums.coverage().unread(),
+            0,
+            answers)
+        .withInvalid(sums.invalidHere());
   }
 
   private Result.Answer answer(PriorWindowEvidence priorEvidence, int number) {

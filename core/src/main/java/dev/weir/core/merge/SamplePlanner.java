@@ -6,6 +6,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -59,7 +60,9 @@ public final class SamplePlanner {
   private final List<SmallBreakdownPartDetector> shares;
 
   private boolean lastSkipped;
-  private int windowsSinceInvalid = INVALID_MEMORY_WINDOWS;
+
+  /** For each of the last windows, the bits of the rules by which it had invalid events. */
+  private final long[] recentInvalid = new long[INVALID_MEMORY_WINDOWS];
 
   public SamplePlanner(CompiledJob compiled) {
     this.compiled = compiled;
@@ -103,16 +106,14 @@ public final class SamplePlanner {
       }
     }
     return new PriorWindowEvidence(
-        windowsSinceInvalid < INVALID_MEMORY_WINDOWS, tooSmall, histories);
+        Arrays.stream(recentInvalid).reduce(0, (one, other) -> one | other), tooSmall, histories);
   }
 
   /** Remembers a published window and plans the ones after it. */
   public SamplePlan learn(WindowSums sums) {
-    long invalid = sums.counts().invalid();
-    windowsSinceInvalid =
-        invalid > 0 ? 0 : Math.min(windowsSinceInvalid + 1, INVALID_MEMORY_WINDOWS);
-    // One group's sample may be too small to show a broken producer; all of them together are not.
-    double invalidShare = invalid / Math.max(1.0, (double) sums.counts().decoded());
+    System.arraycopy(recentInvalid, 0, recentInvalid, 1, recentInvalid.length - 1);
+    recentInvalid[0] = 0;
+
     // The plan must still meet the target after a single window that skipped, which may have been a
     // brief stall. The same holds while most of a hashed input is read, since any partition may be
     // read in full next.
@@ -124,6 +125,12 @@ public final class SamplePlanner {
     sums.strata().forEach(stratum -> claims.add(new Claim(stratum, compiled.channels())));
     for (int q = 0; q < compiled.outputs().size(); q++) {
       CompiledJob.Output output = compiled.outputs().get(q);
+      long invalid = sums.counts().invalid().of(output.query()).seen();
+      if (invalid > 0) {
+        recentInvalid[0] |= PriorWindowEvidence.bitOf(compiled.validity().ruleOf(output.query()));
+      }
+      // One group's sample may be too small to show a broken producer; all together are not.
+      double invalidShare = invalid / Math.max(1.0, (double) sums.counts().decoded());
       ratioVariance
           .get(q)
           .learn(sums.groups(output), invalidShare, mostLeeway, raising(claims, output));

@@ -9,6 +9,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BreakdownRowReservoir.Capacity;
 import dev.weir.core.sample.EventCounts;
+import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.sample.Partial;
 import dev.weir.core.wire.WireReader;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ public final class WindowSums {
   private final IdentityHashMap<StratumSums, PastStratumRates.Rate> pastRates =
       new IdentityHashMap<>();
   private EventCounts counts = EventCounts.NONE;
-  private long invalidHere;
+  private InvalidEvents invalidHere = InvalidEvents.NONE;
   private long rowsHeld;
   private Capacity rowCapacity;
   private Optional<QueryGroupShare> share = Optional.empty();
@@ -118,7 +119,7 @@ public final class WindowSums {
   /** Adds one more partial, which must not overlap any other. */
   void add(Partial partial) {
     counts = counts.plus(partial.counts());
-    invalidHere += partial.invalidHere();
+    invalidHere = invalidHere.plus(partial.invalidHere());
     WireReader in;
     try {
       in = partial.sums();
@@ -343,7 +344,7 @@ public final class WindowSums {
     return coverage.offsets();
   }
 
-  long invalidHere() {
+  InvalidEvents invalidHere() {
     return invalidHere;
   }
 

@@ -67,6 +67,7 @@ public final class ExactTotals {
 
   private final CompiledJob compiled;
   private final Query query;
+  private final int rule;
   private final Decoder decoder;
   private final Classifier classifier;
   private final int[] stratumFields;
@@ -94,6 +95,7 @@ public final class ExactTotals {
     this.classifier = classifier;
     this.compiled = compiled;
     this.query = query;
+    rule = compiled.validity().ruleOf(query);
     this.decoder = decoder;
     stratumFields = compiled.job().strata().stream().mapToInt(Integer::intValue).toArray();
     groupFields = query.groupBy().stream().mapToInt(Integer::intValue).toArray();
@@ -123,21 +125,30 @@ public final class ExactTotals {
 
   private void addEvent(long paneStartMs, EventBatch.Events at) {
     events++;
+    if (at.isTombstone() && !compiled.job().rules().isBeforeFormat4()) {
+      return;
+    }
     String problem = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event);
-    boolean valid = problem == null;
+    boolean valid = problem == null || compiled.validity().passes(rule, event);
     if (!valid) {
       if (problem.startsWith(Decoder.NO_SCHEMA)) {
         eventsWithoutSchema.merge(paneStartMs, 1L, Long::sum);
       }
       unreadableSchema = problem.contains(Decoder.UNREADABLE_SCHEMA) ? problem : unreadableSchema;
       invalid++;
-      event.clear();
     }
     boolean keyed = decoder.readKey(at.buffer(), at.keyStart(), at.keyLength(), keyFields);
     if (keyed) {
       event.copy(stratumFields, keyFields); // A well-formed key is the authority for its fields.
     }
-    boolean isAdmitted = (keyed || valid) && query.where().test(event);
+    if (!valid) {
+      if (compiled.validity().countedAs(rule, event, keyed ? keyFields : null) == null) {
+        return;
+      }
+      event.clear();
+      event.copy(stratumFields, keyFields);
+    }
+    boolean isAdmitted = query.where().test(event);
     long eventClass = isAdmitted ? classifier.classOf(paneStartMs, event) : Classifier.LEFT_OUT;
     if (isAdmitted && valid) {
       eventsByTiming[TIMINGS.indexOf(classifier.timingOf(paneStartMs, event, at))]++;

@@ -21,7 +21,7 @@ import java.util.TreeSet;
  */
 public final class BatchScanner {
 
-  /** Is told of each invalid event that is seen. */
+  /** Is told of each event that is seen to be invalid for some query. */
   public interface Rejects {
     void invalid(int partition, long offset, String reason);
   }
@@ -144,7 +144,8 @@ public final class BatchScanner {
     unknownSchemas.clear();
     schemas.clear();
     rows.reset();
-    eventsRead = blockBytes = sampler.decoded = sampler.invalid = 0;
+    eventsRead = blockBytes = sampler.decoded = 0;
+    sampler.invalid.clear();
     block = 0;
     sampledAny = false;
   }
@@ -224,6 +225,7 @@ public final class BatchScanner {
     if (skipped > 0) {
       ranges.add(range);
     }
+    sampler.invalid.endRange(range);
     EventsAwaitingWeights events = openRanges.remove(partition);
     if (events != null) {
       if (skipped > 0) {
@@ -289,8 +291,8 @@ public final class BatchScanner {
     for (SampledRange range : ranges) {
       skipped = skipped.plus(SkippedEvents.of(range.read(), range.skipped()));
     }
-    var counts =
-        new EventCounts(eventsRead + skipped.events(), sampler.decoded, sampler.invalid, skipped);
+    InvalidEvents invalid = sampler.invalid.ofAllShards();
+    var counts = new EventCounts(eventsRead + skipped.events(), sampler.decoded, invalid, skipped);
     List<SampledRange> sampled = List.copyOf(ranges);
     List<Partial> partials =
         strata.shares(sampler.invalid, !sampled.isEmpty()).stream()
@@ -298,7 +300,7 @@ public final class BatchScanner {
             .toList();
     // Replay needs the reservoirs' states only if an event was sampled or invalid, or if rows were
     // limited.
-    boolean isNeeded = sampledAny || sampler.invalid > 0 || strata.shrankRows();
+    boolean isNeeded = sampledAny || invalid.seen() > 0 || strata.shrankRows();
     byte[] reservoirs = isNeeded ? strata.record() : new byte[0];
     return new Output(
         new SamplingRecord(

@@ -97,6 +97,11 @@ public record BatchSlice(EventBatch whole, long baseOffset, long nextOffset) imp
     }
 
     @Override
+    public boolean isTombstone() {
+      return all.isTombstone();
+    }
+
+    @Override
     public long timestampMs() {
       return all.timestampMs();
     }

@@ -44,9 +44,17 @@ final class BreakdownRowSampler {
    * @param range where rows wait for their weight; null if the event was certain to be read
    */
   void offer(
-      StratumCell cell, Event event, double decodeKeep, double rank, EventsAwaitingWeights range) {
-    bytes += extremes.offer(cell, event);
+      StratumCell cell,
+      EventViews views,
+      double decodeKeep,
+      double rank,
+      EventsAwaitingWeights range) {
+    bytes += extremes.offer(cell, views);
     for (int division = 0; division < terms.length; division++) {
+      Event event = views.by(terms[division].rule());
+      if (event == null) {
+        continue;
+      }
       int channel = terms[division].channel();
       row.value = channel == 0 ? 1 : (double) event.number(compiled.fieldOf(channel));
       if (row.value > 0 && terms[division].residual().test(event)) {

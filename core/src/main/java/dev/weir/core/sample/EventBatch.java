@@ -66,6 +66,11 @@ public interface EventBatch {
 
     int valueLength();
 
+    /** Whether the record's value is null, and not just empty or unreadable. */
+    default boolean isTombstone() {
+      return false;
+    }
+
     /** The same view, ending before an offset. */
     default Events until(long end) {
       return new BatchSlice.Head(this, end);

@@ -5,9 +5,11 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 
 /** What became of the events in some offsets, in all shards together. */
-public record EventCounts(long events, long decoded, long invalid, SkippedEvents unopened) {
+public record EventCounts(
+    long events, long decoded, InvalidEvents invalid, SkippedEvents unopened) {
 
-  public static final EventCounts NONE = new EventCounts(0, 0, 0, SkippedEvents.NONE);
+  public static final EventCounts NONE =
+      new EventCounts(0, 0, InvalidEvents.NONE, SkippedEvents.NONE);
 
   public long eventsRead() {
     return events - unopened.events();
@@ -17,15 +19,16 @@ public record EventCounts(long events, long decoded, long invalid, SkippedEvents
     return new EventCounts(
         events + other.events,
         decoded + other.decoded,
-        invalid + other.invalid,
+        invalid.plus(other.invalid),
         unopened.plus(other.unopened));
   }
 
   void write(WireWriter out) {
-    unopened.write(out.number(events).number(decoded).number(invalid));
+    unopened.write(invalid.write(out.number(events).number(decoded)));
   }
 
   static EventCounts read(WireReader in) {
-    return new EventCounts(in.number(), in.number(), in.number(), SkippedEvents.read(in));
+    return new EventCounts(
+        in.number(), in.number(), InvalidEvents.read(in), SkippedEvents.read(in));
   }
 }

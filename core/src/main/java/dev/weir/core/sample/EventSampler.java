@@ -20,7 +20,9 @@ final class EventSampler {
   private final CompiledJob.Term[] terms;
   private final int[] channelOfTerm;
   private final int[] fieldOfChannel;
+  private final int[] stratumFields;
   private final boolean testsFields;
+  private final boolean passesOverTombstones;
 
   /**
    * Whether a valid event's values equal its sizes in every term, so that its cell needs nothing
@@ -32,6 +34,11 @@ final class EventSampler {
   private final Event event;
   private final double[] sizes;
 
+  /** What the current event is to a query for which it is invalid: only its key. */
+  private final Event key;
+
+  private final EventViews views;
+
   // The current batch.
   private int partition;
   private long decodeStream;
@@ -41,7 +48,7 @@ final class EventSampler {
 
   // The partial that is being built.
   long decoded;
-  long invalid;
+  final InvalidEventTally invalid;
 
   EventSampler(
       BatchScanner.Setup setup,
@@ -60,9 +67,15 @@ final class EventSampler {
         IntStream.range(0, compiled.channels())
             .map(c -> c == 0 ? -1 : compiled.fieldOf(c))
             .toArray();
-    testsFields = terms.length > compiled.channels();
+    stratumFields = compiled.job().strata().stream().mapToInt(Integer::intValue).toArray();
+    testsFields = !compiled.terms().stream().allMatch(CompiledJob.Term::isWhole);
+    passesOverTombstones = !compiled.job().rules().isBeforeFormat4();
+    invalid = new InvalidEventTally(compiled, setup.shards());
+
+    key = new Event(compiled.job().fields().size());
     valuesAreSizes = compiled.job().peek() && !testsFields;
     event = new Event(compiled.job().fields().size());
+    views = new EventViews(compiled.validity(), event);
     sizes = new double[compiled.channels()];
     sizes[0] = 1;
   }
@@ -94,13 +107,18 @@ final class EventSampler {
   private void decodeAll(EventBatch.Events at) {
     for (int ready = 0; at.next(); ready--) {
       ready = ready > 0 ? ready : strata.prefetch(at);
-      decodeOne(at, numberOfKey(at));
+      if (!passOver(at)) {
+        decodeOne(at, numberOfKey(at));
+      }
     }
   }
 
   private void sample(EventBatch.Events at) {
     for (int ready = 0; at.next(); ready--) {
       ready = ready > 0 ? ready : strata.prefetch(at);
+      if (passOver(at)) {
+        continue;
+      }
       int number = numberOfKey(at);
       if (gates.decodesNext(number)) {
         decodeOne(at, number);
@@ -108,6 +126,15 @@ final class EventSampler {
         sampleOne(at, number);
       }
     }
+  }
+
+  /** A tombstone is no event. It counts as decoded, since nothing about it is left unknown. */
+  private boolean passOver(EventBatch.Events at) {
+    if (at.isTombstone() && passesOverTombstones) {
+      decoded++;
+      return true;
+    }
+    return false;
   }
 
   private void decodeOne(EventBatch.Events at, int numberOfKey) {
@@ -161,7 +188,8 @@ final class EventSampler {
 
   /** Adds an event that was certain to be decoded. Sizes are what a peek would have found. */
   private void addUnpeeked(StratumCell ofKey, boolean valid, long offset) {
-    if (ofKey == null && !valid) {
+    if (ofKey == null && !valid && !isValidForSome()) {
+      invalid.add(0, event, 1, partition, range != null);
       return;
     }
     StratumCell cell = ofKey != null ? ofKey : strata.ofFields(event, partition);
@@ -169,12 +197,22 @@ final class EventSampler {
       if (!compiled.job().peek()) {
         sizes[channel] = compiled.cap(channel);
       } else {
-        sizes[channel] = valid ? value(channel) : cell.reservoirs[channel].typicalSize();
+        boolean isKnown = valid || event.has(fieldOfChannel[channel]);
+        sizes[channel] = isKnown ? value(event, channel) : cell.reservoirs[channel].typicalSize();
       }
     }
     cell.fill(sizes);
     add(cell, ofKey != null, valid, 1, offset);
     leave(cell);
+  }
+
+  private boolean isValidForSome() {
+    for (int rule = 0; rule < compiled.validity().loosestRule(); rule++) {
+      if (compiled.validity().passes(rule, event)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Called once a cell has taken an event. It caches the cell's thresholds for the next ones. */
@@ -200,7 +238,7 @@ final class EventSampler {
 
   private void takeSizes() {
     for (int channel = 1; channel < sizes.length; channel++) {
-      sizes[channel] = value(channel);
+      sizes[channel] = value(event, channel);
     }
   }
 
@@ -208,33 +246,39 @@ final class EventSampler {
     decoded++;
     String reason = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event);
     if (reason != null) {
-      invalid++;
-      event.clear();
+      if (!event.hasBadFields()) {
+        event.clear();
+      }
       setup.rejects().invalid(partition, at.offset(), reason);
     }
     return reason == null;
   }
 
   private void add(StratumCell cell, boolean keyed, boolean valid, double keep, long offset) {
-    boolean counts = keyed || valid;
     boolean anyGroup = strata.isOverflow(cell);
-    if (!valid && !anyGroup) {
-      cell.invalid++;
+    if (!valid) {
+      invalid.add(cell.shard, event, keep, partition, range != null);
+      key.clear();
     }
     if (keyed && testsFields && !anyGroup) {
       // The key overrides the value for the stratum's fields.
       cell.stratum.copyTo(compiled.job(), event);
+      if (!valid) {
+        key.copy(stratumFields, event);
+      }
     }
+    views.judge(valid, keyed ? key : null);
     if (range != null) {
       range.add(cell.number);
     }
-    addTerm(cell, 0, counts ? 1 : 0, keyed ? 1 : keep);
-    for (int term = 1; term < terms.length; term++) {
-      boolean passes = counts && (!testsFields || terms[term].residual().test(event));
-      addTerm(cell, term, passes ? value(channelOfTerm[term]) : 0, keep);
+    for (int term = 0; term < terms.length; term++) {
+      Event counted = views.by(terms[term].rule());
+      boolean passes = counted != null && (!testsFields || terms[term].residual().test(counted));
+      double value = passes ? value(counted, channelOfTerm[term]) : 0;
+      addTerm(cell, term, value, keyed && terms[term].knownFromKey() ? 1 : keep);
     }
-    if (testsFields && counts && !anyGroup) {
-      rows.offer(cell, event, keep, SamplingStage.rank(rowStream, offset), range);
+    if (testsFields && !anyGroup) {
+      rows.offer(cell, views, keep, SamplingStage.rank(rowStream, offset), range);
     }
   }
 
@@ -260,14 +304,14 @@ final class EventSampler {
   private void noteShed(int number, boolean keyed) {
     if (range != null) {
       range.add(number);
-      range.set(0, keyed ? 1 : 0, keyed ? 0 : 1);
-      for (int term = 1; term < channelOfTerm.length; term++) {
-        range.set(term, 0, sizes[channelOfTerm[term]]);
+      for (int term = 0; term < channelOfTerm.length; term++) {
+        boolean isKnown = keyed && terms[term].knownFromKey();
+        range.set(term, isKnown ? 1 : 0, isKnown ? 0 : sizes[channelOfTerm[term]]);
       }
     }
   }
 
-  private double value(int channel) {
-    return channel == 0 ? 1 : (double) event.number(fieldOfChannel[channel]);
+  private double value(Event of, int channel) {
+    return channel == 0 ? 1 : (double) of.number(fieldOfChannel[channel]);
   }
 }

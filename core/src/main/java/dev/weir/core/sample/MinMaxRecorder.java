@@ -25,11 +25,12 @@ final class MinMaxRecorder {
   }
 
   /** Takes an event, and says by about how many bytes the partial has grown. */
-  long offer(StratumCell cell, Event event) {
+  long offer(StratumCell cell, EventViews views) {
     long bytes = 0;
     for (int i = 0; i < extremes.length; i++) {
       Aggregate aggregate = extremes[i].aggregate();
-      if (event.has(aggregate.field()) && aggregate.filter().test(event)) {
+      Event event = views.by(extremes[i].rule());
+      if (event != null && event.has(aggregate.field()) && aggregate.filter().test(event)) {
         MinMaxTable table = cell.extremes[i];
         long before = table.size();
         label.spell(labelFields[i], event, longestLabelBytes);

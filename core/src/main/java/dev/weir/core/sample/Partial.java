@@ -75,7 +75,7 @@ public final class Partial {
         EventCounts.read(in),
         in.list(SampledRange::read),
         new StratumTable.Share(
-            in.number(),
+            InvalidEvents.read(in),
             in.integer(),
             in.compressed(),
             in.remaining() > Integer.BYTES && in.flag()));
@@ -86,7 +86,7 @@ public final class Partial {
     header.write(out);
     counts.write(out);
     out.list(ranges, SampledRange::write);
-    out.number(share.invalid()).number(share.strata()).compressed(sums.get());
+    share.invalid().write(out).number(share.strata()).compressed(sums.get());
     // Anything more makes an older build reject the partial, and count its offsets as missing.
     return (share.hasLargeSum() ? out.flag(true) : out).seal();
   }
@@ -98,7 +98,7 @@ public final class Partial {
   static long checksum(List<Partial> partials) {
     CRC32C crc = new CRC32C();
     for (Partial partial : partials) {
-      WireWriter counts = new WireWriter().number(partial.invalidHere());
+      WireWriter counts = partial.invalidHere().write(new WireWriter());
       partial.counts.write(counts);
       crc.update(counts.toBytes());
       crc.update(partial.sums.get());
@@ -128,7 +128,7 @@ public final class Partial {
   }
 
   /** The invalid events that are this shard's to count. */
-  public long invalidHere() {
+  public InvalidEvents invalidHere() {
     return share.invalid();
   }
 

@@ -51,7 +51,6 @@ final class StratumCell {
   double eventsSkipped;
 
   long windowMs;
-  long invalid;
 
   StratumCell(CompiledJob compiled, Stratum stratum, int shard, boolean keyed) {
     this.stratum = stratum;
@@ -131,13 +130,13 @@ final class StratumCell {
     for (int term = 0; term < estimators.length; term++) {
       int channel = terms.get(term).channel();
       double threshold = reservoirs[channel].threshold();
-      if (term == 0 && withKeys) {
-        estimators[0].addKnown(sizes[0]);
+      if (withKeys && terms.get(term).knownFromKey()) {
+        estimators[term].addKnown(sizes[0]);
       } else {
         estimators[term].addShed(sizes[channel], channel == 0 ? threshold - 0.5 : threshold);
       }
-      // If the term is the channel itself, a valid event's value equals its peeked size.
-      if (sizesArePeeked && term == channel) {
+      // In a whole term, a valid event's value equals its peeked size.
+      if (sizesArePeeked && (term == channel || terms.get(term).isWhole())) {
         estimators[term].noteEvent(largest[channel]);
       }
     }
@@ -179,7 +178,7 @@ final class StratumCell {
       blocks.cutTo(0);
     }
     inPartial = false;
-    invalid = eventsAtHome = 0;
+    eventsAtHome = 0;
     eventsSkipped = 0;
   }
 }

@@ -27,8 +27,8 @@ final class StratumTable {
 
   /** One shard's part of a partial. */
   @SuppressWarnings("ArrayRecordComponent") // Only carried to the partial.
-  record Share(long invalid, int strata, byte[] sums, boolean hasLargeSum) {
-    Share(long invalid, int strata, WireWriter sums) {
+  record Share(InvalidEvents invalid, int strata, byte[] sums, boolean hasLargeSum) {
+    Share(InvalidEvents invalid, int strata, WireWriter sums) {
       this(invalid, strata, sums.toBytes(), sums.hasLargeWhole());
     }
   }
@@ -331,20 +331,18 @@ final class StratumTable {
    * Each shard's cells. All shards get the overflow. They are in the order of their names, which
    * compresses well and lets a merger pass through its own strata in step with them.
    */
-  List<Share> shares(long allInvalid, boolean withBlocks) {
+  List<Share> shares(InvalidEventTally invalid, boolean withBlocks) {
     gates.closeAll();
     WireWriter[] sums =
         IntStream.range(0, shards).mapToObj(shard -> new WireWriter()).toArray(WireWriter[]::new);
     int[] strata = new int[shards];
-    long[] invalid = new long[shards];
-    invalid[0] = allInvalid; // Invalid events that belong to no group are counted by shard 0.
+
     byName.sort(BY_NAME);
     for (StratumCell cell : byName) {
       if (!cell.inPartial) {
         continue;
       }
-      invalid[0] -= cell.invalid;
-      invalid[cell.shard] += cell.invalid;
+
       int last = isOverflow(cell) ? shards - 1 : cell.shard;
       for (int shard = cell.shard; shard <= last; shard++) {
         cell.write(sums[shard], withBlocks);
@@ -352,7 +350,7 @@ final class StratumTable {
       }
     }
     return IntStream.range(0, shards)
-        .mapToObj(shard -> new Share(invalid[shard], strata[shard], sums[shard]))
+        .mapToObj(shard -> new Share(invalid.ofShard(shard), strata[shard], sums[shard]))
         .toList();
   }
 

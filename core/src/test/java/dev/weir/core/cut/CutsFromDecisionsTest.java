@@ -121,7 +121,7 @@ class CutsFromDecisionsTest {
             List.of(used),
             List.of(),
             1,
-            new PriorWindowEvidence(false, List.of(), List.of()),
+            new PriorWindowEvidence(0, List.of(), List.of()),
             PastStratumRates.NONE,
             List.of()));
   }

@@ -13,6 +13,7 @@ import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.signed.SignedSumAnswer;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -325,7 +326,11 @@ public final class ResultJson {
     if (result.stragglers().included() > 0) {
       field("stragglers_included").number(result.stragglers().included());
     }
-    field("events_invalid").number(result.eventsInvalid());
+    InvalidEvents.Count invalid = result.invalidIn(answer.query());
+    field("events_invalid").number(invalid.seen());
+    if (Math.round(invalid.estimate()) > invalid.seen()) {
+      field("events_invalid_estimate").number(Math.round(invalid.estimate()));
+    }
     if (result.edges().isKnown() && !result.edges().isSound()) {
       doubt(field("start_doubt"), result.edges().start());
       doubt(field("end_doubt"), result.edges().end());

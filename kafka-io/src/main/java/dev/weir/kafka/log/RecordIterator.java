@@ -95,6 +95,8 @@ final class RecordIterator implements EventBatch.Events {
   private int keyStart;
   private int keyLength;
   private int valueStart;
+
+  /** Negative for a null value. */
   private int valueLength;
 
   EventBatch.Events open(DefaultRecordBatch batch, ByteBuffer records) {
@@ -223,9 +225,9 @@ final class RecordIterator implements EventBatch.Events {
       return false;
     }
     position += keyLength;
-    valueLength = Math.max(0, varint());
+    valueLength = varint();
     valueStart = position;
-    return valueLength <= end - position;
+    return valueLength() <= end - position;
   }
 
   /**
@@ -378,6 +380,11 @@ final class RecordIterator implements EventBatch.Events {
 
   @Override
   public int valueLength() {
-    return valueLength;
+    return Math.max(0, valueLength);
+  }
+
+  @Override
+  public boolean isTombstone() {
+    return valueLength < 0;
   }
 }

@@ -102,14 +102,14 @@ class OtherTopicsIT {
       site.createInput(1, "LogAppendTime");
       String order =
           "{\"shop\":{\"country\":\"c1\"},\"paid\":true,\"at\":0,\"rate\":%s,\"price\":%s}";
-      producer.send(new ProducerRecord<>(site.input(), order.formatted("1", "12.505"))).get();
+      producer.send(new ProducerRecord<>(site.input(), order.formatted("1", "-12.5"))).get();
       producer.send(new ProducerRecord<>(site.input(), order.formatted("1e9", "1e9"))).get();
       site.startNode("--start=earliest");
       site.awaitWindows(all -> all.stream().anyMatch(w -> w.reasons().contains("invalid_input")));
 
       await().atMost(Site.PATIENCE).until(() -> deadLetters(site).size() >= 2);
       assertThat(deadLetters(site))
-          .anyMatch(letter -> letter.contains("scale 2, at least 0.00\",\"value\":\"12.505\""))
+          .anyMatch(letter -> letter.contains("scale 2, at least 0.00\",\"value\":\"-12.5\""))
           .anyMatch(
               letter ->
                   letter.matches(".*price . rate cannot be computed.*rate = 1000000000.00.*"));

@@ -325,7 +325,7 @@ class WindowsByArrivalIT {
             List.of(used),
             List.of(),
             1,
-            new PriorWindowEvidence(false, List.of(), List.of()),
+            new PriorWindowEvidence(0, List.of(), List.of()),
             PastStratumRates.NONE,
             List.of());
     try (var producer = site.kafka().producer(Map.of("max.in.flight.requests.per.connection", 1))) {

@@ -3,6 +3,7 @@ package dev.weir.query.binary;
 import static dev.weir.query.binary.FieldPathNode.UNWANTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.query.format.FieldPaths;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -76,9 +77,16 @@ final class AvroReader implements RecordReader {
     if (path.isEmpty()) {
       return List.of(schema);
     }
-    Schema.Field field =
-        schema.getType() == Schema.Type.RECORD ? schema.getField(path.get(0)) : null;
-    return field == null ? List.of() : typesAt(field.schema(), path.subList(1, path.size()));
+    String step = path.get(0);
+    Schema next =
+        switch (schema.getType()) {
+          case RECORD -> schema.getField(step) == null ? null : schema.getField(step).schema();
+          case ARRAY ->
+              FieldPaths.indexIn(step) == FieldPaths.NO_INDEX ? null : schema.getElementType();
+          case MAP -> schema.getValueType();
+          default -> null;
+        };
+    return next == null ? List.of() : typesAt(next, path.subList(1, path.size()));
   }
 
   static boolean has(Schema schema, List<String> path) {
@@ -127,7 +135,7 @@ final class AvroReader implements RecordReader {
       }
       case ARRAY, MAP -> {
         member.set(COLLECTION, values);
-        passItems(type, depth);
+        visitItems(type, member, depth);
       }
       case STRING, BYTES, FIXED -> {
         int length = type.getType() == Schema.Type.FIXED ? type.getFixedSize() : in.readInt();
@@ -143,7 +151,13 @@ final class AvroReader implements RecordReader {
           member.set((long) in.readInt(), values);
         }
       }
-      case LONG -> member.set(ofLong(type, in.readLong()), values);
+      case LONG -> {
+        Object value = ofLong(type, in.readLong());
+        member.set(value, values);
+        if (value instanceof Instant time && type.getLogicalType().getName().startsWith("local-")) {
+          member.inZones(time, values);
+        }
+      }
       case FLOAT -> setBinary(member, in.readFloat());
       case DOUBLE -> setBinary(member, in.readDouble());
       case BOOLEAN -> member.set(in.readBoolean(), values);
@@ -159,19 +173,33 @@ final class AvroReader implements RecordReader {
   }
 
   /** Items come in blocks. A negative count is followed by the block's size, which Avro ignores. */
-  private void passItems(Schema type, int depth) throws IOException {
+  private void visitItems(Schema type, FieldPathNode member, int depth) throws IOException {
     boolean isMap = type.getType() == Schema.Type.MAP;
+    int index = 0;
     for (long count = in.readLong(); count != 0; count = in.readLong()) {
       if (count < 0) {
         in.readLong();
       }
       for (long left = count; left != 0; left -= Long.signum(count)) {
-        if (isMap) {
-          pass(in.readInt());
-        }
-        visit(isMap ? type.getValueType() : type.getElementType(), UNWANTED, depth + 1);
+        FieldPathNode item = isMap ? readKey(member) : member.item(index++);
+        visit(isMap ? type.getValueType() : type.getElementType(), item, depth + 1);
       }
     }
+    if (index > 0) {
+      member.requireIndexes(values);
+    }
+  }
+
+  /** The node that a map's next key leads to. A repeated key takes its last value. */
+  private FieldPathNode readKey(FieldPathNode map) throws IOException {
+    int length = in.readInt();
+    int start = pass(length);
+    if (!map.entersCollections()) {
+      return UNWANTED;
+    }
+    FieldPathNode item = map.at(new String(buffer, start, length, UTF_8));
+    item.setFromHereOn(null, values);
+    return item;
   }
 
   /** Skips some bytes, and returns where they start. */

@@ -1,8 +1,11 @@
 package dev.weir.query.binary;
 
 import dev.weir.core.job.Field;
+import dev.weir.query.format.FieldPaths;
 import java.math.BigDecimal;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,26 +18,44 @@ final class FieldPathNode {
   /** Stands for every member that no path leads to. */
   static final FieldPathNode UNWANTED = new FieldPathNode();
 
+  /** What a field gets if its path meets an array, and has no index there. */
+  private static final RecordReader.Unusable LACKS_INDEX =
+      new RecordReader.Unusable("an array on its path. Say which item, as in bids[0].price");
+
   final Map<String, FieldPathNode> inner = new HashMap<>();
+
+  /** Those of the inner nodes whose names are indexes. */
+  private final Map<Integer, FieldPathNode> items = new HashMap<>();
+
   private final List<Integer> fields = new ArrayList<>();
-  private final List<Integer> timestampFields = new ArrayList<>();
+
+  /** By timestamp field. */
+  private final Map<Integer, ZoneId> zones = new HashMap<>();
 
   /** Only the top of a tree lists them. */
   private final List<Integer> requiredFields = new ArrayList<>();
 
+  private boolean entersCollections;
+
   static FieldPathNode treeOf(List<Field> members) {
     FieldPathNode top = new FieldPathNode();
-    for (int field = 0; field < members.size(); field++) {
+    for (int index = 0; index < members.size(); index++) {
+      Field field = members.get(index);
       FieldPathNode member = top;
-      for (String name : members.get(field).path()) {
-        member = member.inner.computeIfAbsent(name, unused -> new FieldPathNode());
+      for (String name : field.path()) {
+        member.entersCollections = !field.reading().strict();
+        FieldPathNode next = member.inner.computeIfAbsent(name, unused -> new FieldPathNode());
+        if (FieldPaths.indexIn(name) != FieldPaths.NO_INDEX) {
+          member.items.put(FieldPaths.indexIn(name), next);
+        }
+        member = next;
       }
-      member.fields.add(field);
-      if (!members.get(field).optional()) {
-        top.requiredFields.add(field);
+      member.fields.add(index);
+      if (!field.optional()) {
+        top.requiredFields.add(index);
       }
-      if (members.get(field).type() == Field.Type.TIMESTAMP) {
-        member.timestampFields.add(field);
+      if (field.type() == Field.Type.TIMESTAMP) {
+        member.zones.put(index, field.reading().zone());
       }
     }
     return top;
@@ -48,12 +69,42 @@ final class FieldPathNode {
     return inner.getOrDefault(name, UNWANTED);
   }
 
-  /** A date is its midnight in UTC to a timestamp field, and a number of days to any other. */
+  /** Whether some path goes on if this member is an array or a map. */
+  boolean entersCollections() {
+    return entersCollections;
+  }
+
+  /** The node of an item, if this member is an array. */
+  FieldPathNode item(int index) {
+    return entersCollections ? items.getOrDefault(index, UNWANTED) : UNWANTED;
+  }
+
+  /** Notes that this member is an array with items, so that a path which names none is wrong. */
+  void requireIndexes(Object[] into) {
+    if (entersCollections && items.size() < inner.size()) {
+      inner.values().stream()
+          .filter(next -> !items.containsValue(next))
+          .forEach(next -> next.setFromHereOn(LACKS_INDEX, into));
+    }
+  }
+
+  /** Gives one value to every field that ends here or further in. */
+  void setFromHereOn(Object value, Object[] into) {
+    set(value, into);
+    inner.values().forEach(next -> next.setFromHereOn(value, into));
+  }
+
+  /** A date is its midnight to a timestamp field, and a number of days to any other. */
   void setDate(long epochDay, Object[] into) {
     set(epochDay, into);
-    for (int field : timestampFields) {
-      into[field] = Instant.EPOCH.plus(epochDay, ChronoUnit.DAYS);
-    }
+    inZones(Instant.EPOCH.plus(epochDay, ChronoUnit.DAYS), into);
+  }
+
+  /** Gives each timestamp field the moment at which its zone's clocks show what UTC's then do. */
+  void inZones(Instant asUtc, Object[] into) {
+    zones.forEach(
+        (field, zone) ->
+            into[field] = asUtc.atZone(ZoneOffset.UTC).withZoneSameLocal(zone).toInstant());
   }
 
   void set(Object value, Object[] into) {

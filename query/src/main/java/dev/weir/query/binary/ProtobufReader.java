@@ -5,7 +5,9 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Field;
 import dev.weir.query.binary.ProtobufScanner.Members;
+import dev.weir.query.format.FieldPaths;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
@@ -17,6 +19,7 @@ final class ProtobufReader implements RecordReader {
 
   private static final Unusable MESSAGE = new Unusable("a message");
   private static final Unusable REPEATED = new Unusable("a repeated field");
+  private static final Unusable MAP = new Unusable("a map, into which no path can lead");
   private static final Unusable BYTES = new Unusable("bytes");
 
   private final Descriptor type;
@@ -29,23 +32,30 @@ final class ProtobufReader implements RecordReader {
     this.top = top;
   }
 
-  static boolean has(Descriptor type, List<String> path) {
-    FieldDescriptor field = type.findFieldByName(path.get(0));
-    return field != null
-        && !isOfUnknownType(field)
-        && (path.size() == 1
-            || (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
-                && has(field.getMessageType(), path.subList(1, path.size()))));
+  static boolean has(Descriptor type, Field field) {
+    return exampleAt(type, field.path(), !field.reading().strict()) != null;
   }
 
-  /** A value of the class that is read from the member at a path, which the type must have. */
-  static Object exampleAt(Descriptor type, List<String> path) {
+  /** A value of the class that is read from the member at a path, or null if there is none. */
+  static Object exampleAt(Descriptor type, List<String> path, boolean needsIndexes) {
     FieldDescriptor field = type.findFieldByName(path.get(0));
-    if (field.isRepeated()) {
+    if (field == null || isOfUnknownType(field)) {
+      return null;
+    }
+    List<String> rest = path.subList(1, path.size());
+    if (field.isRepeated() && rest.isEmpty()) {
       return REPEATED;
     }
-    if (path.size() > 1) {
-      return exampleAt(field.getMessageType(), path.subList(1, path.size()));
+    if (field.isRepeated() && needsIndexes) {
+      if (field.isMapField() || FieldPaths.indexIn(rest.get(0)) == FieldPaths.NO_INDEX) {
+        return null;
+      }
+      rest = rest.subList(1, rest.size());
+    }
+    if (!rest.isEmpty()) {
+      return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
+          ? exampleAt(field.getMessageType(), rest, needsIndexes)
+          : null;
     }
     return switch (field.getJavaType()) {
       case STRING, ENUM -> "";
@@ -55,7 +65,7 @@ final class ProtobufReader implements RecordReader {
       case MESSAGE -> {
         Descriptor inner = field.getMessageType();
         if (ProtobufScanner.isWrapper(inner)) {
-          yield exampleAt(inner, List.of("value"));
+          yield exampleAt(inner, List.of("value"), needsIndexes);
         }
         yield ProtobufScanner.isTimestampOrWrapper(inner) ? Instant.EPOCH : MESSAGE;
       }
@@ -84,13 +94,30 @@ final class ProtobufReader implements RecordReader {
       }
       if (field != null && (!field.hasPresence() || message.values().containsKey(field))) {
         wanted.getValue().set(valueOf(message, field), into);
-        String problem =
-            message.values().get(field) instanceof Members inner
-                ? visit(inner, wanted.getValue(), into)
-                : null;
+        String problem = visitInside(field, message.values().get(field), wanted.getValue(), into);
         if (problem != null) {
           return problem;
         }
+      }
+    }
+    return null;
+  }
+
+  private static String visitInside(
+      FieldDescriptor field, Object value, FieldPathNode member, Object[] into) {
+    if (!(value instanceof ProtobufScanner.Items items) || items.count == 0) {
+      return value instanceof Members inner ? visit(inner, member, into) : null;
+    }
+    if (field.isMapField()) {
+      member.setFromHereOn(MAP, into);
+      return null;
+    }
+    member.requireIndexes(into);
+    for (var item : items.kept.entrySet()) {
+      member.item(item.getKey()).set(valueOf(field, item.getValue()), into);
+      String problem = visitInside(field, item.getValue(), member.item(item.getKey()), into);
+      if (problem != null) {
+        return problem;
       }
     }
     return null;
@@ -106,7 +133,10 @@ final class ProtobufReader implements RecordReader {
       return REPEATED;
     }
     Object found = message.values().get(field);
-    Object value = found == null ? field.getDefaultValue() : found;
+    return valueOf(field, found == null ? field.getDefaultValue() : found);
+  }
+
+  private static Object valueOf(FieldDescriptor field, Object value) {
     return switch (field.getType()) {
       case UINT32, FIXED32 -> Integer.toUnsignedLong((Integer) value);
       case UINT64, FIXED64 -> new BigDecimal(Long.toUnsignedString((Long) value));
@@ -114,7 +144,7 @@ final class ProtobufReader implements RecordReader {
       case FLOAT, DOUBLE -> FieldPathNode.decimal((Number) value);
       case BOOL -> value;
       // In a field without explicit presence, an absent string reads as empty.
-      case STRING -> !field.hasPresence() && value.equals("") ? null : value;
+      case STRING -> !field.hasPresence() && !field.isRepeated() && value.equals("") ? null : value;
       // A value that the schema does not list goes by its number, as in Protobuf's JSON.
       case ENUM ->
           value instanceof EnumValueDescriptor listed ? listed.getName() : value.toString();

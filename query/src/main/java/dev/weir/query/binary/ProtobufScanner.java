@@ -18,10 +18,24 @@ import java.util.Map;
  */
 final class ProtobufScanner {
 
-  /** The kept fields of a message. Each holds a scalar as the library would, or more members. */
+  /**
+   * The kept fields of a message. Each holds a scalar as the library would, more members or items.
+   */
   record Members(Descriptor type, Map<FieldDescriptor, Object> values) {
     Members(Descriptor type) {
       this(type, new HashMap<>());
+    }
+  }
+
+  /** How many items a repeated field has had, and the wanted ones by index. */
+  static final class Items {
+    final Map<Integer, Object> kept = new HashMap<>();
+    int count;
+
+    private void add(Object item, FieldPathNode wanted) {
+      if (item != null && wanted.item(count++) != FieldPathNode.UNWANTED) {
+        kept.put(count - 1, item);
+      }
     }
   }
 
@@ -70,11 +84,19 @@ final class ProtobufScanner {
       FieldDescriptor field = into.type.findFieldByNumber(WireFormat.getTagFieldNumber(tag));
       int wireType = WireFormat.getTagWireType(tag);
       if (field != null && wireType == field.getLiteType().getWireType()) {
-        readField(in, field, into, wanted, depth);
+        if (wantsItems(field, wanted)) {
+          readItem(in, field, itemsOf(field, into), wanted.at(field.getName()), depth);
+        } else {
+          readField(in, field, into, wanted, depth);
+        }
       } else if (field != null
           && field.isPackable()
           && wireType == WireFormat.WIRETYPE_LENGTH_DELIMITED) {
-        passPacked(in, field);
+        readPacked(
+            in,
+            field,
+            wantsItems(field, wanted) ? itemsOf(field, into) : null,
+            wanted.at(field.getName()));
       } else {
         passUnknown(in, tag, depth);
       }
@@ -97,6 +119,27 @@ final class ProtobufScanner {
 
   private static List<FieldDescriptor> requiredIn(Descriptor type) {
     return type.getFields().stream().filter(FieldDescriptor::isRequired).toList();
+  }
+
+  private static boolean wantsItems(FieldDescriptor field, FieldPathNode message) {
+    return field.isRepeated() && message.at(field.getName()).entersCollections();
+  }
+
+  private static Items itemsOf(FieldDescriptor field, Members message) {
+    return (Items) message.values.computeIfAbsent(field, first -> new Items());
+  }
+
+  private void readItem(
+      CodedInputStream in, FieldDescriptor field, Items items, FieldPathNode wanted, int depth)
+      throws IOException {
+    if (field.getJavaType() == JavaType.MESSAGE) {
+      Members members = new Members(field.getMessageType());
+      readMessage(in, field, members, wanted.item(items.count), depth + 1);
+      checkRequired(members);
+      items.add(members, wanted);
+    } else {
+      items.add(scalar(in, field), wanted);
+    }
   }
 
   private void readField(
@@ -168,10 +211,15 @@ final class ProtobufScanner {
     };
   }
 
-  private static void passPacked(CodedInputStream in, FieldDescriptor field) throws IOException {
+  private static void readPacked(
+      CodedInputStream in, FieldDescriptor field, Items items, FieldPathNode wanted)
+      throws IOException {
     int outerLimit = in.pushLimit(in.readRawVarint32());
     while (!in.isAtEnd()) {
-      scalar(in, field);
+      Object item = scalar(in, field);
+      if (items != null) {
+        items.add(item, wanted);
+      }
     }
     in.popLimit(outerLimit);
   }

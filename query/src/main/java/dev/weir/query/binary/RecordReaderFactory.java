@@ -4,6 +4,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
+import dev.weir.query.format.FieldValues;
 import dev.weir.query.message.SpellingSuggestions;
 import java.time.Instant;
 import java.util.List;
@@ -40,7 +41,8 @@ public final class RecordReaderFactory {
     Function<List<String>, List<Object>> examples = examples(encoding);
     for (Field field : members) {
       List<Object> values = examples.apply(field.path());
-      if (!values.isEmpty() && values.stream().noneMatch(value -> fits(value, field))) {
+      if (!values.isEmpty()
+          && values.stream().noneMatch(value -> FieldValues.mayFit(value, field))) {
         throw new IllegalArgumentException(
             "its member %s is %s, so every event that has it would be invalid. Check the `type` and `path` of field %s"
                 .formatted(String.join(".", field.path()), kindOf(values.get(0)), field.name()));
@@ -53,7 +55,7 @@ public final class RecordReaderFactory {
     String text = encoding.schema().orElseThrow();
     if (encoding.kind() == Encoding.Kind.PROTOBUF) {
       Descriptor type = message(ProtoSchemaParser.parse(Map.of(), text), encoding);
-      return path -> List.of(ProtobufReader.exampleAt(type, path));
+      return path -> List.of(ProtobufReader.exampleAt(type, path, true));
     }
     Schema schema = AvroReader.parse(List.of(), text);
     return path ->
@@ -61,16 +63,6 @@ public final class RecordReaderFactory {
             .filter(type -> type.getType() != Schema.Type.NULL)
             .map(AvroReader::exampleOf)
             .toList();
-  }
-
-  private static boolean fits(Object value, Field field) {
-    return switch (field.type()) {
-      case TEXT -> value instanceof String;
-      case BOOLEAN -> value instanceof Boolean;
-      case INTEGER, DECIMAL -> value instanceof Long;
-      case TIMESTAMP ->
-          value instanceof Long || value instanceof String || value instanceof Instant;
-    };
   }
 
   private static String kindOf(Object value) {
@@ -93,14 +85,14 @@ public final class RecordReaderFactory {
 
   private static RecordReader avro(Encoding encoding, List<Field> members) {
     Schema schema = AvroReader.parse(List.of(), encoding.schema().orElseThrow());
-    requireAll(members, path -> AvroReader.has(schema, path));
+    requireAll(members, field -> AvroReader.has(schema, field.path()));
     return new AvroReader(schema, FieldPathNode.treeOf(members));
   }
 
   private static RecordReader protobuf(Encoding encoding, List<Field> members) {
     FileDescriptor file = ProtoSchemaParser.parse(Map.of(), encoding.schema().orElseThrow());
     Descriptor type = message(file, encoding);
-    requireAll(members, path -> ProtobufReader.has(type, path));
+    requireAll(members, field -> ProtobufReader.has(type, field));
     return new ProtobufReader(type, FieldPathNode.treeOf(members), new ProtobufScanner());
   }
 
@@ -123,11 +115,12 @@ public final class RecordReaderFactory {
                         + SpellingSuggestions.hint(wanted, names)));
   }
 
-  private static void requireAll(List<Field> members, Predicate<List<String>> isInSchema) {
+  private static void requireAll(List<Field> members, Predicate<Field> isInSchema) {
     for (Field field : members) {
-      if (!isInSchema.test(field.path())) {
+      if (!isInSchema.test(field)) {
         throw new IllegalArgumentException(
-            "it has no member %s. Check the name and `path` of field %s"
+            ("it has no member %s. Check the name and `path` of field %s. A path needs an index at each"
+                    + " array, as in bids[0].price, and cannot lead into a Protobuf map")
                 .formatted(String.join(".", field.path()), field.name()));
       }
     }

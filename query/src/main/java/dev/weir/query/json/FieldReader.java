@@ -1,8 +1,12 @@
 package dev.weir.query.json;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
+import dev.weir.query.format.FieldValues;
 import dev.weir.query.format.TextBuffer;
+import dev.weir.query.format.TimestampParser;
 import dev.weir.query.message.InvalidEventMessages;
 
 /**
@@ -11,9 +15,13 @@ import dev.weir.query.message.InvalidEventMessages;
  */
 public final class FieldReader {
 
+  /** A longer value can only be text that means what it says, and is not worth a copy. */
+  private static final int LONGEST_UNUSUAL = 16 * FieldValues.LONGEST_NUMBER;
+
   private final int index;
   private final Field field;
   private final ByteLiteral[] values;
+  private final boolean isLiteral;
 
   // The messages are made in advance, so that a flood of invalid events allocates nothing.
   private final String missing;
@@ -25,6 +33,7 @@ public final class FieldReader {
   public FieldReader(int index, Field field) {
     this.index = index;
     this.field = field;
+    isLiteral = field.reading().isLiteral();
     this.values = field.values().stream().map(ByteLiteral::new).toArray(ByteLiteral[]::new);
     missing = InvalidEventMessages.missing(field);
     rule = InvalidEventMessages.rule(field);
@@ -40,11 +49,50 @@ public final class FieldReader {
     return rule;
   }
 
-  /** Reads the JSON value that begins at a position, in an event that stops at {@code end}. */
+  /**
+   * Reads the JSON value that begins at a position, in an event that stops at {@code end}. JSON's
+   * null is left to the caller.
+   */
   public boolean readJson(byte[] buffer, int at, int end, Event into) {
-    if (at >= end) {
+    return at < end
+        && ((isLiteral && readPlain(buffer, at, end, into)) || readUnusual(buffer, at, end, into));
+  }
+
+  /** A number is passed on as it is spelt, since every field reads it as it would in quotes. */
+  private boolean readUnusual(byte[] buffer, int at, int end, Event into) {
+    byte first = buffer[at];
+    int after =
+        field.reading().strict() || first == 'n'
+            ? JsonTokens.BAD
+            : JsonTokens.scalar(buffer, at, end);
+    if (after == JsonTokens.BAD || (isLiteral && isPlainlyIllegal(buffer, at, after))) {
       return false;
     }
+    if (first == 't' || first == 'f') {
+      return FieldValues.set(index, field, first == 't', into);
+    }
+    if (after - at > LONGEST_UNUSUAL) {
+      return field.isText() && readString(buffer, at, end, into);
+    }
+    if (first != '"') {
+      return FieldValues.set(index, field, new String(buffer, at, after - at, UTF_8), into);
+    }
+    byte[] text = unescaped.withRoomFor(after - at);
+    int length = JsonEscapes.unescape(buffer, at + 1, after - 1, text);
+    return FieldValues.set(index, field, new String(text, 0, length, UTF_8), into);
+  }
+
+  /** Whether no other spelling could save a value, so that a flood of such allocates nothing. */
+  private boolean isPlainlyIllegal(byte[] buffer, int at, int after) {
+    if (buffer[at] == '"') {
+      return field.isText()
+          ? after - at > 2
+          : field.isNumeric() && Character.isLetter(buffer[at + 1]);
+    }
+    return field.isNumeric() && JsonTokens.integer(buffer, at, after) == after;
+  }
+
+  private boolean readPlain(byte[] buffer, int at, int end, Event into) {
     if (field.type() == Field.Type.INTEGER) {
       return readNumber(buffer, at, end, into);
     }
@@ -85,6 +133,9 @@ public final class FieldReader {
 
   /** Reads a part of a key, which is valid UTF-8 with no quotes or escapes. */
   boolean readBare(byte[] buffer, int start, int end, Event into) {
+    if (!isLiteral) {
+      return FieldValues.set(index, field, new String(buffer, start, end - start, UTF_8), into);
+    }
     if (field.type() == Field.Type.TEXT) {
       return setText(buffer, start, end, into);
     }

@@ -62,6 +62,17 @@ final class JsonTokens {
     return (quoteOrControl | backslash | word) & SwarBytes.HIGHS;
   }
 
+  /** From an item of a well-formed array to the next, or else to the array's closing bracket. */
+  static int nextItem(byte[] buffer, int item, int end) {
+    int at = item;
+    for (int depth = 0; depth > 0 || (buffer[at] != ',' && buffer[at] != ']'); ) {
+      byte next = buffer[at];
+      depth += next == '{' || next == '[' ? 1 : next == '}' || next == ']' ? -1 : 0;
+      at = next == '"' ? string(buffer, at, end) : at + 1;
+    }
+    return buffer[at] == ']' ? at : skipSpace(buffer, at + 1, end);
+  }
+
   /** Skips a comma or a colon, and any space around it. */
   static int sign(char sign, byte[] buffer, int start, int end) {
     int at = skipSpace(buffer, start, end);

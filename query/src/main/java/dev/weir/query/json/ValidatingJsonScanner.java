@@ -31,6 +31,11 @@ public final class ValidatingJsonScanner {
     return valueStarts[field];
   }
 
+  /** The same for every field. The next check overwrites it. */
+  public int[] valueStarts() {
+    return valueStarts;
+  }
+
   /** Returns null if the bytes are one JSON object, and otherwise why not. */
   public String check(byte[] buffer, int start, int end) {
     Arrays.fill(valueStarts, ABSENT);

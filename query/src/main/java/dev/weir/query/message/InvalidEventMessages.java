@@ -1,6 +1,7 @@
 package dev.weir.query.message;
 
 import dev.weir.core.job.Field;
+import java.util.Locale;
 
 /** Words for dead letters: which field is wrong, the rule that it breaks, and what was found. */
 public final class InvalidEventMessages {
@@ -16,18 +17,26 @@ public final class InvalidEventMessages {
     return field.name() + " is missing";
   }
 
+  public static String lacksIndex(Field field) {
+    return "the path of " + field.name() + " meets an array. Say which item, as in bids[0].price";
+  }
+
   /** What every value of a field must be. */
   public static String rule(Field field) {
     String kind =
         switch (field.type()) {
           case TEXT ->
               field.values().isEmpty()
-                  ? "text that is not empty"
+                  ? "text"
+                      + (field.optional() && !field.reading().strict() ? "" : " that is not empty")
                   : "one of " + String.join(", ", field.values());
           case INTEGER -> "an integer" + limits(field);
           case DECIMAL -> "a decimal of scale " + field.scale() + limits(field);
           case BOOLEAN -> "true or false";
-          case TIMESTAMP -> "a time, in epoch milliseconds or RFC 3339";
+          case TIMESTAMP ->
+              "a time, in epoch "
+                  + field.reading().unit().name().toLowerCase(Locale.ROOT)
+                  + " or RFC 3339";
         };
     return clipped(field.name() + " must be " + kind, LONGEST_RULE);
   }

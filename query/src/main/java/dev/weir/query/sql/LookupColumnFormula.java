@@ -72,6 +72,7 @@ record LookupColumnFormula(int rowField, Field column, List<Object> values, bool
         hasRange ? Math.max(1, range.getMax()) : column.max(),
         column.values(),
         outer || column.optional(),
-        Optional.of(new FieldComputation(this, new Condition.Present(rowField, false))));
+        Optional.of(new FieldComputation(this, new Condition.Present(rowField, false))),
+        column.reading());
   }
 }

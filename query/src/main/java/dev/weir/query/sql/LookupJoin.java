@@ -57,7 +57,8 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
         }
       }
       Condition reached =
-          ConditionTranslator.all(parts.stream().filter(part -> part.readsOnly(known)).toList());
+          ConditionTranslator.all(
+              parts.stream().filter(part -> part.fields().allMatch(known::contains)).toList());
       for (int input : fields.get(join.rowField).computation().orElseThrow().formula().inputs()) {
         if (!scope.isColumn(input)) {
           Field key = fields.get(input);

@@ -277,7 +277,7 @@ final class PostAggregateTranslator {
   private PostAggregateCondition onGroup(Expression test, boolean negated) {
     Expression clause = negated ? SqlParsing.expression("NOT (" + test + ")") : test;
     Condition condition = new ConditionTranslator(scope).of(clause, where);
-    if (!condition.readsOnly(grouping.fields())) {
+    if (!condition.fields().allMatch(grouping.fields()::contains)) {
       throw new SqlException(
           "`"
               + test

@@ -1,6 +1,5 @@
 package dev.weir.query.sql;
 
-import dev.weir.core.job.Condition;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
@@ -29,6 +28,7 @@ public final class SqlTableSchema {
   private final List<Field> fields;
   private final List<LookupTable> tables;
   private final JobFileRules rules;
+  private String query = "";
 
   public SqlTableSchema(String topic, List<Field> declared) {
     this(topic, declared, List.of(), JobFileRules.CURRENT);
@@ -103,16 +103,25 @@ public final class SqlTableSchema {
   /** Adds a computed field, unless one has the same formula, and gives its index. */
   int add(Field computed) {
     FieldComputation wanted = computed.computation().orElseThrow();
-    for (int index = declared.size(); index < fields.size(); index++) {
-      FieldComputation known = fields.get(index).computation().orElseThrow();
-      if (known.formula().equals(wanted.formula())) {
-        Condition either = new Condition.Any(List.of(known.needed(), wanted.needed()));
-        fields.set(
-            index, fields.get(index).computedBy(new FieldComputation(known.formula(), either)));
-        return index;
-      }
+    int index = declared.size();
+    while (index < fields.size() && !computationOf(index).formula().equals(wanted.formula())) {
+      index++;
     }
-    fields.add(computed);
-    return fields.size() - 1;
+    if (index == fields.size()) {
+      fields.add(computed);
+    }
+    fields.set(
+        index,
+        fields.get(index).computedBy(computationOf(index).alsoNeededBy(query, wanted.needed())));
+    return index;
+  }
+
+  private FieldComputation computationOf(int index) {
+    return fields.get(index).computation().orElseThrow();
+  }
+
+  /** Says whose the fields are that will be added from now on. */
+  public void beginQuery(String name) {
+    query = name;
   }
 }

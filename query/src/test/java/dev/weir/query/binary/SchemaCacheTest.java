@@ -127,7 +127,7 @@ class SchemaCacheTest {
             .orElseThrow()
             .replay(scanner(address + "/later"), (p, from, to, each) -> each.accept(batch));
 
-    assertThat(published.partials().get(0).counts().invalid()).isOne();
+    assertThat(published.partials().get(0).counts().invalid().seen()).isOne();
     assertThat(replayed.samplingRecord().toBytes()).isEqualTo(recorded);
     assertThat(decode(address + "/later", 5)).isNull();
   }

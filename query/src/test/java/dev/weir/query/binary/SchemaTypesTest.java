@@ -23,13 +23,13 @@ class SchemaTypesTest {
       delimiter = '|',
       textBlock =
           """
-          avro     | "string"                                         | text timestamp
-          avro     | ["null","double"]                                | integer timestamp
-          avro     | ["boolean","string"]                             | boolean text timestamp
+          avro     | "string"                                         | text integer boolean timestamp
+          avro     | ["null","double"]                                | text integer boolean timestamp
+          avro     | ["boolean","string"]                             | text integer boolean timestamp
           avro     | {"type":"long","logicalType":"timestamp-millis"} | timestamp
-          avro     | {"type":"int","logicalType":"date"}              | integer timestamp
+          avro     | {"type":"int","logicalType":"date"}              | text integer boolean timestamp
           avro     | {"type":"array","items":"long"}                  | none
-          protobuf | string                                           | text timestamp
+          protobuf | string                                           | text integer boolean timestamp
           protobuf | repeated int64                                   | none
           protobuf | google.protobuf.Timestamp                        | timestamp
           protobuf | google.protobuf.BoolValue                        | boolean

@@ -87,8 +87,8 @@ public final class EventWriter implements TrafficRecordEncoder {
 
   @Override
   public byte[] value(GeneratedAdEvent event) {
-    if (event.defect == EventDefect.NULL_VALUE) {
-      return null;
+    if (event.defect == EventDefect.EMPTY_VALUE) {
+      return new byte[0];
     }
     random.reset(event.noise);
     out.truncate(0);
@@ -146,7 +146,7 @@ public final class EventWriter implements TrafficRecordEncoder {
       case NEGATIVE_COST -> out.add("\"cost_micros\":-").decimal(cost + 1);
       case COST_OVER_CAP -> out.add(COST_NAME).decimal(GeneratedAdEvent.COST_CAP_MICROS + 1 + cost);
       case FRACTIONAL_COST -> out.add(COST_NAME).decimal(cost).add(".5");
-      case QUOTED_COST -> out.add("\"cost_micros\":\"").decimal(cost).add('"');
+      case COST_WITH_A_SIGN -> out.add("\"cost_micros\":\"$").decimal(cost).add('"');
       default -> disguisedCost(event.disguise, cost);
     }
   }

@@ -323,7 +323,7 @@ final class InputTopicReader {
       PartitionCensusBuilder census) {
     try {
       for (var record : consumer.poll(POLL)) {
-        byte[] value = RecordLength.isOverLimit(record) ? null : record.value();
+        byte[] value = RecordLength.isOverLimit(record) ? new byte[0] : record.value();
         if (cuts.isPresent()) {
           long windowMs = cuts.get().windowOf(record.partition(), record.offset());
           census.accept(record.offset(), windowMs, record.timestamp(), record.key(), value);

@@ -32,7 +32,7 @@ public final class ExactResults {
     truth.groups(query).entrySet().stream()
         .filter(group -> Math.floorMod(group.getKey().hashCode(), shards) == shard)
         .forEach(group -> records.add(row(startMs, shard, group.getKey(), group.getValue())));
-    long invalid = shard == 0 ? truth.invalid() : 0;
+    long invalid = shard == 0 ? truth.invalid(query) : 0;
     long events = shard == 0 ? truth.events() : 0;
     ObjectNode closing =
         heading("window", startMs, shard)

@@ -43,9 +43,12 @@ final class JacksonDeserializer implements EventDeserializer {
 
   @Override
   public void deserialize(ConsumerRecord<byte[], byte[]> record, Collector<FlinkAdEvent> out) {
+    if (record.value() == null) {
+      return; // A tombstone is no event.
+    }
     event.set(CampaignRegionKey.NONE, FlinkAdEvent.UNKNOWN, 0, true);
     boolean keyed = record.key() != null && readKey(record.key());
-    if (record.value() != null && isUtf8(record.value())) {
+    if (isUtf8(record.value())) {
       try (JsonParser parser = JSON.createParser(record.value())) {
         readValue(parser, keyed);
       } catch (IOException notJson) {

@@ -44,6 +44,9 @@ final class WeirDecoderDeserializer implements EventDeserializer {
 
   @Override
   public void deserialize(ConsumerRecord<byte[], byte[]> record, Collector<FlinkAdEvent> out) {
+    if (record.value() == null) {
+      return; // A tombstone is no event.
+    }
     byte[] key = record.key();
     byte[] value = record.value();
     boolean keyed = key != null && decoder.readKey(pad(key), 0, key.length, fields);
@@ -53,7 +56,7 @@ final class WeirDecoderDeserializer implements EventDeserializer {
     } else {
       event.set(CampaignRegionKey.NONE, FlinkAdEvent.UNKNOWN, 0, true);
     }
-    if (value != null && decoder.decode(pad(value), 0, value.length, fields) == null) {
+    if (decoder.decode(pad(value), 0, value.length, fields) == null) {
       String groupKey =
           keyed
               ? event.groupKey

@@ -132,7 +132,7 @@ final class WindowRecordChecks {
         checkCount("events of a shard other than 0", closing.events(), 0, 0);
       }
       checkCount("events_decoded", closing.eventsDecoded(), 0, truth.mostOffsets());
-      checkCount("events_invalid", closing.eventsInvalid(), 0, truth.invalid());
+      checkCount("events_invalid", closing.eventsInvalid(), 0, truth.invalid(answer.query()));
       invalid += closing.eventsInvalid();
       missesInput |= closing.heading().reasons().contains(DegradedReasons.MISSING_INPUT);
     }
@@ -140,12 +140,12 @@ final class WindowRecordChecks {
     if (answer.isComplete()
         && !missesInput
         && decoded == truth.mostOffsets()
-        && invalid < truth.invalid()) {
+        && invalid < truth.invalid(answer.query())) {
       breaches.add(
           ContractBreachKind.EVENT_COUNT,
           answer.at(
               "every event was decoded, yet %d of %d invalid ones were counted"
-                  .formatted(invalid, truth.invalid())));
+                  .formatted(invalid, truth.invalid(answer.query()))));
     }
   }
 

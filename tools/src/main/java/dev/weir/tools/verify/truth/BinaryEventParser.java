@@ -39,8 +39,16 @@ final class BinaryEventParser {
   /** Under this name, a message that stands for one value has that value. */
   private static final String ITSELF = "";
 
-  /** In place of a member whose type no file defines. No field allows it. */
+  /**
+   * In place of a member whose type no file defines, or that its path cannot reach. No field allows
+   * it.
+   */
   private static final Object UNREADABLE = new Object();
+
+  /** An array, or a repeated field. No path leads into a Protobuf map. */
+  private record Items(List<Object> all, boolean isMap) {}
+
+  private record AvroMap(Map<String, Object> entries) {}
 
   private static final int HEADER_BYTES = 5;
   private static final GenericData AVRO = new GenericData();
@@ -102,7 +110,7 @@ final class BinaryEventParser {
   static Object valueOf(Field field, Object event) {
     Object found = event;
     for (String name : field.path()) {
-      found = found instanceof Map<?, ?> object ? object.get(name) : null;
+      found = step(found, name, !field.reading().strict());
       if (UNREADABLE.equals(found)) {
         return found;
       }
@@ -115,6 +123,25 @@ final class BinaryEventParser {
     return found instanceof Map<?, ?> object && object.containsKey(ITSELF)
         ? object.get(ITSELF)
         : found;
+  }
+
+  private static Object step(Object from, String name, boolean entersCollections) {
+    if (entersCollections && from instanceof AvroMap map) {
+      return map.entries.get(name);
+    }
+    if (entersCollections && from instanceof Items items && !items.all.isEmpty()) {
+      if (!isIndex(name) || items.isMap) {
+        return UNREADABLE;
+      }
+      return Integer.parseInt(name) < items.all.size()
+          ? items.all.get(Integer.parseInt(name))
+          : null;
+    }
+    return from instanceof Map<?, ?> object ? object.get(name) : null;
+  }
+
+  static boolean isIndex(String step) {
+    return step.matches("0|[1-9][0-9]{0,8}");
   }
 
   /** The indexes are zigzag numbers, as Avro's are. */
@@ -149,8 +176,13 @@ final class BinaryEventParser {
     if (value instanceof LocalDateTime time) {
       return time.toInstant(ZoneOffset.UTC);
     }
-    if (value instanceof Map) {
-      return List.of(); // A path does not lead into a map.
+    if (value instanceof Map<?, ?> map) {
+      Map<String, Object> entries = new HashMap<>();
+      map.forEach((key, item) -> entries.put(key.toString(), ofAvro(item)));
+      return new AvroMap(entries);
+    }
+    if (value instanceof List<?> array) {
+      return new Items(array.stream().map(BinaryEventParser::ofAvro).toList(), false);
     }
     return value instanceof GenericEnumSymbol || value instanceof String
         ? value.toString()
@@ -195,6 +227,10 @@ final class BinaryEventParser {
   }
 
   private static Object ofField(FieldDescriptor field, Object value) {
+    if (value instanceof List<?> items) {
+      return new Items(
+          items.stream().map(item -> ofField(field, item)).toList(), field.isMapField());
+    }
     if (value instanceof Message message) {
       return ofMessage(message);
     }

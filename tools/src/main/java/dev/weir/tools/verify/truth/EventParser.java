@@ -10,6 +10,7 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.job.EventTimeSlotFormula;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,12 +18,15 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 
 /** The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. */
 public final class EventParser {
 
   private static final int DEEPEST_NESTING = 1000;
+  private static final int FRAME_BYTES = 5;
   private static final Pattern JSON_NUMBER =
       Pattern.compile("-?(0|[1-9][0-9]*)(\\.[0-9]+)?([eE][-+]?[0-9]+)?");
 
@@ -46,6 +50,7 @@ public final class EventParser {
 
   private final Job job;
   private final int members;
+  private final Map<String, BitSet> readByQuery = new HashMap<>();
 
   /** Null for JSON. */
   private final BinaryEventParser binary;
@@ -60,11 +65,16 @@ public final class EventParser {
     final Map<String, Member> inner = new HashMap<>();
     final List<Integer> fields = new ArrayList<>();
     final List<Integer> fieldsBelow = new ArrayList<>();
+
+    /** Those below it whose next step is no index, and so cannot lead into an array. */
+    final List<Integer> fieldsByName = new ArrayList<>();
   }
 
   public EventParser(Job job) {
     this.job = job;
     members = job.members().size();
+    job.queries()
+        .forEach(query -> readByQuery.put(query.name(), SqlEvaluator.fieldsRead(job, query)));
     for (int slot : job.slotFields()) {
       slots.put(slot, EventTimeSlotFormula.of(job.fields().get(slot)).orElseThrow().timeField());
     }
@@ -73,6 +83,9 @@ public final class EventParser {
       Member member = top;
       for (String name : job.fields().get(field).path()) {
         member.fieldsBelow.add(field);
+        if (!BinaryEventParser.isIndex(name)) {
+          member.fieldsByName.add(field);
+        }
         member = member.inner.computeIfAbsent(name, unused -> new Member());
       }
       member.fields.add(field);
@@ -81,14 +94,7 @@ public final class EventParser {
 
   /** Reads a record, whose key and value may each be null. */
   public ParsedEvent parse(byte[] key, byte[] value) {
-    Object[] fromKey = readKey(key);
-    Object[] fromValue = binary == null ? readValue(value) : readBinary(value);
-    if (fromValue == null || !SqlEvaluator.compute(job, members, fromValue, fromKey)) {
-      return fromKey == null || !job.keyGivesStratum()
-          ? ParsedEvent.NOTHING
-          : new ParsedEvent(Arrays.asList(fromKey), false);
-    }
-    return new ParsedEvent(Arrays.asList(fromValue), true);
+    return parse(key, value, fields -> {});
   }
 
   /**
@@ -96,19 +102,60 @@ public final class EventParser {
    * places it by its own rule.
    */
   ParsedEvent parse(byte[] key, byte[] value, long recordTimeMs) {
-    ParsedEvent event = parse(key, value);
-    if (event.valid()) {
-      slots.forEach(
-          (slot, time) ->
-              event
-                  .fields()
-                  .set(
-                      slot,
-                      time == EventTimeSlotFormula.RECORD_TIME
-                          ? (Object) recordTimeMs
-                          : event.fields().get(time)));
+    return parse(
+        key,
+        value,
+        fields ->
+            slots.forEach(
+                (slot, time) ->
+                    fields[slot] =
+                        time == EventTimeSlotFormula.RECORD_TIME
+                            ? (Object) recordTimeMs
+                            : fields[time]));
+  }
+
+  private ParsedEvent parse(byte[] key, byte[] value, Consumer<Object[]> setSlots) {
+    if (value == null && !job.rules().isBeforeFormat4()) {
+      return ParsedEvent.TOMBSTONE;
     }
-    return event;
+    Object[] fromKey = readKey(key);
+    BitSet bad = new BitSet();
+    Object[] fields = binary == null ? readValue(value, bad) : readBinary(value, bad);
+    if (fields == null) {
+      return byQuery(query -> invalid(query, fromKey));
+    }
+    for (int i = 0; i < members; i++) {
+      if (fields[i] == null && !job.fields().get(i).optional()) {
+        bad.set(i);
+      }
+    }
+    SqlEvaluator.compute(job, members, fields, fromKey, bad);
+    setSlots.accept(fields);
+    ParsedEvent whole = new ParsedEvent(Arrays.asList(fields), true);
+    return bad.isEmpty()
+        ? whole
+        : byQuery(query -> isSpoilt(query, bad, whole) ? invalid(query, fromKey) : whole);
+  }
+
+  private boolean isSpoilt(Query query, BitSet bad, ParsedEvent event) {
+    return bad.stream()
+        .filter(readByQuery.get(query.name())::get)
+        .anyMatch(field -> SqlEvaluator.needs(job, query, field, event.fields()));
+  }
+
+  private ParsedEvent invalid(Query query, Object[] fromKey) {
+    boolean lacksTime = query.isInEventTime() && !job.rules().isBeforeFormat4();
+    return fromKey == null || !job.keyGivesStratum() || lacksTime
+        ? ParsedEvent.NOTHING
+        : new ParsedEvent(Arrays.asList(fromKey), false);
+  }
+
+  private ParsedEvent byQuery(Function<Query, ParsedEvent> meaning) {
+    ParsedEvent first = meaning.apply(job.queries().get(0));
+    Map<String, ParsedEvent> exceptions = new HashMap<>();
+    job.queries().forEach(query -> exceptions.put(query.name(), meaning.apply(query)));
+    exceptions.values().removeIf(first::equals);
+    return new ParsedEvent(first.fields(), first.valid(), exceptions);
   }
 
   /** The fields that a key gives, or null if it is not well formed. */
@@ -136,8 +183,11 @@ public final class EventParser {
   }
 
   private static Object keyPart(Field field, String part) {
-    if (field.isText()) {
-      return LegalValues.legal(field, part);
+    if (part.isEmpty()) {
+      return null;
+    }
+    if (field.isText() || !field.reading().isLiteral()) {
+      return LegalValues.legal(field, OtherSpellings.plain(field, part));
     }
     if (part.equals("true") || part.equals("false")) {
       return LegalValues.legal(field, Boolean.valueOf(part));
@@ -146,73 +196,86 @@ public final class EventParser {
         field, JSON_NUMBER.matcher(part).matches() ? LegalValues.number(part) : part);
   }
 
-  private Object[] readBinary(byte[] value) {
+  private Object[] readBinary(byte[] value, BitSet illegal) {
     Object event = binary.parse(value);
     if (event == null) {
       return null;
     }
     Object[] fields = new Object[job.fields().size()];
     for (int i = 0; i < members; i++) {
-      Object found = BinaryEventParser.valueOf(job.fields().get(i), event);
-      fields[i] = LegalValues.legalBinary(job.fields().get(i), found);
-      if (found != null && fields[i] == null) {
-        return null;
-      }
+      Field field = job.fields().get(i);
+      Object found = OtherSpellings.plain(field, BinaryEventParser.valueOf(field, event));
+      fields[i] = LegalValues.legalBinary(field, found);
+      illegal.set(i, found != null && fields[i] == null);
     }
-    return hasRequired(fields) ? fields : null;
+    return fields;
   }
 
-  /** The fields of a value, or null if it is invalid. */
-  private Object[] readValue(byte[] value) {
-    String text = decode(value);
+  /** The fields of a value, or null if it is not one JSON object. */
+  private Object[] readValue(byte[] value, BitSet illegal) {
+    boolean isFramed =
+        !job.rules().isBeforeFormat4() && value.length > FRAME_BYTES && value[0] == 0;
+    String text = decode(isFramed ? Arrays.copyOfRange(value, FRAME_BYTES, value.length) : value);
     if (text == null) {
       return null;
     }
     Object[] fields = new Object[job.fields().size()];
-    BitSet illegal = new BitSet();
     try (JsonParser parser = json.createParser(withoutHalfPairs(text))) {
       if (parser.nextToken() != JsonToken.START_OBJECT) {
         return null;
       }
-      readMembers(parser, top, fields, illegal);
-      return parser.nextToken() == null && illegal.isEmpty() && hasRequired(fields) ? fields : null;
+      read(parser, top, fields, illegal);
+      return parser.nextToken() == null ? fields : null;
     } catch (IOException notJson) {
       return null;
     }
   }
 
-  /** Reads the rest of an object. The last member of a name is the one that counts. */
-  private void readMembers(JsonParser parser, Member object, Object[] fields, BitSet illegal)
+  /** Reads the value that has just begun. The last member of a name is the one that counts. */
+  private void read(JsonParser parser, Member member, Object[] fields, BitSet illegal)
       throws IOException {
-    for (String name; (name = parser.nextFieldName()) != null; ) {
-      JsonToken token = parser.nextToken();
-      Member member = object.inner.get(name);
-      if (member == null) {
-        parser.skipChildren();
-        continue;
+    if (member == null) {
+      parser.skipChildren();
+      return;
+    }
+    for (int field : member.fieldsBelow) {
+      fields[field] = null;
+      illegal.clear(field);
+    }
+    for (int index : member.fields) {
+      Field field = job.fields().get(index);
+      Object found = OtherSpellings.plain(field, scalar(parser, field));
+      fields[index] = LegalValues.legal(field, found);
+      illegal.set(index, fields[index] == null && found != null);
+    }
+    if (parser.currentToken() == JsonToken.START_OBJECT) {
+      for (String name; (name = parser.nextFieldName()) != null; ) {
+        parser.nextToken();
+        read(parser, member.inner.get(name), fields, illegal);
       }
-      for (int field : member.fieldsBelow) {
-        fields[field] = null;
-        illegal.clear(field);
+    } else if (parser.currentToken() == JsonToken.START_ARRAY && !job.rules().isBeforeFormat4()) {
+      for (int item = 0; parser.nextToken() != JsonToken.END_ARRAY; item++) {
+        member.fieldsByName.forEach(illegal::set);
+        read(parser, member.inner.get(Integer.toString(item)), fields, illegal);
       }
-      for (int field : member.fields) {
-        fields[field] = LegalValues.legal(job.fields().get(field), scalar(parser));
-        illegal.set(field, fields[field] == null && token != JsonToken.VALUE_NULL);
-      }
-      if (token == JsonToken.START_OBJECT) {
-        readMembers(parser, member, fields, illegal);
-      } else {
-        parser.skipChildren();
-      }
+    } else {
+      parser.skipChildren();
     }
   }
 
-  private static Object scalar(JsonParser parser) throws IOException {
-    return switch (parser.currentToken()) {
+  /** Null only for JSON's null. A number that is not the plainest is given as it is spelt. */
+  private static Object scalar(JsonParser parser, Field field) throws IOException {
+    JsonToken token = parser.currentToken();
+    if (token.isNumeric()) {
+      Number number = LegalValues.number(parser.getText());
+      boolean isPlain = field.reading().isLiteral() && LegalValues.legal(field, number) != null;
+      return isPlain ? number : field.reading().strict() ? token : parser.getText();
+    }
+    return switch (token) {
       case VALUE_STRING -> parser.getText();
-      case VALUE_NUMBER_INT, VALUE_NUMBER_FLOAT -> LegalValues.number(parser.getText());
       case VALUE_TRUE, VALUE_FALSE -> parser.getBooleanValue();
-      default -> null;
+      case VALUE_NULL -> null;
+      default -> token;
     };
   }
 
@@ -225,15 +288,6 @@ public final class EventParser {
       return text;
     }
     return ESCAPE.matcher(text).replaceAll(escape -> escape.group(1) == null ? "$0" : "\uFFFD");
-  }
-
-  private boolean hasRequired(Object[] fields) {
-    for (int i = 0; i < members; i++) {
-      if (fields[i] == null && !job.fields().get(i).optional()) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** The text of some bytes, or null if there are none or they are not strictly UTF-8. */

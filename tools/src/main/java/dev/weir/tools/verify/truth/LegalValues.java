@@ -38,7 +38,10 @@ final class LegalValues {
     if (field.isText()) {
       boolean listed =
           field.values().isEmpty() || (value != null && field.values().contains(value));
-      return listed && value instanceof String text && !text.isEmpty() ? text : null;
+      boolean mayBeEmpty = field.optional() && !field.reading().strict();
+      return listed && value instanceof String text && (mayBeEmpty || !text.isEmpty())
+          ? text
+          : null;
     }
     try {
       Long units = units(field, value);

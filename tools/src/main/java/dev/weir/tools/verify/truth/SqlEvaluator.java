@@ -5,8 +5,9 @@ import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.FieldComputation;
 import dev.weir.core.job.Job;
-import java.util.ArrayList;
-import java.util.Arrays;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import java.util.BitSet;
 import java.util.List;
 
 /** What a job's conditions and aggregates mean for one event, worked out afresh from their data. */
@@ -15,12 +16,11 @@ final class SqlEvaluator {
   private SqlEvaluator() {}
 
   /**
-   * Fills in an event's computed fields, then those of its key if that is not null, and says
-   * whether it is still valid. The formulas are the engine's own, so it is the comparison with
+   * Fills in an event's computed fields, and then those of its key if that is not null. Those that
+   * fail are added to {@code bad}. The formulas are the engine's own, so it is the comparison with
    * DuckDB that checks those.
    */
-  static boolean compute(Job job, int first, Object[] fields, Object[] fromKey) {
-    List<Condition> failed = new ArrayList<>();
+  static void compute(Job job, int first, Object[] fields, Object[] fromKey, BitSet bad) {
     for (int index = first; index < fields.length; index++) {
       Field field = job.fields().get(index);
       FieldComputation computation = field.computation().orElseThrow();
@@ -32,14 +32,50 @@ final class SqlEvaluator {
         legal = false;
       }
       if (!legal || (fields[index] instanceof Long n && (n < field.min() || n > field.max()))) {
-        failed.add(computation.needed());
+        bad.set(index);
         fields[index] = field.standIn();
       }
     }
     if (fromKey != null) {
       job.keyFields().forEach(field -> fields[field] = fromKey[field]);
     }
-    return !someIs(true, failed, Arrays.asList(fields));
+  }
+
+  /** The fields whose being bad can make an event invalid for a query. */
+  static BitSet fieldsRead(Job job, Query query) {
+    BitSet read = new BitSet();
+    query.groupBy().forEach(read::set);
+    query.where().fields().forEach(read::set);
+    for (Aggregate aggregate : query.measures().stream().flatMap(Measure::aggregates).toList()) {
+      aggregate.filter().fields().forEach(read::set);
+      if (aggregate.field() != Aggregate.COUNT) {
+        read.set(aggregate.field());
+      }
+    }
+    for (int field = job.fields().size() - 1; field >= 0; field--) {
+      FieldComputation how = job.fields().get(field).computation().orElse(null);
+      if (job.rules().isBeforeFormat4()
+          || (how != null && how.neededByQuery().containsKey(query.name()))) {
+        read.set(field);
+      }
+      if (how != null && read.get(field)) {
+        how.formula().inputs().forEach(read::set);
+      }
+    }
+    return read;
+  }
+
+  /** Whether a query needs the value of a field that it reads, in this event. */
+  static boolean needs(Job job, Query query, int field, List<Object> fields) {
+    return job.fields()
+        .get(field)
+        .computation()
+        .map(
+            how ->
+                holds(
+                    job.rules().isBeforeFormat4() ? how.needed() : how.neededBy(query.name()),
+                    fields))
+        .orElse(true);
   }
 
   /** What an event adds to an aggregate. */

@@ -1,7 +1,9 @@
 package dev.weir.tools.verify.truth;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonValue;
+import com.fasterxml.jackson.annotation.Nulls;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
@@ -26,7 +28,10 @@ public final class WindowTruth {
 
   private final Map<String, Map<List<String>, ExactGroupTotals>> groupsByQuery = new HashMap<>();
   private long events;
+
+  // The events that are invalid alike for all queries, and those for which queries differ.
   private long invalid;
+  private final Map<String, Long> invalidByQuery = new HashMap<>();
   private long otherOffsets;
   private long acknowledged;
   private boolean mayHoldUnplaced;
@@ -39,13 +44,14 @@ public final class WindowTruth {
   /** Adds so many events that are all alike. */
   public void add(Job job, ParsedEvent event, long times) {
     events += times;
-    invalid += event.valid() ? 0 : times;
-    List<Object> fields = event.fields();
-    if (fields.isEmpty()) {
-      return;
-    }
+    boolean isAlike = event.exceptions().isEmpty();
+    invalid += isAlike && !event.valid() ? times : 0;
     for (Query query : job.queries()) {
-      if (SqlEvaluator.holds(query.where(), fields)) {
+      if (!isAlike && !event.to(query).valid()) {
+        invalidByQuery.merge(query.name(), times, Long::sum);
+      }
+      List<Object> fields = event.to(query).fields();
+      if (!fields.isEmpty() && SqlEvaluator.holds(query.where(), fields)) {
         table(query.name())
             .computeIfAbsent(
                 groupOf(job, query, fields), group -> ExactGroupTotals.zero(query.stated()))
@@ -88,6 +94,7 @@ public final class WindowTruth {
   void addCounts(WindowTruth other) {
     events += other.events;
     invalid += other.invalid;
+    other.invalidByQuery.forEach((query, more) -> invalidByQuery.merge(query, more, Long::sum));
     otherOffsets += other.otherOffsets;
     acknowledged += other.acknowledged;
     mayHoldUnplaced |= other.mayHoldUnplaced;
@@ -98,8 +105,8 @@ public final class WindowTruth {
     return events;
   }
 
-  public long invalid() {
-    return invalid;
+  public long invalid(Query query) {
+    return invalid + invalidByQuery.getOrDefault(query.name(), 0L);
   }
 
   /** The most offsets that the window can span. It is above {@link #events} if transactional. */
@@ -160,6 +167,7 @@ public final class WindowTruth {
   record Saved(
       long events,
       long invalid,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, Long> invalidByQuery,
       long otherOffsets,
       long acknowledged,
       boolean mayHoldUnplaced,
@@ -174,7 +182,15 @@ public final class WindowTruth {
     groupsByQuery.forEach(
         (query, groups) ->
             groups.forEach((group, totals) -> all.add(new SavedGroup(query, group, totals))));
-    return new Saved(events, invalid, otherOffsets, acknowledged, mayHoldUnplaced, admitByMs, all);
+    return new Saved(
+        events,
+        invalid,
+        invalidByQuery,
+        otherOffsets,
+        acknowledged,
+        mayHoldUnplaced,
+        admitByMs,
+        all);
   }
 
   @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
@@ -182,6 +198,7 @@ public final class WindowTruth {
     WindowTruth truth = new WindowTruth();
     truth.events = saved.events();
     truth.invalid = saved.invalid();
+    truth.invalidByQuery.putAll(saved.invalidByQuery());
     truth.otherOffsets = saved.otherOffsets();
     truth.acknowledged = saved.acknowledged();
     truth.mayHoldUnplaced = saved.mayHoldUnplaced();

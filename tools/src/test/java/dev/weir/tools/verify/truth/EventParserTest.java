@@ -25,7 +25,7 @@ class EventParserTest {
         "\uFEFF" + VALID,
         OPEN + ",'cost_micros':7,}",
         OPEN + ",'cost_micros':07}",
-        OPEN + ",'cost_micros':7e0}",
+        OPEN + ",'cost_micros':7e-1}",
         OPEN + ",'cost_micros':18446744073709551623}",
         OPEN + ",'cost_micros':7,'cost_micros':null}",
         OPEN + ",'cost_micros':7,'region':''}",

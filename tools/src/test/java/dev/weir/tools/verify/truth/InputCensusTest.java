@@ -157,7 +157,7 @@ class InputCensusTest {
 
     Query query = PACING.queries().get(0);
     assertThat(both.partitions()).containsExactly(0, 1);
-    assertThat(both.window(0).invalid()).isEqualTo(3);
+    assertThat(both.window(0).invalid(query)).isEqualTo(3);
     assertThat(values(both.window(0), query, "c", "r")).containsExactly(0, 0, 3, Double.NaN);
   }
 

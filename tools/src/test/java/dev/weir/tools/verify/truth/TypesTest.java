@@ -7,6 +7,7 @@ import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
 import java.util.Arrays;
@@ -20,6 +21,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TypesTest {
 
   private static final String INVALID = "invalid";
+
+  private JobFileRules rules = JobFileRules.CURRENT;
 
   @ParameterizedTest
   @CsvSource(
@@ -51,7 +54,62 @@ class TypesTest {
           timestamp         | "2027-01-15T08:00:00"         | invalid
           timestamp         | 1800000000000000000           | invalid
           """)
-  void aValueIsReadExactlyOrNotAtAll(String type, String json, String expected) {
+  void beforeFormat4AValueIsReadExactlyOrNotAtAll(String type, String json, String expected) {
+    rules = JobFileRules.STORED_FORMAT_3;
+    aValueThatHasOneMeaningIsRead(type, json, expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          integer                           | "200"                          | 200
+          integer                           | "-007"                         | -7
+          integer                           | 200.0                          | 200
+          integer                           | 2e3                            | 2000
+          integer                           | 19.99                          | invalid
+          integer                           | "1,000"                        | invalid
+          integer                           | 1e999                          | invalid
+          integer                           | true                           | invalid
+          integer, max: 9                   | "10"                           | invalid
+          integer                           | ""                             | invalid
+          integer, optional: true           | ""                             | null
+          integer, optional: true, null_if: ["-", -1] | "-"                  | null
+          integer, optional: true, null_if: ["-", -1] | -1                   | null
+          integer, optional: true, null_if: ["-", -1] | -12                  | -12
+          text, null_if: [n/a]              | "n/a"                          | invalid
+          text, null_if: [n/a]              | "n\\u00e9"                     | né
+          text                              | 4711                           | 4711
+          text                              | 1.50                           | 1.50
+          text                              | true                           | invalid
+          text                              | ""                             | invalid
+          text, optional: true              | ""                             | ''
+          text, optional: true, values: [a] | ""                             | null
+          decimal, scale: 2                 | 12.505                         | 12.51
+          decimal, scale: 2                 | -12.505                        | -12.51
+          decimal, scale: 2                 | 0.30000000000000004            | 0.30
+          decimal, scale: 2                 | "12.5"                         | 12.50
+          decimal, scale: 2                 | 1e99999999999                  | invalid
+          decimal, scale: 2, max: 9.99      | 9.995                          | invalid
+          decimal, scale: 2, round: never   | 12.505                         | invalid
+          boolean                           | 1                              | true
+          boolean                           | "False"                        | false
+          boolean                           | 2                              | invalid
+          timestamp                         | "1800000000000"                | 1800000000000
+          timestamp                         | "2027-01-15 08:00:00"          | 1800000000000
+          timestamp                         | "2027-01-15 09:00:00.25+01"    | 1800000000250
+          timestamp                         | "2027-01-15T09:30+0130"        | 1800000000000
+          timestamp                         | "2027-01-15 08:00:00 UTC"      | 1800000000000
+          timestamp                         | "2027-02-29 08:00:00"          | invalid
+          timestamp                         | 1800000000000000000            | invalid
+          timestamp, zone: Europe/Oslo      | "2027-01-15 09:00:00"          | 1800000000000
+          timestamp, zone: Europe/Oslo      | "2027-01-15T08:00:00Z"         | 1800000000000
+          timestamp, unit: s                | 1800000000.2509                | 1800000000250
+          timestamp, unit: us               | 1800000000000999               | 1800000000000
+          timestamp, unit: ns               | "1800000000001000000"          | 1800000000001
+          """)
+  void aValueThatHasOneMeaningIsRead(String type, String json, String expected) {
     assertThat(read(job("type: " + type), "{\"v\":" + json + "}")).isEqualTo(expected);
     assertThat(read(job("path: a.v, type: " + type), "{\"a\":{\"v\":" + json + "}}"))
         .isEqualTo(expected);
@@ -66,11 +124,37 @@ class TypesTest {
           {"a":{"b":{"c":1}},"a":{"b":{}}}        | null
           {"a":{"b":{"c":"x"}},"a":{"b":{"c":4}}} | 4
           {"a":{"b":null},"b":{"c":1}}            | null
-          {"a":[{"b":{"c":1}}],"a.b.c":1}         | null
+          {"a":[{"b":{"c":1}}],"a.b.c":1}         | invalid
+          {"a":[],"a.b.c":1}                      | null
           {"a":{"b":{"c":{}}}}                    | invalid
           """)
   void aPathFollowsTheLastMemberOfEachName(String event, String expected) {
     assertThat(read(job("type: integer, path: a.b.c, optional: true"), event)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          bids.0.price            | {"bids":[{"price":25}]}                              | 25
+          bids.0.price            | {"bids":{"0":{"price":25}}}                          | 25
+          bids[1].price           | {"bids":[ {"price":1,"a":["],"]} , {"price":25} ]}   | 25
+          bids[2].price           | {"bids":[{"price":1},{"price":25} ]}                 | null
+          bids[0].price           | {"bids":[ ]}                                         | null
+          bids[0].price           | {"bids":[{"price":"free"}]}                          | invalid
+          grid[1][1]              | {"grid":[[1,2],[3,25]]}                              | 25
+          seatbid[0].bid[0].price | {"seatbid":[{"bid":[{"price":25},{"price":1}]}]}     | 25
+          """)
+  void aPathLeadsIntoAnArray(String path, String event, String expected) {
+    Job job = job("type: integer, optional: true, path: '" + path + "'");
+
+    assertThat(read(job, event)).isEqualTo(expected);
+  }
+
+  @Test
+  void jsonMayHaveARegistrysFraming() {
+    assertThat(read(job("type: integer"), "\0\0\0\"{{\"v\":25}")).isEqualTo("25");
   }
 
   @Test
@@ -99,20 +183,21 @@ class TypesTest {
   private static void checkKey(Job job, byte[] key) {
     Event event = new Event(1);
     boolean wellFormed = Decoders.of(job).readKey(padded(key), 0, key.length, event);
-    assertThat(new EventParser(job).parse(key, null).fields())
+    assertThat(new EventParser(job).parse(key, new byte[0]).fields())
         .as(new String(key, UTF_8))
         .isEqualTo(wellFormed ? List.of(event.number(0)) : List.of());
   }
 
-  private static Job job(String field) {
+  private Job job(String field) {
     return JobFile.parse(
         """
         topic: t
         %s
         fields: {v: {%s}}
-        queries: {q: {sql: "SELECT COUNT(*) AS n FROM t GROUP BY TUMBLE(INTERVAL '1' SECOND)"}}
+        queries: {q: {sql: "SELECT COUNT(v) AS n FROM t GROUP BY TUMBLE(INTERVAL '1' SECOND)"}}
         """
-            .formatted(field.contains("optional") ? "" : "key: v", field));
+            .formatted(field.contains("optional") ? "" : "key: v", field),
+        rules);
   }
 
   private static String read(Job job, String json) {

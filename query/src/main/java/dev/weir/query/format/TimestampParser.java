@@ -1,4 +1,4 @@
-package dev.weir.query.json;
+package dev.weir.query.format;
 
 import java.time.LocalDate;
 import java.time.Month;
@@ -10,7 +10,7 @@ import java.time.Year;
  */
 public final class TimestampParser {
 
-  static final long ILLEGAL = Long.MIN_VALUE;
+  public static final long ILLEGAL = Long.MIN_VALUE;
 
   private static final String SHAPE = "0000-00-00T00:00:00";
   private static final String OFFSET_SHAPE = "00:00";

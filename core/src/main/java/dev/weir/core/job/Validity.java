@@ -1,0 +1,125 @@
+package dev.weir.core.job;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Says for which queries an event with some bad fields is still valid: for those that read none of
+ * them. So a query's answers do not depend on the job's other queries and fields.
+ *
+ * <p>Queries that read the same fields share a <i>rule</i>, and so can share their sums. Before
+ * format 4 a job has one rule, which reads every field.
+ */
+public final class Validity {
+  /**
+   * What some queries ask of an event.
+   *
+   * @param needed for each field that they read, the events in which it must be good
+   * @param keyCounts whether a key makes an invalid event count. In event time it has no window.
+   */
+  private record Rule(Map<Integer, Condition> needed, boolean keyCounts) {
+    boolean takesEveryEventOf(Rule other) {
+      return other.needed.entrySet().containsAll(needed.entrySet())
+          && (keyCounts || !other.keyCounts);
+    }
+  }
+
+  private final Job job;
+  private final List<Rule> rules = new ArrayList<>();
+  private final Map<String, Integer> ruleByQuery = new HashMap<>();
+
+  public Validity(Job job) {
+    this.job = job;
+    for (Query query : job.queries()) {
+      Rule rule = job.rules().isBeforeFormat4() ? everyField() : fieldsOf(query);
+      if (!rules.contains(rule)) {
+        rules.add(rule);
+      }
+      ruleByQuery.put(query.name(), rules.indexOf(rule));
+    }
+  }
+
+  private Rule everyField() {
+    Map<Integer, Condition> needed = new HashMap<>();
+    IntStream.range(0, job.fields().size()).forEach(field -> needed.put(field, Condition.ALWAYS));
+    return new Rule(needed, true);
+  }
+
+  private Rule fieldsOf(Query query) {
+    Map<Integer, Condition> needed = new HashMap<>();
+    Stream<Integer> computed =
+        IntStream.range(0, job.fields().size())
+            .filter(
+                field ->
+                    job.fields().get(field).computation().stream()
+                        .anyMatch(how -> how.neededByQuery().containsKey(query.name())))
+            .boxed();
+    Stream.concat(query.fields(), computed).forEach(field -> need(field, query, needed));
+    return new Rule(needed, !query.isInEventTime());
+  }
+
+  private void need(int field, Query query, Map<Integer, Condition> needed) {
+    FieldComputation how = job.fields().get(field).computation().orElse(null);
+    Condition where = how == null ? Condition.ALWAYS : how.neededBy(query.name());
+    if (needed.put(field, where) == null && how != null) {
+      how.formula().inputs().forEach(input -> need(input, query, needed));
+    }
+  }
+
+  public int ruleOf(Query query) {
+    return ruleByQuery.get(query.name());
+  }
+
+  /**
+   * The number that follows the queries' rules. It stands for a rule that any well-formed value
+   * passes, whatever its fields.
+   */
+  public int loosestRule() {
+    return rules.size();
+  }
+
+  /** A rule that takes every event which one of some queries does, and is theirs if it can be. */
+  int ruleCovering(List<Query> queries) {
+    List<Integer> theirs = queries.stream().map(this::ruleOf).toList();
+    return theirs.stream()
+        .filter(one -> theirs.stream().map(rules::get).allMatch(rules.get(one)::takesEveryEventOf))
+        .findFirst()
+        .orElse(loosestRule());
+  }
+
+  /** Whether any query reads a field. */
+  public boolean isRead(int field) {
+    return rules.stream().anyMatch(rule -> rule.needed.containsKey(field));
+  }
+
+  /** Whether an event whose decode gave a reason is valid by a rule all the same. */
+  public boolean passes(int rule, Event event) {
+    if (!event.hasBadFields() || rule == loosestRule()) {
+      return event.hasBadFields();
+    }
+    Map<Integer, Condition> needed = rules.get(rule).needed;
+    for (int field = 0; field < job.fields().size(); field++) {
+      if (event.isBad(field) && needed.containsKey(field) && needed.get(field).test(event)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * What such an event counts as by a rule: itself, its key alone, or null for nothing.
+   *
+   * @param key an event with only the fields of the record's key, or null if that is not well
+   *     formed
+   */
+  public Event countedAs(int rule, Event event, Event key) {
+    if (passes(rule, event)) {
+      return event;
+    }
+    return rule == loosestRule() || rules.get(rule).keyCounts ? key : null;
+  }
+}

@@ -1,0 +1,87 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.Validity;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Counts the invalid events of one partial, by shard and by query. */
+final class InvalidEventTally {
+  private final CompiledJob compiled;
+  private final Validity validity;
+  private final int rules;
+  private final long[] seenByShard;
+
+  // By shard, and within it by rule.
+  private final long[] seen;
+  private final double[] estimates;
+
+  /** By partition, the part of the estimates that is from its open sampled range. */
+  private final Map<Integer, double[]> inOpenRanges = new HashMap<>();
+
+  private final Function<Integer, double[]> newSums;
+
+  InvalidEventTally(CompiledJob compiled, int shards) {
+    this.compiled = compiled;
+    validity = compiled.validity();
+    rules = validity.loosestRule();
+    seenByShard = new long[shards];
+    seen = new long[shards * rules];
+    estimates = new double[seen.length];
+    newSums = partition -> new double[seen.length];
+  }
+
+  void clear() {
+    Arrays.fill(seenByShard, 0);
+    Arrays.fill(seen, 0);
+    Arrays.fill(estimates, 0);
+    inOpenRanges.clear();
+  }
+
+  /** Takes an event whose decode gave a reason. One that belongs to no group is shard 0's. */
+  void add(int shard, Event event, double keep, int partition, boolean isInRange) {
+    seenByShard[shard]++;
+    for (int rule = 0; rule < rules; rule++) {
+      if (!validity.passes(rule, event)) {
+        int at = shard * rules + rule;
+        seen[at]++;
+        estimates[at] += 1 / keep;
+        if (isInRange) {
+          inOpenRanges.computeIfAbsent(partition, newSums)[at] += 1 / keep;
+        }
+      }
+    }
+  }
+
+  /** Lets a range's invalid events stand for the offsets that it skipped. */
+  void endRange(SampledRange range) {
+    double[] inRange = inOpenRanges.remove(range.partition());
+    if (inRange != null) {
+      Arrays.setAll(estimates, at -> estimates[at] + inRange[at] * range.odds());
+    }
+  }
+
+  InvalidEvents ofShard(int shard) {
+    if (seenByShard[shard] == 0 || compiled.job().rules().isBeforeFormat4()) {
+      return new InvalidEvents(seenByShard[shard]);
+    }
+    Map<String, InvalidEvents.Count> byQuery = new HashMap<>();
+    for (Query query : compiled.job().queries()) {
+      int at = shard * rules + validity.ruleOf(query);
+      byQuery.put(query.name(), new InvalidEvents.Count(seen[at], estimates[at]));
+    }
+    return new InvalidEvents(seenByShard[shard], byQuery);
+  }
+
+  InvalidEvents ofAllShards() {
+    return IntStream.range(0, seenByShard.length)
+        .filter(shard -> seenByShard[shard] > 0)
+        .mapToObj(this::ofShard)
+        .reduce(InvalidEvents.NONE, InvalidEvents::plus);
+  }
+}

@@ -1,0 +1,84 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.job.Query;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * How many of some events were invalid.
+ *
+ * @param seen those that were decoded, and were invalid for any query
+ * @param byQuery by name, for the queries whose own count is not just that
+ */
+public record InvalidEvents(long seen, Map<String, Count> byQuery) {
+  public static final InvalidEvents NONE = new InvalidEvents(0);
+
+  /** Before format 4 a record has only {@code seen}. In its place, this says that more follows. */
+  private static final long IN_FULL = -1;
+
+  /**
+   * One query's invalid events.
+   *
+   * @param estimate with each one that was seen divided by its keep probability
+   */
+  public record Count(long seen, double estimate) {
+    Count plus(Count other) {
+      return new Count(seen + other.seen, estimate + other.estimate);
+    }
+  }
+
+  public InvalidEvents {
+    byQuery = new TreeMap<>(byQuery); // Replay compares bytes, so the order is fixed.
+    byQuery.values().removeIf(new Count(seen, (double) seen)::equals);
+  }
+
+  /** Events that were invalid for every query, with none shed or skipped. */
+  public InvalidEvents(long seen) {
+    this(seen, Map.of());
+  }
+
+  public Count of(Query query) {
+    return of(query.name());
+  }
+
+  private Count of(String query) {
+    return byQuery.getOrDefault(query, new Count(seen, (double) seen));
+  }
+
+  /** As they would be in a job with just this query. */
+  public InvalidEvents only(Query query) {
+    return new InvalidEvents(of(query).seen, Map.of(query.name(), of(query)));
+  }
+
+  public InvalidEvents plus(InvalidEvents other) {
+    Map<String, Count> sums = new TreeMap<>();
+    Stream.concat(byQuery.keySet().stream(), other.byQuery.keySet().stream())
+        .forEach(query -> sums.put(query, of(query).plus(other.of(query))));
+    return new InvalidEvents(seen + other.seen, sums);
+  }
+
+  public WireWriter write(WireWriter out) {
+    if (byQuery.isEmpty()) {
+      return out.number(seen);
+    }
+    out.number(IN_FULL).number(seen).number(byQuery.size());
+    byQuery.forEach((query, count) -> out.text(query).number(count.seen).real(count.estimate));
+    return out;
+  }
+
+  public static InvalidEvents read(WireReader in) {
+    long first = in.number();
+    if (first != IN_FULL) {
+      return new InvalidEvents(first);
+    }
+    long seen = in.number();
+    Map<String, Count> byQuery = new TreeMap<>();
+    for (int left = in.count(); left > 0; left--) {
+      byQuery.put(in.text(), new Count(in.number(), in.real()));
+    }
+    return new InvalidEvents(seen, byQuery);
+  }
+}

@@ -1,0 +1,186 @@
+package dev.weir.query.format;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Field;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalTime;
+import java.time.ZoneId;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The one judge of what a value of any format means to a field. A value that has one meaning is
+ * read, however it is spelt. JSON has a fast path for the plainest spellings, which only accepts.
+ */
+public final class FieldValues {
+  /** Longer numbers are illegal, since the time to parse one grows with its length squared. */
+  public static final int LONGEST_NUMBER = 1000;
+
+  private static final Pattern NUMBER = Pattern.compile("[-+]?\\d+(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+
+  private static final Pattern TIME =
+      Pattern.compile(
+          "(?i)(?<day>\\d{4}-\\d\\d-\\d\\d)(?:[T ](?<minute>\\d\\d:\\d\\d)"
+              + "(?:(?<second>:\\d\\d)(?:[.,](?<fraction>\\d{1,3})\\d*+)?)?"
+              + "(?: ?(?<offset>Z|UTC|[-+]\\d\\d(?::?\\d\\d)?))?)?");
+
+  private static final int NANOS_DIGITS_IN_MS = 6;
+
+  private FieldValues() {}
+
+  /**
+   * Sets a field, and says whether the value is legal for it.
+   *
+   * @param value a {@code String}, {@code Long}, {@code BigDecimal}, {@code Boolean} or {@code
+   *     Instant}; null if it is absent. Anything else is illegal.
+   */
+  public static boolean set(int index, Field field, Object value, Event into) {
+    if (value == null || standsForNull(field, value)) {
+      into.setNull(index);
+      return field.optional();
+    }
+    if (field.isText()) {
+      return setText(index, field, textOf(field, value), into);
+    }
+    try {
+      Long units = units(field, value);
+      if (units == null || units < field.min() || units > field.max()) {
+        return false;
+      }
+      into.setNumber(index, units);
+      return true;
+    } catch (ArithmeticException | DateTimeException illegal) {
+      return false;
+    }
+  }
+
+  /** Whether some value of this class is legal for a field. */
+  public static boolean mayFit(Object example, Field field) {
+    if (example instanceof Boolean || example instanceof Instant) {
+      return field.type()
+          == (example instanceof Boolean ? Field.Type.BOOLEAN : Field.Type.TIMESTAMP);
+    }
+    return example instanceof String || example instanceof Number;
+  }
+
+  private static boolean standsForNull(Field field, Object value) {
+    boolean takesAnyText = field.isText() && field.values().isEmpty();
+    if (value.equals("") && !takesAnyText && !field.reading().strict()) {
+      return true;
+    }
+    String text = field.reading().nullIf().isEmpty() ? null : textOf(field, value);
+    return text != null && field.reading().nullIf().contains(text);
+  }
+
+  private static String textOf(Field field, Object value) {
+    if (value instanceof Number && !field.reading().strict()) {
+      return value instanceof BigDecimal number && Math.abs(number.scale()) < LONGEST_NUMBER
+          ? number.toPlainString()
+          : value.toString();
+    }
+    return value instanceof String text ? text : null;
+  }
+
+  private static boolean setText(int index, Field field, String text, Event into) {
+    if (text == null
+        || (text.isEmpty() && (field.reading().strict() || !field.optional()))
+        || !(field.values().isEmpty() || field.values().contains(text))) {
+      return false;
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    into.setText(index, Arrays.copyOf(bytes, bytes.length + Decoder.PADDING), 0, bytes.length);
+    return true;
+  }
+
+  /** Null if the value is of another type. */
+  private static Long units(Field field, Object value) {
+    boolean isBoolean = field.type() == Field.Type.BOOLEAN;
+    boolean isStrict = field.reading().strict();
+    if (value instanceof Long whole && field.type() == Field.Type.INTEGER) {
+      return whole;
+    }
+    if (isBoolean && (value instanceof Boolean || (value instanceof String && !isStrict))) {
+      String word = value.toString();
+      if (word.equalsIgnoreCase("true") || word.equalsIgnoreCase("false")) {
+        return Boolean.parseBoolean(word) ? 1L : 0L;
+      }
+    }
+    BigDecimal number = isBoolean && isStrict ? null : numberOf(value, isStrict);
+    if (field.type() == Field.Type.TIMESTAMP) {
+      return number == null ? epochMs(field, value) : Long.valueOf(epochMs(field, number));
+    }
+    if (number == null) {
+      return null;
+    }
+    BigDecimal units = number.scaleByPowerOfTen(field.scale());
+    return field.type() == Field.Type.DECIMAL && field.reading().rounds()
+        ? rounded(units, RoundingMode.HALF_UP)
+        : units.longValueExact();
+  }
+
+  private static BigDecimal numberOf(Object value, boolean isStrict) {
+    if (value instanceof String text) {
+      return !isStrict && text.length() <= LONGEST_NUMBER && NUMBER.matcher(text).matches()
+          ? new BigDecimal(text)
+          : null;
+    }
+    if (value instanceof Long whole) {
+      return BigDecimal.valueOf(whole);
+    }
+    return value instanceof BigDecimal number ? number : null;
+  }
+
+  private static long rounded(BigDecimal number, RoundingMode how) {
+    boolean isCheap = Math.abs(number.scale()) <= 3 * LONGEST_NUMBER;
+    return (isCheap ? number.setScale(0, how) : number).longValueExact();
+  }
+
+  private static long epochMs(Field field, BigDecimal number) {
+    BigDecimal ms =
+        number.multiply(
+            BigDecimal.valueOf(field.reading().unit().nanos(), NANOS_DIGITS_IN_MS)
+                .stripTrailingZeros());
+    return field.reading().strict() ? ms.longValueExact() : rounded(ms, RoundingMode.FLOOR);
+  }
+
+  private static Long epochMs(Field field, Object value) {
+    if (!(value instanceof String text)) {
+      return value instanceof Instant time ? Long.valueOf(time.toEpochMilli()) : null;
+    }
+    byte[] bytes = text.getBytes(UTF_8);
+    long ms = TimestampParser.epochMs(bytes, 0, bytes.length);
+    if (ms != TimestampParser.ILLEGAL || field.reading().strict()) {
+      return ms;
+    }
+    Matcher time = TIME.matcher(text);
+    if (!time.matches()) {
+      return null;
+    }
+    String ofDay =
+        part(time, "minute", "00:00")
+            + part(time, "second", ":00")
+            + "."
+            + part(time, "fraction", "0");
+    String offset = time.group("offset");
+    ZoneId zone =
+        offset == null ? field.reading().zone() : ZoneId.of(offset.toUpperCase(Locale.ROOT));
+    return LocalDate.parse(time.group("day"))
+        .atTime(LocalTime.parse(ofDay))
+        .atZone(zone)
+        .toInstant()
+        .toEpochMilli();
+  }
+
+  private static String part(Matcher time, String name, String ifAbsent) {
+    return time.group(name) == null ? ifAbsent : time.group(name);
+  }
+}

@@ -1,0 +1,86 @@
+package dev.weir.query.json;
+
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.query.format.BadFields;
+import dev.weir.query.message.InvalidEventMessages;
+import java.util.Arrays;
+import java.util.List;
+
+/** Sets a job's fields from the values found in well-formed JSON. One thread owns an instance. */
+public final class JsonFields {
+  /** In place of a value's position: the field's path meets an array, and has no index there. */
+  static final int LACKS_INDEX = -2;
+
+  /** A schema registry's serializers put a zero and the schema's id before the JSON. */
+  private static final int FRAME_BYTES = 5;
+
+  private final List<Field> fields;
+  private final FieldReader[] readers;
+  private final BadFields bad;
+  private final boolean mayBeFramed;
+  private final LastIllegalValue illegal = new LastIllegalValue();
+
+  public JsonFields(Job job) {
+    fields = job.members();
+    readers = new FieldReader[fields.size()];
+    Arrays.setAll(readers, field -> new FieldReader(field, fields.get(field)));
+    bad = new BadFields(job);
+    mayBeFramed = !job.rules().isBeforeFormat4();
+  }
+
+  public FieldReader reader(int field) {
+    return readers[field];
+  }
+
+  /** Where the JSON of a record's value begins. */
+  public int jsonStart(byte[] buffer, int start, int length) {
+    return buffer[start] == 0 && mayBeFramed && length > FRAME_BYTES ? start + FRAME_BYTES : start;
+  }
+
+  /**
+   * Begins a decode. Returns null if a record's value is one JSON object, and otherwise why not.
+   */
+  public String check(
+      ValidatingJsonScanner scanner, byte[] buffer, int start, int length, Event into) {
+    into.forgetBadFields();
+    String problem = scanner.check(buffer, jsonStart(buffer, start, length), start + length);
+    if (problem != null) {
+      illegal.set(buffer, ValidatingJsonScanner.ABSENT, start + length);
+    }
+    return problem;
+  }
+
+  /** Ends a decode, given where each field's value begins, and gives its reason. */
+  public String read(byte[] buffer, int[] valueStarts, int end, Event into) {
+    String problem = null;
+    for (int field = 0; field < readers.length; field++) {
+      int at = valueStarts[field];
+      if (at < 0 || !readers[field].readJson(buffer, at, end, into)) {
+        // The value is known to be well formed, so if it begins with an n it is null.
+        boolean isNull = at == ValidatingJsonScanner.ABSENT || (at >= 0 && buffer[at] == 'n');
+        if (isNull && fields.get(field).optional()) {
+          into.setNull(field);
+        } else if (bad.reject(field, into) && problem == null) {
+          illegal.set(buffer, at < 0 ? ValidatingJsonScanner.ABSENT : at, end);
+          problem = reason(field, at);
+        }
+      }
+    }
+    return problem;
+  }
+
+  private String reason(int field, int at) {
+    return switch (at) {
+      case LACKS_INDEX -> InvalidEventMessages.lacksIndex(fields.get(field));
+      case ValidatingJsonScanner.ABSENT -> readers[field].missing();
+      default -> readers[field].illegal();
+    };
+  }
+
+  /** As {@link dev.weir.core.job.Decoder#illegalValue}. */
+  public String illegalValue() {
+    return illegal.text();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.weir.tools.verify.truth;
+
+import dev.weir.core.job.Field;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.time.DateTimeException;
+import java.time.LocalDateTime;
+import java.time.ZoneId;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Respells a value that has one meaning, so that {@link LegalValues} can judge it. */
+final class OtherSpellings {
+  private static final int LONGEST_NUMBER = 1000;
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?[0-9]+(\\.[0-9]+)?([eE][-+]?[0-9]{1,3})?");
+  private static final Pattern TIME =
+      Pattern.compile(
+          "([-0-9]{10})(?:[T ]([:0-9]{5}|[:0-9]{8}(?:[.,][0-9]+)?)(?: ?(Z|UTC|[-+][0-9]{2}(?::?[0-9]{2})?))?)?");
+  private static final int TIME_TO_MILLISECONDS = "00:00:00.000".length();
+
+  private OtherSpellings() {}
+
+  /** The value as it is if it has no plainer spelling, or null if it stands for null. */
+  static Object plain(Field field, Object value) {
+    if (field.reading().strict()
+        || !(value instanceof String || value instanceof Number)
+        || (value instanceof Long && field.isNumeric() && field.reading().isLiteral())) {
+      return value;
+    }
+    boolean isShort =
+        value instanceof BigDecimal number && Math.abs(number.scale()) < LONGEST_NUMBER;
+    String text = isShort ? ((BigDecimal) value).toPlainString() : value.toString();
+    if (field.reading().nullIf().contains(text)
+        || (text.isEmpty() && !(field.isText() && field.values().isEmpty()))) {
+      return null;
+    }
+    if (field.isText()) {
+      return text;
+    }
+    try {
+      if (text.length() <= LONGEST_NUMBER && NUMBER.matcher(text).matches()) {
+        return ofNumber(field, new BigDecimal(text));
+      }
+      if (text.equalsIgnoreCase("true") || text.equalsIgnoreCase("false")) {
+        return Boolean.valueOf(text);
+      }
+      return field.type() == Field.Type.TIMESTAMP ? ofTime(field, text) : value;
+    } catch (ArithmeticException | DateTimeException noSuchValue) {
+      return value;
+    }
+  }
+
+  private static Object ofNumber(Field field, BigDecimal number) {
+    return switch (field.type()) {
+      case TEXT, INTEGER -> number.toBigIntegerExact();
+      case DECIMAL ->
+          field.reading().rounds() ? number.setScale(field.scale(), RoundingMode.HALF_UP) : number;
+      case BOOLEAN ->
+          number.signum() == 0 || number.compareTo(BigDecimal.ONE) == 0
+              ? (Object) (number.signum() > 0)
+              : number;
+      case TIMESTAMP ->
+          number
+              .multiply(BigDecimal.valueOf(field.reading().unit().nanos()))
+              .movePointLeft(6)
+              .setScale(0, RoundingMode.FLOOR)
+              .toBigInteger();
+    };
+  }
+
+  private static Object ofTime(Field field, String text) {
+    Matcher parts = TIME.matcher(text.toUpperCase(Locale.ROOT));
+    if (!parts.matches()) {
+      return text;
+    }
+    String ofDay = parts.group(2) == null ? "00:00" : parts.group(2).replace(',', '.');
+    return LocalDateTime.parse(
+            parts.group(1)
+                + "T"
+                + ofDay.substring(0, Math.min(ofDay.length(), TIME_TO_MILLISECONDS)))
+        .atZone(parts.group(3) == null ? field.reading().zone() : ZoneId.of(parts.group(3)))
+        .toInstant()
+        .toEpochMilli();
+  }
+}
