@@ -24,9 +24,15 @@ came 0.8 to 1.1 s after the close, against 0.8 to 1.0 s before. A forger can hav
   then has `events_missing: null`. That costs two batches for each partition that is unfinished halfway to the cutoff.
 - A recount or a bill no longer takes a result's later end for a loss if the next window's first record does claim a false offset.
 
-**Still open.** An edge is used until it is refuted, so a false one can be published, in a flagged result, if the broker or the link is too slow for the check.
+**An edge that is not checked in time** was at first used until it was refuted, so a slow broker or link let a false one be published.
 To wait for the check would take the count from every window with a slow broker, with no forgery at all. No other question helps: a log whose record at offset 20 claims 30
-answers every search by time as an honest log does whose edge is at 30.
+answers every search by time as an honest log does whose edge is at 30. But the true end cannot be past the log's, which the same search returns. So an unconfirmed end
+still gives `events` and the estimates, while `events_missing` and the bounds reach to the log's end. The decision records both.
+`DisturbanceStudiesIT`, which slows a broker, passed with its limits unchanged.
+
+Such a window is not closed, so the next one cannot inherit a false start. A start has no useful limit below it, and so is not given until it is confirmed. A standby relays only
+confirmed edges, which leaves its heartbeat as older builds read it. The search sees only up to the last stable offset, so a forged record behind an open transaction, that also
+is not checked in time, can still hide the offsets behind that transaction from the flagged result's bound.
 
 **Tests.** `ReaderTest.aWindowThatAFalseOffsetHadItSkipPastIsWithdrawn` and `aReaderThatSkipsEndsItsWindow…`;
-`InputFeedTest.aWindowThatItsLastOwnerSkippedPastIsWithdrawn`; `BillTest.aFalseOffset…`; and `WindowOffsetFinderTest`, where one is expected to fail.
+`InputFeedTest.aWindowThatItsLastOwnerSkippedPastIsWithdrawn`; `BillTest.aFalseOffset…`; `WindowOffsetFinderTest`; and `CountingTest.anUnconfirmedEnd…`.

@@ -63,5 +63,6 @@ for ever. A node that has read the end at a boundary now waits for nobody.
 
 ## Tests
 
+Run again once each, the three cases gave only answers that were right, flagged or refused.
 `UncertainCutsIT` has the three cases, an open transaction in event time, and a first start. `UncertainCutTotalTest`, `BoundaryEndReaderTest`,
 `MissedStretchTest` and `AcceptedCutsTest` have the parts. `weir verify` and `lab/promises` (P22) check that results state their cuts' doubt.

@@ -18,7 +18,7 @@ import java.util.TreeMap;
  * @param staysAlert whether it leads and goes on sending them often after its commit, for the sake
  *     of the composer beside it
  * @param edges by window and partition, what the input's leaders have told a standby. The publisher
- *     may be cut off from some of them.
+ *     may be cut off from some of them. Only confirmed edges are sent.
  */
 public record Heartbeat(
     String node,
@@ -60,9 +60,13 @@ public record Heartbeat(
   public byte[] toBytes() {
     WireWriter out = new WireWriter().number(VERSION).bytes(node.getBytes(UTF_8));
     (staysAlert ? out.number(LEADS_AND_STAYS_ALERT) : out.flag(leading)).number(sentMs);
-    edges.forEach(
-        (windowMs, found) ->
-            found.forEach((partition, told) -> told.write(out.number(windowMs).number(partition))));
+    for (var window : edges.entrySet()) {
+      for (var told : window.getValue().entrySet()) {
+        if (told.getValue().isConfirmed()) {
+          told.getValue().write(out.number(window.getKey()).number(told.getKey()));
+        }
+      }
+    }
     return out.seal();
   }
 

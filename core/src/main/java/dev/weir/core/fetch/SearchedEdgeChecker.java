@@ -1,7 +1,9 @@
 package dev.weir.core.fetch;
 
 import dev.weir.core.fetch.InputLog.Connection;
+import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.fetch.InputLog.Leader;
+import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Want;
 import dev.weir.core.sample.EventBatch;
 import java.util.ArrayDeque;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /**
  * Checks where a search by time put a window's edge, against the batches on either side. A broker
@@ -22,17 +25,52 @@ final class SearchedEdgeChecker {
 
   /**
    * A search's claim that the records before an offset are stamped before a time, and no others.
-   *
-   * @param isWanted whether anybody would still hear that it is false
    */
-  record Edge(long offset, long timeMs, BooleanSupplier isWanted, Runnable onFalse) {}
+  static final class Edge {
+    private final Place place;
+    private final long timeMs;
+    private final BooleanSupplier isWanted;
+    private int looksLacking;
+    private boolean isFalse;
+    private boolean isAbandoned;
 
-  private record Look(Edge edge, Want want) {
-    boolean refutes(EventBatch batch) {
-      boolean shouldBeEarlier = want.offset() < edge.offset();
+    /** {@code isWanted} says whether anybody would still hear the verdict. */
+    Edge(Place place, long timeMs, BooleanSupplier isWanted) {
+      this.place = place;
+      this.timeMs = timeMs;
+      this.isWanted = isWanted;
+    }
+
+    Place place() {
+      return place;
+    }
+
+    boolean isConfirmed() {
+      return looksLacking == 0 && !isFalse;
+    }
+
+    boolean isFalse() {
+      return isFalse;
+    }
+
+    /** Whether a batch did not come, so that only another check could confirm it. */
+    boolean isAbandoned() {
+      return isAbandoned;
+    }
+  }
+
+  private record Look(Edge edge, Want want, boolean isStable) {
+    void hear(Optional<? extends EventBatch> batch) {
+      edge.isAbandoned |= batch.isEmpty();
+      edge.isFalse |= batch.filter(this::refutes).isPresent();
+      edge.looksLacking -= batch.isPresent() ? 1 : 0;
+    }
+
+    private boolean refutes(EventBatch batch) {
+      boolean shouldBeEarlier = want.offset() < edge.place.offset();
       return batch.isSound()
           && batch.baseOffset() <= want.offset()
-          && shouldBeEarlier != batch.timestampMs() < edge.timeMs();
+          && shouldBeEarlier != batch.timestampMs() < edge.timeMs;
     }
   }
 
@@ -45,33 +83,50 @@ final class SearchedEdgeChecker {
     this.log = log;
   }
 
-  /** Fetches the batch at an offset, which is the edge's own or the one before. */
-  void check(Edge edge, Leader leader, int partition, long offset) {
+  /**
+   * Fetches the batches beside an edge. A recorded cut needs none.
+   *
+   * @param stableEnd where an open transaction may begin
+   */
+  void check(Edge edge, Leader leader, int partition, long stableEnd) {
+    Place place = edge.place;
+    if (place.isRecorded()) {
+      return;
+    }
     boolean isIdle = !waiting.containsKey(leader.broker());
-    Want want = new Want(partition, leader.epoch(), offset, Optional.empty()).upTo(1);
     Queue<Look> looks = waiting.computeIfAbsent(leader.broker(), broker -> new ArrayDeque<>());
-    looks.add(new Look(edge, want));
+    long last = place.stampMs() >= 0 ? place.offset() : place.offset() - 1;
+    for (long at = Math.max(place.logStart(), place.offset() - 1); at <= last; at++) {
+      Want want = new Want(partition, leader.epoch(), at, Optional.empty()).upTo(1);
+      looks.add(new Look(edge, want, at < stableEnd));
+      edge.looksLacking++;
+    }
     if (isIdle) {
       askNext(leader.broker(), looks);
     }
   }
 
   private void askNext(int broker, Queue<Look> looks) {
-    looks.removeIf(look -> !look.edge().isWanted().getAsBoolean());
+    while (!looks.isEmpty() && !looks.element().edge().isWanted.getAsBoolean()) {
+      looks.remove().hear(Optional.empty());
+    }
     Look look = looks.poll();
     if (look == null) {
       waiting.remove(broker);
       return;
     }
-    log.fetch(
-        new Connection(broker, CONNECTION),
-        List.of(look.want()),
+    Consumer<Map<Integer, ? extends Fetched<?>>> handler =
         answers -> {
-          if (answers.values().stream()
-              .anyMatch(fetched -> fetched.batches().stream().limit(1).anyMatch(look::refutes))) {
-            look.edge().onFalse().run();
-          }
+          look.hear(
+              answers.values().stream()
+                  .<EventBatch>flatMap(fetched -> fetched.batches().stream())
+                  .findFirst());
           askNext(broker, looks);
-        });
+        };
+    if (look.isStable()) {
+      log.fetch(new Connection(broker, CONNECTION), List.of(look.want()), handler);
+    } else {
+      log.fetchUncommitted(broker, List.of(look.want()), handler);
+    }
   }
 }

@@ -4,6 +4,7 @@ import dev.weir.core.fetch.InputLog.Leader;
 import dev.weir.core.fetch.InputLog.Place;
 import dev.weir.core.fetch.InputLog.Question;
 import dev.weir.core.fetch.InputLog.Want;
+import dev.weir.core.fetch.SearchedEdgeChecker.Edge;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.sample.EventBatch;
@@ -11,11 +12,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /**
  * Asks leaders where a window lies in their partitions, so that a merger can count what a slow or
@@ -30,9 +33,9 @@ import java.util.function.ToLongFunction;
  * an offset before the window's start, which shows if that start is known. So when a start has to
  * be looked up too, the batch there is fetched, to see that a broker stamped it.
  *
- * <p>A record with a false offset misleads it too. Edges are given at once, since the broker may be
- * too slow to send records in time, and are withdrawn if a {@link SearchedEdgeChecker} refutes
- * them.
+ * <p>A record with a false offset misleads it too, so a {@link SearchedEdgeChecker} confirms each
+ * edge or has it withdrawn. The broker may be too slow to send records in time. Until it does, an
+ * end is given together with the log's, which the window cannot pass, and a start is not given.
  *
  * <p>One thread owns an instance.
  */
@@ -63,8 +66,10 @@ public final class WindowOffsetFinder {
     boolean needsStart;
     LeaderWindowOffsets edges;
     long nextAttemptMs;
-    boolean isMisled;
-    long checkedStart = PartitionWindowOffsets.UNKNOWN_START;
+
+    // The latest checks; null before the first.
+    Edge start;
+    Edge end;
 
     /** The leader that has yet to answer, if any. */
     Leader asked;
@@ -79,7 +84,30 @@ public final class WindowOffsetFinder {
     }
 
     boolean isDone() {
-      return isMisled || (edges != null && edges.isStable() && !lacksStart());
+      return checks().anyMatch(Edge::isFalse)
+          || (edges != null
+              && edges.isStable()
+              && !lacksStart()
+              && checks().noneMatch(Edge::isAbandoned));
+    }
+
+    Stream<Edge> checks() {
+      return Stream.of(start, end).filter(Objects::nonNull);
+    }
+
+    /** Its edges, as far as the checks bear them out. */
+    LeaderWindowOffsets answer() {
+      if (checks().anyMatch(Edge::isFalse)) {
+        return LeaderWindowOffsets.WITHDRAWN;
+      }
+      return new LeaderWindowOffsets(
+          start != null && start.isConfirmed()
+              ? edges.from()
+              : PartitionWindowOffsets.UNKNOWN_START,
+          edges.to(),
+          edges.logStart(),
+          edges.isStable(),
+          end.isConfirmed() ? 0 : Math.max(edges.to(), end.place().visibleEnd()));
     }
   }
 
@@ -153,10 +181,9 @@ public final class WindowOffsetFinder {
       if (request.lackingStart().contains(partition)) {
         search.needsStart = true;
       }
-      Optional.ofNullable(search.edges)
-          .ifPresent(
-              edges ->
-                  found.put(partition, search.isMisled ? LeaderWindowOffsets.WITHDRAWN : edges));
+      if (search.edges != null) {
+        found.put(partition, search.answer());
+      }
     }
     if (isNew) {
       onNewWork.run();
@@ -235,7 +262,7 @@ public final class WindowOffsetFinder {
         (attempt, place) -> {
           if (isUsable(attempt, place)) {
             attempt.end = place;
-            attempt.stableEnd = place.stampMs() >= 0 ? place.offset() : place.visibleEnd();
+            attempt.stableEnd = Math.max(place.offset(), place.visibleEnd());
             (place.stampMs() >= 0 ? proven : open).add(attempt);
           }
         },
@@ -321,10 +348,9 @@ public final class WindowOffsetFinder {
     for (Attempt attempt : attempts) {
       LeaderWindowOffsets known = attempt.search.edges;
       record(attempt, known == null ? PartitionWindowOffsets.UNKNOWN_START : known.from());
-      if (known == null || !known.equals(attempt.search.edges)) {
-        check(attempt, attempt.end, attempt.endMs());
-      }
-      if (attempt.search.lacksStart()) {
+      Search search = attempt.search;
+      search.end = check(attempt, search.end, attempt.end, attempt.endMs());
+      if (search.lacksStart() || (search.start != null && search.start.isAbandoned())) {
         lacking.add(attempt);
       } else {
         attempt.finish();
@@ -340,33 +366,33 @@ public final class WindowOffsetFinder {
         () -> confirmStarts(broker, lacking, wants));
   }
 
-  private void check(Attempt attempt, Place place, long timeMs) {
+  /** Begins a check of a place, unless the last one was of that place and may still succeed. */
+  private Edge check(Attempt attempt, Edge last, Place place, long timeMs) {
+    if (last != null
+        && (last.isFalse() || (last.place().offset() == place.offset() && !last.isAbandoned()))) {
+      return last;
+    }
     Search search = attempt.search;
-    var edge =
-        new SearchedEdgeChecker.Edge(
-            place.offset(),
+    Edge edge =
+        new Edge(
+            place,
             timeMs,
-            () -> !search.isMisled && log.nowMs() - search.wantedMs < GIVE_UP_MS,
-            () -> search.isMisled = true);
-    if (!place.isRecorded() && place.offset() > place.logStart()) {
-      checker.check(edge, attempt.leader, attempt.partition(), place.offset() - 1);
-    }
-    if (!place.isRecorded() && place.stampMs() >= 0) {
-      checker.check(edge, attempt.leader, attempt.partition(), place.offset());
-    }
+            () ->
+                search.checks().noneMatch(Edge::isFalse)
+                    && log.nowMs() - search.wantedMs < GIVE_UP_MS);
+    checker.check(edge, attempt.leader, attempt.partition(), attempt.stableEnd);
+    return edge;
   }
 
   private void hearStart(Attempt attempt, Place place, Map<Integer, Want> wants) {
     if (!isUsable(attempt, place)) {
       return;
-    } else if (place.isRecorded()) {
+    }
+    attempt.search.start = check(attempt, attempt.search.start, place, attempt.startMs());
+    if (place.isRecorded()) {
       record(attempt, place.offset());
       attempt.finish();
       return;
-    }
-    if (place.offset() != attempt.search.checkedStart) {
-      attempt.search.checkedStart = place.offset();
-      check(attempt, place, attempt.startMs());
     }
     // In a topic that has replaced another, offset 0 says nothing of where a window began.
     boolean isStart = place.offset() > 0 || log.isOriginal(attempt.leader.topicId());

@@ -12,13 +12,25 @@ import java.util.Set;
  * @param to the offset after its last
  * @param logStart the first offset that the log still holds
  * @param isStable whether no transaction that began before {@code to} is still open
+ * @param mayReach 0 once {@code to} is confirmed, and until then the log's end
  */
-public record LeaderWindowOffsets(long from, long to, long logStart, boolean isStable) {
+public record LeaderWindowOffsets(
+    long from, long to, long logStart, boolean isStable, long mayReach) {
 
   /** Replaces an answer that has proved false. It agrees with nothing, so it is never used. */
   public static final LeaderWindowOffsets WITHDRAWN =
       new LeaderWindowOffsets(PartitionWindowOffsets.UNKNOWN_START, -1, 0, false);
 
+  /** One whose end is confirmed. */
+  public LeaderWindowOffsets(long from, long to, long logStart, boolean isStable) {
+    this(from, to, logStart, isStable, 0);
+  }
+
+  public boolean isConfirmed() {
+    return mayReach == 0;
+  }
+
+  /** It must be confirmed. */
   public void write(WireWriter out) {
     out.number(from + 1).number(to).number(logStart).flag(isStable);
   }

@@ -67,17 +67,24 @@ public record MergeDecision(
    *     and behind no open transaction
    * @param stragglers how many offsets lie between the previous result's end and its start. If any
    *     do it is marked lossy, so that the result is flagged, though the log has lost nothing.
+   * @param mayReach the log's end, if the extent ends where a search said that was not confirmed in
+   *     time; otherwise 0
    */
   public record Used(
       int partition,
       boolean lossy,
       PartitionWindowOffsets extent,
       boolean isSafe,
-      long stragglers) {
+      long stragglers,
+      long mayReach) {
 
     /** One that follows no stragglers. */
     public Used(int partition, boolean lossy, PartitionWindowOffsets extent, boolean isSafe) {
-      this(partition, lossy, extent, isSafe, 0);
+      this(partition, lossy, extent, isSafe, 0, 0);
+    }
+
+    Used reachingAtMost(long logEnd) {
+      return new Used(partition, lossy, extent, isSafe, stragglers, logEnd);
     }
 
     /** Whether input is gone from the log. */
@@ -86,7 +93,7 @@ public record MergeDecision(
     }
 
     Used afterStragglers(long offsets) {
-      return offsets == 0 ? this : new Used(partition, true, extent, false, offsets);
+      return offsets == 0 ? this : new Used(partition, true, extent, false, offsets, 0);
     }
 
     Used asLossy() {
@@ -143,8 +150,8 @@ public record MergeDecision(
   /**
    * The oldest method that gives a result, which is recorded so that older builds can replay it.
    */
-  static int methodOf(Result result) {
-    if (result.eventsUnopened() > 0) {
+  static int methodOf(Result result, List<Used> used) {
+    if (hasUnconfirmedEnd(used) || result.eventsUnopened() > 0) {
       return METHOD;
     }
     return result.mayLackComposedParts() ? METHOD_WITH_ABSENT_PARTS : OLDEST_METHOD;
@@ -164,6 +171,10 @@ public record MergeDecision(
     return method >= OLDEST_METHOD && method <= METHOD;
   }
 
+  private static boolean hasUnconfirmedEnd(List<Used> used) {
+    return used.stream().anyMatch(each -> each.mayReach() > 0);
+  }
+
   public byte[] toBytes() {
     // `weir recount` reads this first part from records of any age, so its format must never
     // change.
@@ -177,12 +188,15 @@ public record MergeDecision(
     past.write(out);
     late.forEach(out::flag);
     // The rest is absent unless it is needed, so that most records are as they always were.
-    boolean followsStragglers = Stragglers.before(used).before() > 0;
-    if (!edges.equals(WindowEdges.SOUND) || followsStragglers) {
+    boolean hasCounts = Stragglers.before(used).before() > 0 || hasUnconfirmedEnd(used);
+    if (!edges.equals(WindowEdges.SOUND) || hasCounts) {
       edges.write(out);
     }
-    if (followsStragglers) {
+    if (hasCounts) {
       used.forEach(each -> out.number(each.stragglers()));
+    }
+    if (hasUnconfirmedEnd(used)) {
+      used.forEach(each -> out.number(each.mayReach()));
     }
     return out.seal();
   }
@@ -228,6 +242,9 @@ public record MergeDecision(
     WindowEdges cut = in.remaining() > Integer.BYTES ? WindowEdges.read(in) : WindowEdges.SOUND;
     if (in.remaining() > Integer.BYTES) {
       used.replaceAll(each -> each.afterStragglers(in.number()));
+    }
+    if (in.remaining() > Integer.BYTES) {
+      used.replaceAll(each -> each.reachingAtMost(in.number()));
     }
     return new MergeDecision(
         windowMs, shard, method, inputId, used, partials, room, priorEvidence, past, late, cut);

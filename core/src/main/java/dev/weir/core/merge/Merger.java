@@ -496,7 +496,7 @@ public final class Merger {
         new MergeDecision(
             windowMs,
             shard,
-            MergeDecision.methodOf(result),
+            MergeDecision.methodOf(result, used),
             "",
             used,
             ids,

@@ -28,6 +28,9 @@ final class OffsetCoverage {
   private final double mostSkippedShare;
   private boolean gapsAreAll = true;
 
+  /** The offsets after ends that are not confirmed, any of which may be in the window. */
+  private long beyondEnds;
+
   /**
    * Counts each partition's offsets.
    *
@@ -52,7 +55,8 @@ final class OffsetCoverage {
       gaps[p] =
           each.lossy() || from > extent.to() ? 0 : Math.max(0, extent.to() - from - covered[p]);
       unread[p] = learns && each.isSafe() ? gaps[p] : 0;
-      gapsAreAll &= extent.isBounded() && !each.lossy();
+      beyondEnds += Math.max(0, each.mayReach() - extent.to());
+      gapsAreAll &= (extent.isBounded() || each.mayReach() > 0) && !each.lossy();
     }
     allCovered = Arrays.stream(covered).sum();
     allRead = allCovered - Arrays.stream(skipped).sum();
@@ -136,7 +140,7 @@ final class OffsetCoverage {
 
   /** Empty if even their number is unknown. */
   OptionalLong missing() {
-    return gapsAreAll ? OptionalLong.of(allGaps) : OptionalLong.empty();
+    return gapsAreAll ? OptionalLong.of(allGaps + beyondEnds) : OptionalLong.empty();
   }
 
   /** The offsets that each partition is known to have. */

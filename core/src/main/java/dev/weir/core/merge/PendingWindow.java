@@ -281,7 +281,10 @@ final class PendingWindow {
       return new MergeDecision.Used(partition, false, read, false);
     }
     boolean isSafe = told.isStable() && told.logStart() <= from;
-    return new MergeDecision.Used(
-        partition, false, new PartitionWindowOffsets(from, told.to(), true), isSafe);
+    boolean isEndSeen = read.closed() || (read.to() == told.to() && told.to() == told.mayReach());
+    boolean isClosed = told.isConfirmed() || isEndSeen;
+    var extent = new PartitionWindowOffsets(from, told.to(), isClosed);
+    return new MergeDecision.Used(partition, false, extent, isSafe)
+        .reachingAtMost(isClosed ? 0 : told.mayReach());
   }
 }

@@ -47,6 +47,6 @@ record WindowNeighbours(
     if (own.adjoins(after.apply(used.partition()))) {
       return used;
     }
-    return new Used(used.partition(), used.lossy(), own.unclosed(), false, used.stragglers());
+    return new Used(used.partition(), used.lossy(), own.unclosed(), false, used.stragglers(), 0);
   }
 }

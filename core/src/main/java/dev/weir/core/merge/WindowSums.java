@@ -363,7 +363,9 @@ public final class WindowSums {
   /** The most that the missing and the overflowed events can add to a channel of any group. */
   double worstCase(int channel) {
     double missing =
-        missing().isPresent() ? coverage.gaps() * compiled.cap(channel) : Double.POSITIVE_INFINITY;
+        missing().isPresent()
+            ? missing().getAsLong() * compiled.cap(channel)
+            : Double.POSITIVE_INFINITY;
     double overflowed = overflow.estimator(channel).most() / unopened().leastKeep();
     // It is what other groups really had, and tokens that do not cover those will read it.
     return missing + PowerOfTen.aboveUnlessZero(overflowed);

@@ -84,6 +84,32 @@ class CountingTest {
   }
 
   @Test
+  void anUnconfirmedEndLeavesRoomUpToTheLogsEndAndIsNoStartForTheNextWindow() {
+    send(0, new OffsetSpan(1, 0, 90, true, false, false));
+    hear(0, new LeaderWindowOffsets(NO_START, 90, 0, true, 120));
+
+    double read = Toy.sum(0, 100) + Toy.sum(0, 90);
+    assertThat(result(0).eventsMissing()).hasValue(30);
+    assertThat(sum(0)).isEqualTo(new Bound(read, read, read + 30 * Toy.CAP));
+    MergeDecision decision = merger.decide(merger.draft(window(0)), CUTOFF_MS);
+    assertThat(decision.method()).isEqualTo(MergeDecision.METHOD);
+    assertThat(MergeDecision.parse(decision.toBytes()).orElseThrow().used())
+        .isEqualTo(decision.used());
+
+    merger.settle(merger.ledgerWith(window(0)), CUTOFF_MS);
+    assertThat(merger.edgesWanted(window(2) + 800).get(0).lackingStart()).containsExactly(1);
+  }
+
+  @Test
+  void aReaderThatHasReadToTheLogsEndConfirmsAnEndThere() {
+    send(0, new OffsetSpan(1, 0, 90, true, false, false));
+    hear(0, new LeaderWindowOffsets(NO_START, 90, 0, true, 90));
+
+    assertThat(result(0).eventsMissing()).hasValue(0);
+    assertThat(merger.draft(window(0)).decision().used().get(1).extent().closed()).isTrue();
+  }
+
+  @Test
   void anEndThatContradictsAReaderCountsNothing() {
     send(0, new OffsetSpan(1, 50, 90, true, false, false));
     hear(0, new LeaderWindowOffsets(NO_START, 80, 0, true));

@@ -78,7 +78,7 @@ final class Invariants {
     long safe = 0;
     for (MergeDecision.Used used : decision.used()) {
       long its = checkSpans(result, used, spans.getOrDefault(used.partition(), List.of()));
-      unreported += its;
+      unreported += its + Math.max(0, used.mayReach() - used.extent().to());
       safe += used.lossy() ? 0 : its;
     }
     require(
@@ -149,7 +149,9 @@ final class Invariants {
     }
     PartitionWindowOffsets extent = used.extent();
     if (!used.lossy()) {
-      require(!extent.closed() || (extent.to() == end && hasEnded), "a window is counted on proof");
+      boolean isCounted = extent.closed() || used.mayReach() > 0;
+      require(!isCounted || (extent.to() == end && hasEnded), "a window is counted on proof");
+      require(used.mayReach() <= log.end(), "no room is left for offsets that the log lacks");
     }
     return unreported;
   }

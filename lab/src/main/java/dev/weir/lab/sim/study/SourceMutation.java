@@ -52,8 +52,8 @@ enum SourceMutation {
       SourceMutation.SKIPPING + "--traffic spread-keys --overload keep-5,last-moment"),
   UNREAD_INPUT_GIVEN_NO_WORST_CASE(
       "merge/WindowSums",
-      "coverage.gaps() * compiled.cap(channel)",
-      "(coverage.gaps() - coverage.unread()) * compiled.cap(channel)",
+      "missing().getAsLong() * compiled.cap(channel)",
+      "(missing().getAsLong() - coverage.unread()) * compiled.cap(channel)",
       "unread --traffic drift --gap last-4s --windows 4 --rate 20000"),
   PEERS_IGNORED(
       "merge/PhantomReachEstimator",
