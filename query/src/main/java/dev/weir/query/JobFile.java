@@ -284,7 +284,7 @@ public final class JobFile {
   private static List<Integer> summed(List<Query> queries) {
     return queries.stream()
         .flatMap(JobFile::aggregates)
-        .filter(aggregate -> !aggregate.isExtreme())
+        .filter(Aggregate::isSum)
         .map(Aggregate::field)
         .toList();
   }

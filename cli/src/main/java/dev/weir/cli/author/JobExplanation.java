@@ -122,7 +122,7 @@ public final class JobExplanation {
           ("%s: %s may be negative, so its two signs are sampled and bounded apart. A min of 0,"
                   + " if true, avoids that and costs less.")
               .formatted(label, job.fields().get(measure.numerator().field()).name()));
-    } else if (measure.isExtreme()) {
+    } else if (!measure.isOfSums()) {
       lines.add(label + ": " + describeExtreme(measure.numerator()));
     } else if (measure.denominator().isEmpty()) {
       lines.add(label + ": " + describe(measure.numerator(), output));
@@ -135,7 +135,11 @@ public final class JobExplanation {
 
   private String describeExtreme(Aggregate extreme) {
     Field field = job.fields().get(extreme.field());
-    boolean isMax = extreme.kind() == Aggregate.Kind.MAX;
+    boolean isMax = switch (extreme.kind()) {
+    case MAX -> true;
+    case MIN -> false;
+    case SUM -> throw new IllegalArgumentException("A sum is no extreme");
+  };
     long limit = isMax ? field.max() : field.min();
     return "the %s %s among the events that are decoded. If any are not, its bound is %s."
         .formatted(

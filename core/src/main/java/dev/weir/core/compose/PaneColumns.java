@@ -48,7 +48,7 @@ final class PaneColumns {
     sums = IntStream.range(0, measures.size()).filter(m -> measures.get(m).isAdditive()).toArray();
     others =
         IntStream.range(0, measures.size())
-            .filter(m -> measures.get(m).numerator().kind() != Aggregate.Kind.SUM)
+            .filter(m -> !measures.get(m).isOfSums())
             .toArray();
     for (int m = 0; m < measures.size(); m++) {
       Measure measure = measures.get(m);

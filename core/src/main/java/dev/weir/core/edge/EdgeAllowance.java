@@ -37,7 +37,7 @@ public record EdgeAllowance(Job job, List<Optional<Measure>> columns, WindowEdge
 
   private Bound widen(List<Bound> row, int column) {
     Bound bound = row.get(column);
-    Optional<Measure> given = columns.get(column).filter(measure -> !measure.isExtreme());
+    Optional<Measure> given = columns.get(column).filter(Measure::isOfSums);
     double floor = given.filter(measure -> !job.isSigned(measure)).isPresent() ? 0 : Bound.NO_LOW;
     if (given.filter(Measure::isAdditive).isPresent()) {
       Bound sum = Double.isNaN(bound.low()) ? Bound.exact(0) : bound;

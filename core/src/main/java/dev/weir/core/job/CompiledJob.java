@@ -124,7 +124,11 @@ public final class CompiledJob {
       aggregates.add(measure.numerator());
       measure.denominator().ifPresent(aggregates::add);
       valuesIn(measure.numerator()).ifPresent(aggregates::add);
-      if (measure.isExtreme()) {
+      boolean hasTable = switch (measure.numerator().kind()) {
+        case SUM -> false;
+        case MIN, MAX -> true;
+      };
+      if (hasTable) {
         intern(extremes, extremeOf(query, measure.numerator()));
       }
     }
@@ -142,7 +146,7 @@ public final class CompiledJob {
    * adds 0 to the sum of a required field.
    */
   public Optional<Aggregate> valuesIn(Aggregate sum) {
-    if (sum.field() == Aggregate.COUNT || sum.isExtreme()) {
+    if (sum.field() == Aggregate.COUNT || !sum.isSum()) {
       return Optional.empty();
     }
     List<Condition> parts = new ArrayList<>(conjuncts(sum.filter()).toList());
@@ -172,9 +176,9 @@ public final class CompiledJob {
   }
 
   private Source source(Query query, Aggregate aggregate) {
-    int channel = aggregate.isExtreme() ? 0 : summedFields.indexOf(aggregate.field()) + 1;
+    int channel = aggregate.isSum() ? summedFields.indexOf(aggregate.field()) + 1 : 0;
     Condition hasValue =
-        aggregate.isExtreme() ? new Condition.Present(aggregate.field(), false) : Condition.ALWAYS;
+        aggregate.isSum() ? Condition.ALWAYS : new Condition.Present(aggregate.field(), false);
     List<Condition> onStrata = new ArrayList<>();
     List<Condition> onEvents = new ArrayList<>();
     conjuncts(new Condition.All(List.of(query.where(), aggregate.filter(), hasValue)))
@@ -191,7 +195,7 @@ public final class CompiledJob {
     }
     Term term =
         new Term(
-            channel, residual, channel == 0 && onEvents.isEmpty() && !aggregate.isExtreme(), rule);
+            channel, residual, channel == 0 && onEvents.isEmpty() && aggregate.isSum(), rule);
     return new Source(intern(terms, term), channel, strata, -1);
   }
 

@@ -189,7 +189,7 @@ public record Job(
   /** Whether a measure sums a field that may be negative. A denominator never does. */
   public boolean isSigned(Measure measure) {
     int field = measure.numerator().field();
-    return field != Aggregate.COUNT && !measure.isExtreme() && fields.get(field).min() < 0;
+    return field != Aggregate.COUNT && measure.isOfSums() && fields.get(field).min() < 0;
   }
 
   /**
@@ -207,7 +207,7 @@ public record Job(
   List<Integer> summedFields(Query query) {
     return PositiveOrNegativePart.split(this, query).measures().stream()
         .flatMap(m -> Stream.concat(Stream.of(m.numerator()), m.denominator().stream()))
-        .filter(aggregate -> !aggregate.isExtreme())
+        .filter(Aggregate::isSum)
         .map(Aggregate::field)
         .filter(field -> field != Aggregate.COUNT)
         .toList();

@@ -40,16 +40,14 @@ public record Measure(
     return Stream.concat(Stream.of(numerator), denominator.stream());
   }
 
-  /** Whether it is a MIN or a MAX. */
-  public boolean isExtreme() {
-    return numerator.isExtreme();
-  }
+/** Whether it is a sum, a count or a ratio of those. */
+  public boolean isOfSums() { return numerator.isSum(); }
 
   /**
    * Whether it is a sum or a count, which adds up over groups and has an {@code unlisted} bound.
    */
   public boolean isAdditive() {
-    return denominator.isEmpty() && !isExtreme();
+    return denominator.isEmpty() && isOfSums();
   }
 
   public Measure named(String otherName) {

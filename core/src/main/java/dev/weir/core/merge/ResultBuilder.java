@@ -92,7 +92,10 @@ public final class ResultBuilder {
         compiled.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
         measure.denominator().map(output.sourceOf()::get).orElse(-1),
         measure.factor(),
-        measure.isExtreme() ? new GroupMinMaxBounds(compiled, output, measure, sums) : null);
+        switch (measure.numerator().kind()) {
+    case SUM -> null;
+    case MIN, MAX -> new GroupMinMaxBounds(compiled, output, measure, sums);
+  });
   }
 
   public static Result result(
@@ -207,7 +210,7 @@ public final class ResultBuilder {
       return unseen(0) > 0;
     }
     List<Measure> stated = compiled.job().query(query.name()).measures();
-    return (stated.stream().anyMatch(Measure::isExtreme)
+    return (!stated.stream().allMatch(Measure::isOfSums)
             || stated.stream().noneMatch(Measure::isAdditive))
         && unseen(0) + sums.breakdown(output).unassigned(0) > 0;
   }

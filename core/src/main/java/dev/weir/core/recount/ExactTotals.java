@@ -1,5 +1,13 @@
 package dev.weir.core.recount;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.Function;
+import java.util.HexFormat;
+import dev.weir.core.job.GroupKey;
+import dev.weir.core.aggregate.StateColumn;
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.core.aggregate.AggregateFunction;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
@@ -51,19 +59,15 @@ public final class ExactTotals {
   // What comes before each value in a group's key.
   private static final int NULL = -1;
   private static final int NUMBER = -2;
+private static final int DIGEST = -3;
+
+private static final int DIGEST_BYTES = 32;
+private static final HexFormat HEX = HexFormat.of();
 
   /** A longer text is held once for all instances, and a group's key has only its digest. */
   private static final int MOST_SPELLED_BYTES = 1024;
 
-  /**
-   * A map keeps these in a tree when their hash codes collide, which it does not do for buffers.
-   */
-  private record Key(ByteBuffer bytes) implements Comparable<Key> {
-    @Override
-    public int compareTo(Key other) {
-      return bytes.compareTo(other.bytes);
-    }
-  }
+
 
   private final CompiledJob compiled;
   private final Query query;
@@ -73,7 +77,15 @@ public final class ExactTotals {
   private final int[] stratumFields;
   private final int[] groupFields;
   private final List<Aggregate> aggregates;
-  private final Map<Key, Group> groups = new HashMap<>();
+  
+  /** A key is a group's values and then a class. Each aggregate has a column by key. */
+  private final GroupDictionary keys = new GroupDictionary();
+
+  private final List<StateColumn> states;
+
+  /** The texts that are too long for a key, by their digests in hexadecimal. */
+  private final Map<String, String> longTexts = new HashMap<>();
+
   private final long[] eventsByTiming = new long[TIMINGS.size()];
   private final List<Shortfall> shortfalls = new ArrayList<>();
 
@@ -107,8 +119,9 @@ public final class ExactTotals {
             .flatMap(each -> Stream.concat(Stream.of(each), compiled.valuesIn(each).stream()))
             .distinct()
             .toList();
-    event = new Event(compiled.job().fields().size());
-    keyFields = new Event(compiled.job().fields().size());
+    states = newStates();
+ event = new Event(compiled.job().fields().size());
+ keyFields = new Event(compiled.job().fields().size());
   }
 
   /** Adds a batch of the pane that begins at a time. */
@@ -154,40 +167,21 @@ public final class ExactTotals {
       eventsByTiming[TIMINGS.indexOf(classifier.timingOf(paneStartMs, event, at))]++;
     }
     if (eventClass != Classifier.LEFT_OUT) {
-      Group group = groupOfEvent(eventClass);
+      spellGroupKey(eventClass);
+ int key = keys.add(groupKey.array(), 0, groupKey.limit());
       for (int i = 0; i < aggregates.size(); i++) {
         Aggregate aggregate = aggregates.get(i);
-        if (aggregate.filter().test(event)) {
-          addValue(aggregate, group, i);
+        int field = aggregate.field();
+        states.get(i).reserve(keys.size());
+        if (aggregate.filter().test(event) && (field == Aggregate.COUNT || event.has(field))) {
+          states.get(i).add(key, field == Aggregate.COUNT ? 1 : event.number(field));
         }
       }
     }
   }
 
-  private void addValue(Aggregate aggregate, Group group, int index) {
-    int field = aggregate.field();
-    if (!aggregate.isExtreme()) {
-      group.add(index, field == Aggregate.COUNT ? 1 : event.number(field));
-    } else if (event.has(field)) {
-      group.raise(index, aggregate.oriented(event.number(field)));
-    }
-  }
-
-  private Group groupOfEvent(long eventClass) {
-    spellGroupKey(eventClass);
-    Group group = groups.get(new Key(groupKey));
-    if (group == null) {
-      group =
-          new Group(
-              eventClass, query.groupBy().stream().map(this::textOf).toList(), aggregates.size());
-      groups.put(
-          new Key(ByteBuffer.wrap(Arrays.copyOf(groupKey.array(), groupKey.limit()))), group);
-    }
-    return group;
-  }
-
-  private String textOf(int field) {
-    return isLong(field) ? event.text(field).intern() : event.text(field);
+  private List<StateColumn> newStates() {
+    return aggregates.stream().map(each -> AggregateFunction.of(each).newState()).toList();
   }
 
   private boolean isLong(int field) {
@@ -212,7 +206,9 @@ public final class ExactTotals {
       } else if (event.isNumber(field)) {
         groupKey.putInt(NUMBER).putLong(event.number(field));
       } else if (isLong(field)) {
-        groupKey.putInt(event.textLength(field)).put(digestOf(field));
+        byte[] digest = digestOf(field);
+        longTexts.computeIfAbsent(HEX.formatHex(digest), first -> event.text(field).intern());
+        groupKey.putInt(DIGEST).put(digest);
       } else {
         int length = event.textLength(field);
         groupKey.putInt(length).put(event.textBuffer(field), event.textStart(field), length);
@@ -228,7 +224,10 @@ public final class ExactTotals {
     unreadableSchema = other.unreadableSchema().orElse(unreadableSchema);
     other.eventsWithoutSchema.forEach(
         (paneMs, more) -> eventsWithoutSchema.merge(paneMs, more, Long::sum));
-    other.groups.forEach((key, group) -> groups.merge(key, group, Group::absorb));
+    longTexts.putAll(other.longTexts);
+    for (int theirs = 0; theirs < other.keys.size(); theirs++) {
+      other.addTo(states, keys.add(other.keys.names(), theirs), theirs);
+    }
     Arrays.setAll(eventsByTiming, i -> eventsByTiming[i] + other.eventsByTiming[i]);
     shortfalls.addAll(other.shortfalls);
     return this;
@@ -260,40 +259,62 @@ public final class ExactTotals {
 
   /** The same over only some classes of events. */
   public Map<List<String>, List<BigDecimal>> rows(LongPredicate classes) {
-    Map<List<String>, Group> added = new GroupMap<>();
-    for (Group group : groups.values()) {
-      if (classes.test(group.eventClass)) {
-        added.computeIfAbsent(group.values, v -> new Group(0, v, aggregates.size())).absorb(group);
+    GroupNames names = keys.names();
+    ByteBuffer spelled = ByteBuffer.wrap(names.buffer());
+    GroupDictionary groups = new GroupDictionary();
+    List<StateColumn> added = newStates();
+    for (int key = 0; key < names.size(); key++) {
+      int length = names.length(key) - Long.BYTES;
+      if (classes.test(spelled.getLong(names.start(key) + length))) {
+        addTo(added, groups.add(names.buffer(), names.start(key), length), key);
       }
     }
     Map<List<String>, List<BigDecimal>> rows = new GroupMap<>();
-    for (Group group : added.values()) {
-      rows.put(group.values, query.measures().stream().map(each -> value(each, group)).toList());
+    for (int number = 0; number < groups.size(); number++) {
+      int group = number;
+      Function<Aggregate, Optional<BigDecimal>> exact = each -> added.get(aggregates.indexOf(each)).exact(group);
+      rows.put(
+          valuesAt(ByteBuffer.wrap(groups.names().buffer()).position(groups.names().start(group))),
+          query.measures().stream().map(each -> value(each, exact)).toList());
     }
     return rows;
   }
 
-  private BigDecimal value(Measure measure, Group group) {
-    if (measure.isExtreme()) {
-      int index = aggregates.indexOf(measure.numerator());
-      long units = measure.numerator().oriented(group.recent[index]);
-      return group.extremes.get(index)
-          ? measure.factor().apply(BigDecimal.valueOf(units), BigDecimal.ONE)
-          : null;
+  private void addTo(List<StateColumn> others, int theirNumber, int key) {
+    for (int i = 0; i < states.size(); i++) {
+      others.get(i).reserve(theirNumber + 1);
+      others.get(i).merge(theirNumber, states.get(i), key);
     }
-    boolean hasValues =
-        compiled
-            .valuesIn(measure.numerator())
-            .map(count -> sum(count, group).signum() > 0)
-            .orElse(true);
-    BigDecimal bottom = measure.denominator().map(each -> sum(each, group)).orElse(BigDecimal.ONE);
-    return hasValues && bottom.signum() != 0
-        ? measure.factor().apply(sum(measure.numerator(), group), bottom)
-        : null;
   }
 
-  private BigDecimal sum(Aggregate aggregate, Group group) {
-    return new BigDecimal(group.sum(aggregates.indexOf(aggregate)));
+  /** Reads what {@link #spellGroupKey} wrote. */
+  private List<String> valuesAt(ByteBuffer key) {
+    String[] values = new String[groupFields.length];
+    for (int i = 0; i < values.length; i++) {
+      int length = key.getInt();
+      values[i] = switch (length) {
+        case NULL -> null;
+        case NUMBER -> Long.toString(key.getLong());
+        case DIGEST -> longTexts.get(HEX.formatHex(next(key, DIGEST_BYTES)));
+        default -> new String(next(key, length), UTF_8);
+      };
+    }
+    return new GroupKey(values);
+  }
+
+  private static byte[] next(ByteBuffer key, int length) {
+    byte[] bytes = new byte[length];
+    key.get(bytes);
+    return bytes;
+  }
+
+  private BigDecimal value(Measure measure, Function<Aggregate, Optional<BigDecimal>> exact) {
+    boolean hasValues = compiled.valuesIn(measure.numerator()).flatMap(exact).map(count -> count.signum() > 0).orElse(true);
+    BigDecimal bottom = measure.denominator().flatMap(exact).orElse(BigDecimal.ONE);
+    return exact.apply(measure.numerator())
+        .filter(top -> hasValues && bottom.signum() != 0)
+        .map(top -> measure.factor().apply(top, bottom))
+        .orElse(null);
   }
 
   public long events() {
@@ -314,49 +335,5 @@ public final class ExactTotals {
     return invalid;
   }
 
-  /**
-   * A group's sums. Each is kept in a long, and is moved into a wider total when the long would
-   * overflow.
-   */
-  private static final class Group {
-    private final long eventClass;
-    private final List<String> values;
-    private final long[] recent;
-    private final BigInteger[] carried;
 
-    /** Where {@code recent} holds the greatest oriented value of a MIN or MAX, and not a sum. */
-    private final BitSet extremes = new BitSet(0);
-
-    Group(long eventClass, List<String> values, int sums) {
-      this.eventClass = eventClass;
-      this.values = values;
-      recent = new long[sums];
-      carried = new BigInteger[sums];
-      Arrays.fill(carried, BigInteger.ZERO);
-    }
-
-    void add(int index, long amount) {
-      try {
-        recent[index] = Math.addExact(recent[index], amount);
-      } catch (ArithmeticException overflow) {
-        carried[index] = sum(index);
-        recent[index] = amount;
-      }
-    }
-
-    void raise(int index, long value) {
-      recent[index] = extremes.get(index) ? Math.max(recent[index], value) : value;
-      extremes.set(index);
-    }
-
-    BigInteger sum(int index) {
-      return carried[index].add(BigInteger.valueOf(recent[index]));
-    }
-
-    Group absorb(Group other) {
-      Arrays.setAll(carried, index -> carried[index].add(other.sum(index)));
-      other.extremes.stream().forEach(index -> raise(index, other.recent[index]));
-      return this;
-    }
-  }
 }

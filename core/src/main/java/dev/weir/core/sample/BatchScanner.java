@@ -72,7 +72,7 @@ public final class BatchScanner {
     terms = compiled.terms().size();
     decoder = setup.decoder();
     ThresholdCache gates = new ThresholdCache(compiled.channels());
-    strata = new StratumTable(compiled, decoder, setup.shards(), setup.seed(), gates);
+    strata = new StratumTable(compiled, decoder, setup.shards(), gates);
     rows = new BreakdownRowSampler(compiled);
     sampler = new EventSampler(setup, gates, strata, rows);
     blockSums = new SkippedBlockSums(terms);

@@ -152,7 +152,7 @@ final class EventSampler {
   }
 
   private void sampleOne(EventBatch.Events at, int numberOfKey) {
-    boolean keyed = numberOfKey != CellHashTable.ABSENT || cellOfKey(at, numberOfKey) != null;
+    boolean keyed = numberOfKey != StratumTable.UNKNOWN || cellOfKey(at, numberOfKey) != null;
     int number = numberOfKey;
     if (keyed) {
       decoder.peekSizes(at.buffer(), at.valueStart(), at.valueLength(), event);

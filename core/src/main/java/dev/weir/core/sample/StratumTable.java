@@ -1,5 +1,7 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
@@ -20,7 +22,7 @@ import java.util.stream.IntStream;
  * nothing may depend on which ones exist: admission counts only those in the current partial, and
  * the state that a cell carries into a partial is written down as it enters.
  *
- * <p>The overflow cell has the number {@link CellHashTable#ABSENT}, and its gate is never opened.
+ * <p>The overflow cell has the number {@link #UNKNOWN}, and its gate is never opened.
  * So an unknown name needs no test of its own: it finds a closed gate.
  */
 final class StratumTable {
@@ -33,7 +35,10 @@ final class StratumTable {
     }
   }
 
-  /** A key is kept whole but charged as its name, and a decimal may have any number of zeros. */
+  /** The number that an unknown key or name has. */
+ static final int UNKNOWN = 0;
+
+/** A key is kept whole but charged as its name, and a decimal may have any number of zeros. */
   private static final int MOST_KEY_PADDING = 256;
 
   private static final int NAME_BYTES_PER_ROOM = 64;
@@ -59,8 +64,10 @@ final class StratumTable {
   private final Decoder decoder;
   private final int shards;
   private final int[] stratumFields;
-  private final CellHashTable keyed;
-  private final CellHashTable unkeyed;
+  
+  /** Each cell's key or, for events without one, its name. Only a name ends as names do. */
+  private final GroupDictionary keys = new GroupDictionary();
+
   private final ThresholdCache gates;
   private final StratumCell overflow;
   private final Event keyFields;
@@ -76,7 +83,7 @@ final class StratumTable {
 
   private final int[] startsAhead = new int[AHEAD];
   private final int[] lengthsAhead = new int[AHEAD];
-  private final int[] slotsAhead = new int[AHEAD];
+  private final int[] numbersAhead = new int[AHEAD];
 
   /** Written only so that the compiler cannot drop the loads of {@link #prefetch}. */
   @SuppressWarnings("unused")
@@ -91,9 +98,8 @@ final class StratumTable {
   private WireReader recorded;
   private WireWriter record = new WireWriter();
 
-  StratumTable(CompiledJob compiled, Decoder decoder, int shards, long seed, ThresholdCache gates) {
-    keyed = new CellHashTable(seed);
-    unkeyed = new CellHashTable(seed);
+  StratumTable(CompiledJob compiled, Decoder decoder, int shards, ThresholdCache gates) {
+    keys.add(Stratum.OVERFLOW.name());
     this.compiled = compiled;
     this.decoder = decoder;
     this.shards = shards;
@@ -138,16 +144,11 @@ final class StratumTable {
     List<StratumCell> kept =
         cells.stream().filter(cell -> cell == overflow || wanted.test(cell)).toList();
     if (kept.size() < cells.size() * 3 / 4) {
-      int[] numbers = new int[cells.size()];
+      keys.retain(number -> number == UNKNOWN || wanted.test(cells.get(number)));
       cells.clear();
       byName.clear();
-      for (StratumCell cell : kept) {
-        numbers[cell.number] = cells.size();
-        register(cell);
-      }
-      keyed.renumber(old -> numbers[old]);
-      unkeyed.renumber(old -> numbers[old]);
-    }
+      kept.forEach(this::register);
+}
   }
 
   private StratumCell register(StratumCell cell) {
@@ -165,33 +166,32 @@ final class StratumTable {
    * @return how many events to take before calling again
    */
   int prefetch(EventBatch.Events at) {
-    if (keyed.size() < MANY) {
+    if (keys.size() < MANY) {
       return AHEAD;
     }
-    int keys = at.keysAhead(startsAhead, lengthsAhead);
-    for (int i = 0; i < keys; i++) {
-      slotsAhead[i] = keyed.home(at.buffer(), startsAhead[i], lengthsAhead[i]);
-    }
+    int count = at.keysAhead(startsAhead, lengthsAhead);
+    keys.findAll(at.buffer(), startsAhead, lengthsAhead, count, numbersAhead);
     long sum = 0;
-    for (int i = 0; i < keys; i++) {
-      sum += keyed.touch(slotsAhead[i]);
-    }
-    for (int i = 0; i < keys; i++) {
-      sum += gates.touch(keyed.numberAt(slotsAhead[i]));
+    for (int i = 0; i < count; i++) {
+      sum += gates.touch(Math.max(UNKNOWN, numbersAhead[i]));
     }
     touched = sum;
-    return keys;
+    return count;
   }
 
-  /** The number of a key's cell, or {@link CellHashTable#ABSENT}. */
+  /** The number of a key's cell, or {@link #UNKNOWN}. */
   int numberOfKey(byte[] buffer, int start, int length) {
-    return length > 0 ? keyed.find(buffer, start, length) : CellHashTable.ABSENT;
+    return length > 0 && buffer[start + length - 1] != GroupNames.END ? find(buffer, start, length) : UNKNOWN;
+}
+
+private int find(byte[] buffer, int start, int length) {
+ return Math.max(UNKNOWN, keys.find(buffer, start, length));
   }
 
   /** The same for an event without a key, whose stratum fields have been read. */
   int numberOfFields(Event event) {
     int length = spell(event);
-    return length >= 0 ? unkeyed.find(name, 0, length) : CellHashTable.ABSENT;
+    return length >= 0 ? find(name, 0, length) : UNKNOWN;
   }
 
   /**
@@ -200,7 +200,7 @@ final class StratumTable {
    * @param number what {@link #numberOfKey} gave
    */
   StratumCell ofKey(int number, byte[] buffer, int start, int length, int partition) {
-    if (number != CellHashTable.ABSENT) {
+    if (number != UNKNOWN) {
       return known(cells.get(number), partition);
     }
     if (length == 0 || !decoder.readKey(buffer, start, length, keyFields)) {
@@ -211,22 +211,22 @@ final class StratumTable {
       return overflow();
     }
     StratumCell cell = create(nameLength, true);
-    keyed.put(buffer, start, length, cell.number);
+    keys.add(buffer, start, length);
     return enter(cell, partition);
   }
 
   /** The cell for an event without a key, whose stratum fields have been read. */
   StratumCell ofFields(Event event, int partition) {
     int length = spell(event);
-    int number = length < 0 ? CellHashTable.ABSENT : unkeyed.find(name, 0, length);
-    if (number != CellHashTable.ABSENT) {
+    int number = length < 0 ? UNKNOWN : find(name, 0, length);
+    if (number != UNKNOWN) {
       return known(cells.get(number), partition);
     }
     if (!takeRoom(length)) {
       return overflow();
     }
     StratumCell cell = create(length, false);
-    unkeyed.put(name, 0, length, cell.number);
+    keys.add(name, 0, length);
     return enter(cell, partition);
   }
 

@@ -46,7 +46,7 @@ final class MeasureTranslator {
     }
 
     boolean isRatioWithExtreme() {
-      return !below.isEmpty() && join(above, below).stream().anyMatch(Aggregate::isExtreme);
+      return !below.isEmpty() && !join(above, below).stream().allMatch(Aggregate::isSum);
     }
 
     private static List<Aggregate> join(List<Aggregate> first, List<Aggregate> second) {

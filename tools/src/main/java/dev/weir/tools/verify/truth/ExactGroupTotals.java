@@ -105,9 +105,10 @@ public final class ExactGroupTotals {
   }
 
   private BigInteger numerator(Measure measure, int index) {
-    return measure.isExtreme()
-        ? BigInteger.valueOf(flipped(measure, sums[SLOTS * index + EXTREME]))
-        : slot(SLOTS * index);
+    return switch (measure.numerator().kind()) {
+   case SUM -> slot(SLOTS * index);
+   case MIN, MAX -> BigInteger.valueOf(flipped(measure, sums[SLOTS * index + EXTREME]));
+  };
   }
 
   private static long flipped(Measure measure, long value) {
@@ -125,7 +126,7 @@ public final class ExactGroupTotals {
       long value = SqlEvaluator.contribution(measure.numerator(), fields);
       boolean hasValue = SqlEvaluator.hasValue(job, measure.numerator(), fields);
       add(SLOTS * i + 2, hasValue ? times : 0);
-      if (!measure.isExtreme()) {
+      if (measure.isOfSums()) {
         add(SLOTS * i, times * value);
       } else if (hasValue) {
         add(SLOTS * i + EXTREME, flipped(measure, value));

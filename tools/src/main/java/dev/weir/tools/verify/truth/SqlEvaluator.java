@@ -96,7 +96,7 @@ final class SqlEvaluator {
     return sum.field() != Aggregate.COUNT
         && holds(sum.filter(), fields)
         && (fields.get(sum.field()) != null
-            || !(sum.isExtreme() || job.fields().get(sum.field()).optional()));
+            || (sum.isSum() && !job.fields().get(sum.field()).optional()));
   }
 
   static boolean holds(Condition condition, List<Object> fields) {
