@@ -15,6 +15,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [What unread input costs](unread-input.md)
 - [Heavy tails, aborted offsets and averages](heavy-tails.md)
 - [A breakdown's rows](merger-rows.md)
+- [One aggregate function, over columns](aggregate-function.md)
 - [Exact answers that were not, and names that filled a heap](exact-values.md)
 
 ## Reading and shedding

@@ -135,11 +135,12 @@ public final class JobExplanation {
 
   private String describeExtreme(Aggregate extreme) {
     Field field = job.fields().get(extreme.field());
-    boolean isMax = switch (extreme.kind()) {
-    case MAX -> true;
-    case MIN -> false;
-    case SUM -> throw new IllegalArgumentException("A sum is no extreme");
-  };
+    boolean isMax =
+        switch (extreme.kind()) {
+          case MAX -> true;
+          case MIN -> false;
+          case SUM -> throw new IllegalArgumentException("A sum is no extreme");
+        };
     long limit = isMax ? field.max() : field.min();
     return "the %s %s among the events that are decoded. If any are not, its bound is %s."
         .formatted(

@@ -46,10 +46,7 @@ final class PaneColumns {
     confidence = ConfidenceConstants.stated(query.confidence());
     List<Measure> measures = query.measures();
     sums = IntStream.range(0, measures.size()).filter(m -> measures.get(m).isAdditive()).toArray();
-    others =
-        IntStream.range(0, measures.size())
-            .filter(m -> !measures.get(m).isOfSums())
-            .toArray();
+    others = IntStream.range(0, measures.size()).filter(m -> !measures.get(m).isOfSums()).toArray();
     for (int m = 0; m < measures.size(); m++) {
       Measure measure = measures.get(m);
       if (measure.denominator().isPresent()) {

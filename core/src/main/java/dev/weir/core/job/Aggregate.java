@@ -37,8 +37,10 @@ public record Aggregate(int field, Condition filter, Kind kind) {
     return new Aggregate(COUNT, filter);
   }
 
-/** Whether it is a sum or a count. */
-  public boolean isSum() { return kind == Kind.SUM; }
+  /** Whether it is a sum or a count. */
+  public boolean isSum() {
+    return kind == Kind.SUM;
+  }
 
   /** See {@link Kind#oriented}. */
   public long oriented(long units) {

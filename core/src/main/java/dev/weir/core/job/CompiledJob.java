@@ -124,10 +124,11 @@ public final class CompiledJob {
       aggregates.add(measure.numerator());
       measure.denominator().ifPresent(aggregates::add);
       valuesIn(measure.numerator()).ifPresent(aggregates::add);
-      boolean hasTable = switch (measure.numerator().kind()) {
-        case SUM -> false;
-        case MIN, MAX -> true;
-      };
+      boolean hasTable =
+          switch (measure.numerator().kind()) {
+            case SUM -> false;
+            case MIN, MAX -> true;
+          };
       if (hasTable) {
         intern(extremes, extremeOf(query, measure.numerator()));
       }
@@ -194,8 +195,7 @@ public final class CompiledJob {
       return new Source(term, channel, strata, intern(divisions, division));
     }
     Term term =
-        new Term(
-            channel, residual, channel == 0 && onEvents.isEmpty() && aggregate.isSum(), rule);
+        new Term(channel, residual, channel == 0 && onEvents.isEmpty() && aggregate.isSum(), rule);
     return new Source(intern(terms, term), channel, strata, -1);
   }
 

@@ -40,8 +40,10 @@ public record Measure(
     return Stream.concat(Stream.of(numerator), denominator.stream());
   }
 
-/** Whether it is a sum, a count or a ratio of those. */
-  public boolean isOfSums() { return numerator.isSum(); }
+  /** Whether it is a sum, a count or a ratio of those. */
+  public boolean isOfSums() {
+    return numerator.isSum();
+  }
 
   /**
    * Whether it is a sum or a count, which adds up over groups and has an {@code unlisted} bound.

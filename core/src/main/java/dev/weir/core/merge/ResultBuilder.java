@@ -93,9 +93,9 @@ public final class ResultBuilder {
         measure.denominator().map(output.sourceOf()::get).orElse(-1),
         measure.factor(),
         switch (measure.numerator().kind()) {
-    case SUM -> null;
-    case MIN, MAX -> new GroupMinMaxBounds(compiled, output, measure, sums);
-  });
+          case SUM -> null;
+          case MIN, MAX -> new GroupMinMaxBounds(compiled, output, measure, sums);
+        });
   }
 
   public static Result result(

@@ -1,36 +1,35 @@
 package dev.weir.core.recount;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.function.Function;
-import java.util.HexFormat;
-import dev.weir.core.job.GroupKey;
-import dev.weir.core.aggregate.StateColumn;
-import dev.weir.core.aggregate.GroupNames;
-import dev.weir.core.aggregate.GroupDictionary;
+
 import dev.weir.core.aggregate.AggregateFunction;
+import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.sample.EventBatch;
 import java.math.BigDecimal;
-import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -59,15 +58,13 @@ public final class ExactTotals {
   // What comes before each value in a group's key.
   private static final int NULL = -1;
   private static final int NUMBER = -2;
-private static final int DIGEST = -3;
+  private static final int DIGEST = -3;
 
-private static final int DIGEST_BYTES = 32;
-private static final HexFormat HEX = HexFormat.of();
+  private static final int DIGEST_BYTES = 32;
+  private static final HexFormat HEX = HexFormat.of();
 
   /** A longer text is held once for all instances, and a group's key has only its digest. */
   private static final int MOST_SPELLED_BYTES = 1024;
-
-
 
   private final CompiledJob compiled;
   private final Query query;
@@ -77,7 +74,7 @@ private static final HexFormat HEX = HexFormat.of();
   private final int[] stratumFields;
   private final int[] groupFields;
   private final List<Aggregate> aggregates;
-  
+
   /** A key is a group's values and then a class. Each aggregate has a column by key. */
   private final GroupDictionary keys = new GroupDictionary();
 
@@ -120,8 +117,8 @@ private static final HexFormat HEX = HexFormat.of();
             .distinct()
             .toList();
     states = newStates();
- event = new Event(compiled.job().fields().size());
- keyFields = new Event(compiled.job().fields().size());
+    event = new Event(compiled.job().fields().size());
+    keyFields = new Event(compiled.job().fields().size());
   }
 
   /** Adds a batch of the pane that begins at a time. */
@@ -168,7 +165,7 @@ private static final HexFormat HEX = HexFormat.of();
     }
     if (eventClass != Classifier.LEFT_OUT) {
       spellGroupKey(eventClass);
- int key = keys.add(groupKey.array(), 0, groupKey.limit());
+      int key = keys.add(groupKey.array(), 0, groupKey.limit());
       for (int i = 0; i < aggregates.size(); i++) {
         Aggregate aggregate = aggregates.get(i);
         int field = aggregate.field();
@@ -272,7 +269,8 @@ private static final HexFormat HEX = HexFormat.of();
     Map<List<String>, List<BigDecimal>> rows = new GroupMap<>();
     for (int number = 0; number < groups.size(); number++) {
       int group = number;
-      Function<Aggregate, Optional<BigDecimal>> exact = each -> added.get(aggregates.indexOf(each)).exact(group);
+      Function<Aggregate, Optional<BigDecimal>> exact =
+          each -> added.get(aggregates.indexOf(each)).exact(group);
       rows.put(
           valuesAt(ByteBuffer.wrap(groups.names().buffer()).position(groups.names().start(group))),
           query.measures().stream().map(each -> value(each, exact)).toList());
@@ -292,12 +290,13 @@ private static final HexFormat HEX = HexFormat.of();
     String[] values = new String[groupFields.length];
     for (int i = 0; i < values.length; i++) {
       int length = key.getInt();
-      values[i] = switch (length) {
-        case NULL -> null;
-        case NUMBER -> Long.toString(key.getLong());
-        case DIGEST -> longTexts.get(HEX.formatHex(next(key, DIGEST_BYTES)));
-        default -> new String(next(key, length), UTF_8);
-      };
+      values[i] =
+          switch (length) {
+            case NULL -> null;
+            case NUMBER -> Long.toString(key.getLong());
+            case DIGEST -> longTexts.get(HEX.formatHex(next(key, DIGEST_BYTES)));
+            default -> new String(next(key, length), UTF_8);
+          };
     }
     return new GroupKey(values);
   }
@@ -309,9 +308,15 @@ private static final HexFormat HEX = HexFormat.of();
   }
 
   private BigDecimal value(Measure measure, Function<Aggregate, Optional<BigDecimal>> exact) {
-    boolean hasValues = compiled.valuesIn(measure.numerator()).flatMap(exact).map(count -> count.signum() > 0).orElse(true);
+    boolean hasValues =
+        compiled
+            .valuesIn(measure.numerator())
+            .flatMap(exact)
+            .map(count -> count.signum() > 0)
+            .orElse(true);
     BigDecimal bottom = measure.denominator().flatMap(exact).orElse(BigDecimal.ONE);
-    return exact.apply(measure.numerator())
+    return exact
+        .apply(measure.numerator())
         .filter(top -> hasValues && bottom.signum() != 0)
         .map(top -> measure.factor().apply(top, bottom))
         .orElse(null);
@@ -334,6 +339,4 @@ private static final HexFormat HEX = HexFormat.of();
   public long invalid() {
     return invalid;
   }
-
-
 }

@@ -1,7 +1,7 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
  * nothing may depend on which ones exist: admission counts only those in the current partial, and
  * the state that a cell carries into a partial is written down as it enters.
  *
- * <p>The overflow cell has the number {@link #UNKNOWN}, and its gate is never opened.
- * So an unknown name needs no test of its own: it finds a closed gate.
+ * <p>The overflow cell has the number {@link #UNKNOWN}, and its gate is never opened. So an unknown
+ * name needs no test of its own: it finds a closed gate.
  */
 final class StratumTable {
 
@@ -36,9 +36,9 @@ final class StratumTable {
   }
 
   /** The number that an unknown key or name has. */
- static final int UNKNOWN = 0;
+  static final int UNKNOWN = 0;
 
-/** A key is kept whole but charged as its name, and a decimal may have any number of zeros. */
+  /** A key is kept whole but charged as its name, and a decimal may have any number of zeros. */
   private static final int MOST_KEY_PADDING = 256;
 
   private static final int NAME_BYTES_PER_ROOM = 64;
@@ -64,7 +64,7 @@ final class StratumTable {
   private final Decoder decoder;
   private final int shards;
   private final int[] stratumFields;
-  
+
   /** Each cell's key or, for events without one, its name. Only a name ends as names do. */
   private final GroupDictionary keys = new GroupDictionary();
 
@@ -148,7 +148,7 @@ final class StratumTable {
       cells.clear();
       byName.clear();
       kept.forEach(this::register);
-}
+    }
   }
 
   private StratumCell register(StratumCell cell) {
@@ -181,11 +181,13 @@ final class StratumTable {
 
   /** The number of a key's cell, or {@link #UNKNOWN}. */
   int numberOfKey(byte[] buffer, int start, int length) {
-    return length > 0 && buffer[start + length - 1] != GroupNames.END ? find(buffer, start, length) : UNKNOWN;
-}
+    return length > 0 && buffer[start + length - 1] != GroupNames.END
+        ? find(buffer, start, length)
+        : UNKNOWN;
+  }
 
-private int find(byte[] buffer, int start, int length) {
- return Math.max(UNKNOWN, keys.find(buffer, start, length));
+  private int find(byte[] buffer, int start, int length) {
+    return Math.max(UNKNOWN, keys.find(buffer, start, length));
   }
 
   /** The same for an event without a key, whose stratum fields have been read. */

@@ -28,6 +28,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       BoundsVersusCpuCommand.class,
       OneReaderCostCommand.class,
+      ManyGroupsCostCommand.class,
       PlacementBenchCommand.class,
       UniformShedderCommand.class,
       SubscribersBenchCommand.class,

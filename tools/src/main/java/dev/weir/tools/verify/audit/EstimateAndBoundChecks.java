@@ -126,7 +126,11 @@ final class EstimateAndBoundChecks {
       if (!agreeOnUndefined || !bound.covers(truth, tolerance)) {
         report(ContractBreachKind.EXACT_IS_WRONG, row.group(), column, bound, truth);
       }
-    } else if (columns.get(column).measure().filter(EstimateAndBoundChecks::neverMisses).isPresent()) {
+    } else if (columns
+        .get(column)
+        .measure()
+        .filter(EstimateAndBoundChecks::neverMisses)
+        .isPresent()) {
       boolean invented = Double.isNaN(truth) && !Double.isNaN(bound.estimate());
       if (invented || !bound.covers(truth, tolerance)) {
         report(ContractBreachKind.EXTREME_OUTSIDE_BOUND, row.group(), column, bound, truth);
@@ -225,7 +229,7 @@ final class EstimateAndBoundChecks {
         breach, answer.at("%s of %s is %s, given as %s".formatted(name, group, truth, bound)));
   }
 
-private static boolean neverMisses(Measure measure) {
+  private static boolean neverMisses(Measure measure) {
     return switch (measure.numerator().kind()) {
       case SUM -> false;
       case MIN, MAX -> true;

@@ -106,9 +106,9 @@ public final class ExactGroupTotals {
 
   private BigInteger numerator(Measure measure, int index) {
     return switch (measure.numerator().kind()) {
-   case SUM -> slot(SLOTS * index);
-   case MIN, MAX -> BigInteger.valueOf(flipped(measure, sums[SLOTS * index + EXTREME]));
-  };
+      case SUM -> slot(SLOTS * index);
+      case MIN, MAX -> BigInteger.valueOf(flipped(measure, sums[SLOTS * index + EXTREME]));
+    };
   }
 
   private static long flipped(Measure measure, long value) {
