@@ -59,7 +59,9 @@ public final class WindowStartLocator {
                 };
             Place place = found.get(question.partition());
             if (hasFailed(place)) {
-              bisect(broker, question, moved(place, place.logStart(), 0), place.visibleEnd(), done);
+              // The last batch settles a quiet partition, whose others may be in a slow remote tier.
+              long end = place.visibleEnd();
+              bisect(broker, question, moved(place, place.logStart(), 0), end - 1, end, done);
             } else {
               stepBackUnlessSound(broker, question, place, done);
             }
@@ -74,11 +76,15 @@ public final class WindowStartLocator {
   /** Finds the last place in [low, high] that follows a batch from well before the window. */
   private void bisect(
       Node broker, Question question, Place low, long high, Consumer<Optional<Place>> handler) {
+    bisect(broker, question, low, (low.offset() + high) >>> 1, high, handler);
+  }
+
+  private void bisect(
+      Node broker, Question question, Place low, long middle, long high, Consumer<Optional<Place>> handler) {
     if (low.offset() >= high) {
       handler.accept(Optional.of(low));
       return;
     }
-    long middle = (low.offset() + high) >>> 1;
     probe(
         broker,
         question,
