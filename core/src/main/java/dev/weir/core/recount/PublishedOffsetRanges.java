@@ -121,7 +121,7 @@ public final class PublishedOffsetRanges {
    * The partitions whose end is unknown to the run's last result, and to the later ones that it has
    * {@linkplain #meetLater met}. Stragglers could come there unnoticed after a recount.
    */
-  List<Integer> lackingEnd() {
+  public List<Integer> lackingEnd() {
     Window last = windows.get(toMs - windowMs);
     return IntStream.range(0, last.partitions())
         .filter(p -> last.firstEnd(p) == UNKNOWN && !laterEdges.containsKey(p))

@@ -109,7 +109,7 @@ final class WindowRecountState {
       obstacle = Optional.of(UnrecountableReason.INPUT_LOST);
     } else if (!isOnlySearched()) {
       // Cuts leave no stragglers.
-      awaitedMs = version.byArrival() ? awaitedMs : laterEdges.complete(known);
+      awaitedMs = version.byArrival() ? awaitedMs : awaited(laterEdges, job);
       IntStream.range(0, known.input().partitions())
           .forEach(p -> wanted.put(p, known.of(windowMs, p)));
     } else if (!version.byArrival()) {
@@ -117,6 +117,15 @@ final class WindowRecountState {
       stragglersBefore =
           new StragglerSearch(context.admin(), context.partitions()).before(windowMs, known);
     }
+  }
+
+  private OptionalLong awaited(LaterEdgeFinder laterEdges, Job job) {
+    OptionalLong laterMs = laterEdges.complete(known);
+    boolean isSettled =
+        laterMs.isEmpty()
+            || new SettledEnds(context.admin(), context.clock(), reader.describe(job.topic()))
+                .includes(windowMs + job.windowLengthMs(), known.lackingEnd());
+    return isSettled ? OptionalLong.empty() : laterMs;
   }
 
   /** Whether its job wants no recounts, so that nothing is read and no record is written. */
