@@ -59,6 +59,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [How much of a broker's fault is Kafka's own](broker-faults.md)
 - [What each fault cost](fault-costs.md)
 - [What may be trusted of Kafka?](trusting-kafka.md)
+- [Time that nobody watched is in doubt](unwatched-time.md)
 - [Changing a running job, and upgrading it](changing-a-job.md)
 
 ## Recounts
@@ -305,6 +306,8 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A job with a very long CASE again no longer ran after an upgrade](bug-widening-outgrows-a-method.md)
 - [A change that cut a window (COMPOSE-5, GATEWAY-8, GATEWAY-9)](bug-window-cut-by-change.md)
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
+- [No recount came while one broker's clock was far behind (INPUT-16)](bug-slow-clock-no-recount.md)
+- [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
 
 ## Superseded
 

@@ -1,5 +1,7 @@
 # After a power cut, the remains of a window were exact and billed (AUDIT-2)
 
+Input that came and went while no node ran is now flagged too: see [time that nobody watched](unwatched-time.md).
+
 Found by the check of promises.
 
 **How it showed.** A power cut took the last 3 s of acknowledged input. The window came out exact and unflagged with 1,629

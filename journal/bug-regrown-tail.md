@@ -1,5 +1,7 @@
 # By arrival, events that replaced a lost tail were in no window (INPUT-2)
 
+The checksums are gone: see [time that nobody watched](unwatched-time.md).
+
 Found by the independent review of `b3d01f95`.
 
 **How it showed.** A partition came back without its last 300 events, and a producer then sent 1,000. Their total

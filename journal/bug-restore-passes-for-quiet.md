@@ -1,5 +1,7 @@
 # After a restore from a backup, the time since the backup was an exact zero
 
+The note in the data folder, and the dating of a restore, are gone: see [time that nobody watched](unwatched-time.md).
+
 **How it showed.** A tester of operations restored Kafka from a backup. The next node to start published the windows since the backup as exact and unflagged zeros, and they were billed.
 
 **Cause.** A loss is found by comparing the input with its [saved ends](bug-power-cut-input.md), and a restore takes both back together. Even a node that ran on could miss it, since the input may come

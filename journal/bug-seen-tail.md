@@ -1,5 +1,7 @@
 # A lost tail that a reader had heard of but not read
 
+What was left is now flagged: see [time that nobody watched](unwatched-time.md).
+
 Found by the independent review of `b3d01f95`.
 
 INPUT-11.

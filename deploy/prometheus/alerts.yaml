@@ -55,6 +55,12 @@ groups:
         annotations:
           summary: "Late or invalid events degrade the totals of {{ $labels.subject }}. weir status names the likely cause."
 
+      - alert: WeirTimeInDoubt
+        expr: max by (job) (weir_trouble{subject="time in doubt"}) == 1
+        labels: {severity: page}
+        annotations:
+          summary: "Kafka may have lost input of {{ $labels.job }} unseen. weir status names the command that accepts it."
+
       # These say what clients see, whatever the cause.
       - alert: WeirNoResults
         # This suits windows of up to a minute. Widen the range for longer ones.

@@ -26,6 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ApplyCommand.class,
       ReplayCommand.class,
       RecountCommand.class,
+      AcceptCommand.class,
       TailCommand.class,
       ExportCommand.class,
       StatusCommand.class,

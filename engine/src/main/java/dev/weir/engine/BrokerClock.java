@@ -37,6 +37,7 @@ public final class BrokerClock implements LogClock {
   private static final long QUICK_SURVEY_MS = 250;
   private static final long LONGEST_GAP_MS = 20_000;
   private static final long SILENCE_MS = 2000;
+  private static final long SLOW_MS = 1000;
 
   private final String inputTopic;
 
@@ -88,6 +89,17 @@ public final class BrokerClock implements LogClock {
   public long passedMs(int broker) {
     BrokerReading reading = byBroker.get(broker);
     return reading == null ? 0 : reading.passedMs;
+  }
+
+  @Override
+  public List<InputFindings.SlowClock> slowClocks() {
+    return byBroker.values().stream()
+        .filter(
+            each ->
+                each.behindMs > SLOW_MS
+                    && nowMs() - each.passedMs - each.behindMs < 2 * LONGEST_GAP_MS)
+        .map(each -> new InputFindings.SlowClock(each.broker, each.behindMs))
+        .toList();
   }
 
   @Override
@@ -166,6 +178,7 @@ public final class BrokerClock implements LogClock {
   private final class BrokerReading {
     private final int broker;
     private volatile long passedMs;
+    private volatile long behindMs;
 
     /** When the last stamp that came was asked for. */
     private long askedAtMs = Long.MIN_VALUE;
@@ -197,6 +210,7 @@ public final class BrokerClock implements LogClock {
         }
         offsetEstimator.heard(broker, stamp.getAsLong(), sentAtMs, doneAtMs);
         passedMs = stamp.getAsLong();
+        behindMs = offsetEstimator.nowMs() - (doneAtMs - sentAtMs) - stamp.getAsLong();
         askedAtMs = sentAtMs;
       } else {
         offsetEstimator.failed(broker);

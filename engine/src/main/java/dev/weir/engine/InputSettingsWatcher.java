@@ -4,7 +4,6 @@ import static dev.weir.kafka.KafkaFutures.await;
 
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
-import dev.weir.kafka.TopicSpec;
 import java.util.List;
 import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
@@ -46,7 +45,7 @@ public final class InputSettingsWatcher {
   private volatile long lookedMs;
   private volatile long unfitUntilMs = -1;
   private volatile String topicId = "";
-  private volatile boolean isFlushed;
+  private volatile Durability durability = Durability.UNKNOWN;
   private long steps;
   private long warnedMs;
 
@@ -125,9 +124,9 @@ public final class InputSettingsWatcher {
     return unfitUntilMs != Long.MAX_VALUE;
   }
 
-  /** Whether the input is known to be on disk before it is acknowledged. For any thread. */
-  public boolean isFlushed() {
-    return isFlushed;
+  /** As of the last look. For any thread. */
+  public Durability durability() {
+    return durability;
   }
 
   /** False for a topic that has replaced the one on which the job began. For any thread. */
@@ -145,11 +144,7 @@ public final class InputSettingsWatcher {
     var options = new DescribeConfigsOptions().timeoutMs(ANSWER_MS);
     try {
       Optional<Config> config = settingsOf(admin, topic, options);
-      isFlushed =
-          config
-              .map(seen -> seen.get(TopicSpec.FLUSH))
-              .map(ConfigEntry::value)
-              .equals(Optional.of("1"));
+      durability = Durability.of(config);
       if (config.isPresent() || manifest.byArrival()) {
         heard(
             config.flatMap(seen -> faultOf(seen, topic, kafka, manifest.byArrival())),

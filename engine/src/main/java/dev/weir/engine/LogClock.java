@@ -1,5 +1,7 @@
 package dev.weir.engine;
 
+import java.util.List;
+
 /** The brokers' time, which windows and deadlines follow. A worker thread keeps it right. */
 public interface LogClock extends WorkerThread.Task {
   /** The time by the log's clock. For any thread. */
@@ -10,6 +12,11 @@ public interface LogClock extends WorkerThread.Task {
 
   /** When brokers took none of its writes. */
   BrokerStalls stalls();
+
+  /** The brokers whose clocks hold up the close of their partitions. For any thread. */
+  default List<InputFindings.SlowClock> slowClocks() {
+    return List.of();
+  }
 
   /** When a broker last answered after a silence. For any thread. */
   long recoveredMs();

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
  * @param heapBytes the most that its heap can grow to; 0 from an older version
  * @param fetchQuotas by the address of each broker whose quota holds it up: the bytes of input that
  *     it may fetch a second
+ * @param input what it has found out about the input; nothing from an older version
  */
 public record NodeStatus(
     String node,
@@ -53,11 +54,13 @@ public record NodeStatus(
     int format,
     int asksFor,
     long heapBytes,
-    Map<String, Long> fetchQuotas) {
+    Map<String, Long> fetchQuotas,
+    InputFindings input) {
 
-  /** An older version sends no quotas. */
+  /** An older version sends no quotas or findings. */
   public NodeStatus {
     fetchQuotas = fetchQuotas == null ? Map.of() : fetchQuotas;
+    input = Objects.requireNonNullElse(input, InputFindings.NONE);
   }
 
   /** Empty for anything else that somebody has written to the status topic. */

@@ -32,17 +32,26 @@ public record ProvenEnd(TopicPartition partition, long offset) {
 
   /** Writes a record there, and throws a KafkaException if it cannot. */
   public static ProvenEnd of(KafkaSettings kafka, TopicPartition partition) {
+    return of(kafka, partition, null);
+  }
+
+  /** The same for a compacted topic, which takes no record without a key. */
+  public static ProvenEnd ofCompacted(KafkaSettings kafka, TopicPartition partition) {
+    return of(kafka, partition, "probe".getBytes(UTF_8));
+  }
+
+  private static ProvenEnd of(KafkaSettings kafka, TopicPartition partition, byte[] key) {
     Producer<byte[], byte[]> producer = kafka.producer(SETTINGS);
     try {
-      return of(producer, partition);
+      return of(producer, partition, key);
     } finally {
       producer.close(Duration.ZERO);
     }
   }
 
-  static ProvenEnd of(Producer<byte[], byte[]> producer, TopicPartition partition) {
+  static ProvenEnd of(Producer<byte[], byte[]> producer, TopicPartition partition, byte[] key) {
     var probe =
-        new ProducerRecord<byte[], byte[]>(partition.topic(), partition.partition(), null, PROBE);
+        new ProducerRecord<byte[], byte[]>(partition.topic(), partition.partition(), key, PROBE);
     return new ProvenEnd(partition, KafkaFutures.await(producer.send(probe)).offset() + 1);
   }
 

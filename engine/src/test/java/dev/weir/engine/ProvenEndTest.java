@@ -19,7 +19,7 @@ class ProvenEndTest {
   void anEndFromBeforeTheProbeIsNotBelieved() {
     var unused = leader.send(new ProducerRecord<>("job", 0, null, new byte[0]));
 
-    ProvenEnd proven = ProvenEnd.of(leader, new TopicPartition("job", 0));
+    ProvenEnd proven = ProvenEnd.of(leader, new TopicPartition("job", 0), null);
 
     assertThatThrownBy(() -> proven.requireReachedBy(1)).isInstanceOf(TimeoutException.class);
     proven.requireReachedBy(2);

@@ -5,6 +5,7 @@ import static dev.weir.gateway.Log.exact;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpServer;
+import dev.weir.engine.InputFindings;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WindowCloseReport.Commit;
@@ -152,7 +153,8 @@ final class Scene implements AutoCloseable {
         2,
         0,
         1 << 30,
-        Map.of());
+        Map.of(),
+        InputFindings.NONE);
   }
 
   @Override

@@ -6,11 +6,13 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
+import dev.weir.engine.loss.InputInspection;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
 import dev.weir.gateway.health.HealthEvidence;
 import dev.weir.gateway.health.InputProbeConfig;
+import dev.weir.gateway.health.InputTroubleDetector;
 import dev.weir.gateway.health.KafkaHealthReport;
 import dev.weir.gateway.health.RecentUnusedEvents;
 import dev.weir.gateway.health.Trouble;
@@ -22,6 +24,7 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.LateMark;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -32,6 +35,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import org.apache.kafka.clients.admin.Admin;
 
 /**
  * A job as Kafka shows it now.
@@ -51,6 +55,8 @@ public record JobStatusSnapshot(
 
   /** Three of a node's reports. */
   private static final long SILENCE_MS = 6000;
+
+  private static final Duration INPUT_PATIENCE = Duration.ofSeconds(20);
 
   private static final String COLUMNS = "%-20s  %-21s  %10s  %9s  %11s  %10s  %6s  %7s  %8s";
 
@@ -100,6 +106,13 @@ public record JobStatusSnapshot(
             false);
     Map<String, WindowSummary> latest = new TreeMap<>();
     windows.forEach(window -> latest.merge(window.query(), window, JobStatusSnapshot::newer));
+    List<Trouble> troubles = new ArrayList<>(TroubleDetector.of(job, evidence));
+    if (members.stream()
+            .noneMatch(node -> !node.silent() && node.status().roles().contains("merger"))
+        && state.down().isEmpty()
+        && state.input().fault().isEmpty()) {
+      troubles.addAll(doubts(kafka, job));
+    }
     return new JobStatusSnapshot(
         job.namespace(),
         job.topic(),
@@ -107,7 +120,17 @@ public record JobStatusSnapshot(
         members.stream().filter(node -> !node.silent()).map(ClusterState.Member::status).toList(),
         List.copyOf(latest.values()),
         state.brokers(),
-        TroubleDetector.of(job, evidence));
+        troubles);
+  }
+
+  /** Those that a merger would report, if one ran. */
+  private static List<Trouble> doubts(KafkaSettings kafka, Job job) {
+    try (Admin admin = kafka.admin();
+        var input =
+            new InputInspection(kafka, admin, job, System::currentTimeMillis, INPUT_PATIENCE)) {
+      return InputTroubleDetector.ofDoubts(
+          input.gaps(0, Long.MAX_VALUE).doubts(), kafka.bootstrap(), job.namespace());
+    }
   }
 
   /** All that can be said while Kafka is too broken for the job's topics to be read. */

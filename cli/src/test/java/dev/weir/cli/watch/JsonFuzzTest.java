@@ -3,6 +3,7 @@ package dev.weir.cli.watch;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.engine.InputFindings;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.kafka.JsonRecords;
@@ -89,7 +90,8 @@ class JsonFuzzTest {
             1,
             1,
             1 << 30,
-            Map.of());
+            Map.of(),
+            InputFindings.NONE);
     List<NodeStatus> read =
         junkLike(text(report)).flatMap(junk -> NodeStatus.parse(junk).stream()).toList();
 

@@ -243,7 +243,7 @@ public final class MergerReplica {
       return;
     }
     merger.inputWasReplaced(replacedMs, partitions.getAsInt());
-    log.lostWindows().ifPresent(merger::inputWasLost);
+    merger.inputHas(log.inputGaps());
     merger.inputHas(partitions.getAsInt());
     // In this order, since the answer that ends a check may tell of a transaction.
     merger.transactionsAreCheckedTo(log.transactionsCheckedToMs());

@@ -1,6 +1,7 @@
 package dev.weir.core.failover;
 
 import dev.weir.core.control.SamplePlan;
+import dev.weir.core.loss.InputGaps;
 import dev.weir.core.merge.LargestEventsReport;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
@@ -13,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
-import java.util.function.LongPredicate;
 
 /**
  * The operations that a {@link MergerReplica} needs from the log, for one shard. Kafka and the
@@ -80,9 +80,9 @@ public interface ShardLog {
     return Long.MAX_VALUE;
   }
 
-  /** Which windows a lost tail of the input may have reached. A new object comes with each loss. */
-  default Optional<LongPredicate> lostWindows() {
-    return Optional.empty();
+  /** Where the input has lost its tail, or may have. */
+  default InputGaps inputGaps() {
+    return InputGaps.NONE;
   }
 
   /**

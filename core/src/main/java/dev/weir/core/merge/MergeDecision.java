@@ -100,6 +100,11 @@ public record MergeDecision(
       return new Used(partition, true, extent, false);
     }
 
+    /** With no known end, the result has no upper bound, but the window can still be recounted. */
+    Used inDoubt() {
+      return new Used(partition, lossy, extent.unclosed(), false, stragglers, mayReach);
+    }
+
     /** The offsets of a partition that lost input may be those of another log. */
     PartitionWindowOffsets trustedExtent() {
       return isLost() ? PartitionWindowOffsets.UNKNOWN : extent;

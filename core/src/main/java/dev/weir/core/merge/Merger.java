@@ -3,6 +3,7 @@ package dev.weir.core.merge;
 import dev.weir.core.control.SamplePlan;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.loss.InputGaps;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
@@ -16,7 +17,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -96,7 +96,7 @@ public final class Merger {
   private int partitions;
   private long replacedMs = -1;
   private long transactionsCheckedToMs = Long.MAX_VALUE;
-  private LongPredicate lostWindows = windowMs -> false;
+  private InputGaps gaps = InputGaps.NONE;
   private long bytesHeld;
   private long nextOffset;
   private long progressMs;
@@ -188,16 +188,16 @@ public final class Merger {
     }
   }
 
-  /** Tells it which windows, by their start, may have had events in a tail that the log lost. */
-  public void inputWasLost(LongPredicate windows) {
-    if (!windows.equals(lostWindows)) {
-      lostWindows = windows;
+  /** Tells it where the log has lost its tail, or may have. */
+  public void inputHas(InputGaps found) {
+    if (!found.equals(gaps)) {
+      gaps = found;
       pending.values().forEach(window -> window.draft = null);
     }
   }
 
   private boolean hasLostInput(long windowMs) {
-    return windowMs <= replacedMs || lostWindows.test(windowMs);
+    return windowMs <= replacedMs || gaps.isLost(windowMs, schedule.endMs(windowMs));
   }
 
   /** Takes the partial at an offset of the shard's partition of the partials topic. */
@@ -434,6 +434,8 @@ public final class Merger {
       List<MergeDecision.Used> used = window.used(partitions, before(windowMs), isBeforeFinal);
       if (hasLostInput(windowMs)) {
         used.replaceAll(MergeDecision.Used::asLossy);
+      } else if (gaps.isInDoubt(windowMs, schedule.endMs(windowMs))) {
+        used.replaceAll(MergeDecision.Used::inDoubt);
       }
       List<Partial> chosen = window.cover().partials();
       WindowSums sums =

@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.loss.InputLoss;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Stragglers;

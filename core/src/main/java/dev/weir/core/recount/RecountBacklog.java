@@ -17,6 +17,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -183,7 +184,21 @@ public final class RecountBacklog {
 
   /** The most needed windows, and among equals the oldest, whose input will expire first. */
   public List<Long> next(int count) {
-    return waiting.values().stream().flatMap(NavigableSet::stream).limit(count).toList();
+    return next(count, windowMs -> true);
+  }
+
+  /** The same among those that are ready. The others keep their places. */
+  public List<Long> next(int count, LongPredicate isReady) {
+    return waiting.values().stream()
+        .flatMap(NavigableSet::stream)
+        .filter(isReady::test)
+        .limit(count)
+        .toList();
+  }
+
+  /** Whether a window awaits a recount because its result missed input. */
+  public boolean isOpen(long windowMs) {
+    return waiting.get(Need.OPEN).contains(windowMs);
   }
 
   public int waiting(Need need) {

@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.loss.InputLoss;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Optional;

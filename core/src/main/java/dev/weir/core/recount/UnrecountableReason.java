@@ -1,8 +1,9 @@
 package dev.weir.core.recount;
 
+import dev.weir.core.loss.InputDoubt;
 import java.util.Locale;
 
-/** Why a window can never be recounted. */
+/** Why a window cannot be recounted. */
 public enum UnrecountableReason {
   INPUT_DELETED(
       "retention has deleted some of its input, or the cuts of a window by arrival are gone"),
@@ -13,7 +14,9 @@ public enum UnrecountableReason {
   NO_DECISION("the record of which offsets its result covered is gone from the decisions topic"),
   AFTER_STRAGGLERS(
       "a broker with a slow clock stamped events inside a pane that was already final, so"
-          + " only a correction can have them");
+          + " only a correction can have them"),
+  /** Only a bill gives this reason. Nodes wait for the doubt to be accepted. */
+  IN_DOUBT(InputDoubt.CAUSE);
 
   private final String explanation;
 

@@ -6,12 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.Toy;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.DeadlineSchedule;
+import dev.weir.core.loss.InputDoubt;
+import dev.weir.core.loss.InputGaps;
+import dev.weir.core.loss.InputLoss;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -175,10 +179,27 @@ class MergerTest {
     sendWhole(1);
     assertThat(sum(1).isExact()).isTrue();
 
-    merger.inputWasLost(windowMs -> windowMs == window(1));
+    merger.inputHas(
+        new InputGaps(Set.of(new InputLoss(window(1), window(1), window(1))), List.of()));
 
     assertThat(sum(0).isExact()).isTrue();
     assertThat(result(1).eventsMissing()).isEmpty();
+  }
+
+  @Test
+  void aWindowInDoubtKeepsWhatWasReadAndHasNoUpperBoundUntilTheDoubtIsGone() {
+    sendWhole(0);
+    sendWhole(1);
+    Bound whole = sum(1);
+
+    merger.inputHas(new InputGaps(Set.of(), List.of(new InputDoubt(window(1), window(1) + 1))));
+    assertThat(sum(0).isExact()).isTrue();
+    assertThat(sum(1).low()).isEqualTo(whole.low());
+    assertThat(sum(1).high()).isInfinite();
+    assertThat(result(1).eventsMissing()).isEmpty();
+
+    merger.inputHas(InputGaps.NONE);
+    assertThat(sum(1)).isEqualTo(whole);
   }
 
   @Test

@@ -1,203 +1,299 @@
 package dev.weir.engine.loss;
 
-import static java.util.stream.Collectors.groupingBy;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.stream.Collectors.toSet;
 
-import dev.weir.core.fetch.InputLog.Fetched;
-import dev.weir.core.fetch.InputLog.Outcome;
-import dev.weir.core.fetch.InputLog.Question;
-import dev.weir.core.fetch.InputLog.Want;
-import dev.weir.core.recount.InputEnds;
-import dev.weir.core.recount.InputEnds.End;
-import dev.weir.core.recount.InputLoss;
-import dev.weir.core.recount.ReplacedTailDetector;
-import dev.weir.core.recount.TailChecksums;
-import dev.weir.core.sample.EventBatch;
+import dev.weir.core.loss.InputDoubt;
+import dev.weir.core.loss.InputEnds;
+import dev.weir.core.loss.InputEnds.End;
+import dev.weir.core.loss.InputLoss;
+import dev.weir.core.loss.LeaderChange;
+import dev.weir.core.loss.LeaderChange.Seam;
+import dev.weir.core.loss.LeaderChange.Witness;
+import dev.weir.engine.Durability;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.BrokerClient;
 import dev.weir.kafka.log.BrokerClient.Leader;
-import dev.weir.kafka.log.FetchedBatch;
-import dev.weir.kafka.log.Fetcher;
-import dev.weir.kafka.log.OffsetRequests;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
 
 /**
- * Compares the input with the ends that it was seen to have. A log nearly always loses its tail at
- * a change of leader, and the new leader knows where the old one's epoch now ends. So an ordinary
- * restart, which loses nothing, is never taken for a loss. Any other loss is left to a {@link
- * ReplacedTailDetector}. One thread owns an instance.
+ * Compares the input with the ends that it was seen to have. A log loses its tail only at a change
+ * of leader, and the new leader knows where the old one's records now end. If that is before an end
+ * that was seen, a loss is proved. Otherwise the {@link LeaderChange} is clean, or leaves a doubt.
+ * One thread owns an instance.
  */
 final class InputLossDetector implements AutoCloseable {
 
-  static final long ANSWER_MS = 500;
+  /** A longer gap between steps is taken for a pause of the process. */
+  private static final Duration ASLEEP = Duration.ofSeconds(8);
 
-  /** For one who would rather wait for a large batch on a slow link than ask again. */
-  static final long PATIENT_MS = 30_000;
+  private static final Duration REFRESH = Duration.ofSeconds(1);
 
-  private static final int LOOKS_BETWEEN_REFRESHES = 10;
+  /** Twice as long as Linux, by default, leaves a write in memory. */
+  private static final long UNFLUSHED_MS = 70_000;
 
   /**
    * What one look found.
    *
-   * @param ends without those of a new leader that has not yet been compared with the old
+   * @param ends those that leaders gave
+   * @param unexplained the changes of leader that are not clean, by partition
    * @param isComplete whether every partition that had an end was compared
    */
   record Finding(
-      InputEnds ends, TailChecksums tails, Optional<InputLoss> loss, boolean isComplete) {}
+      InputEnds before,
+      InputEnds ends,
+      Map<Integer, LeaderChange> unexplained,
+      Optional<InputLoss> loss,
+      boolean isComplete) {
+
+    boolean isClean() {
+      return loss.isEmpty() && unexplained.isEmpty();
+    }
+
+    boolean hasCompared(int partition) {
+      return isComplete || ends.byPartition().containsKey(partition);
+    }
+
+    /** The ends that can be saved without hiding a doubt. */
+    InputEnds cleanEnds() {
+      Map<Integer, End> clean = new HashMap<>(loss.isEmpty() ? ends.byPartition() : Map.of());
+      clean.keySet().removeAll(unexplained.keySet());
+      return new InputEnds(ends.topicId(), clean);
+    }
+  }
+
+  /** When a leader was first found, and the end that it gave. */
+  private record Found(End end, long timeNs) {}
 
   private final BrokerClient brokers;
-  private final OffsetRequests offsets;
-  private final Fetcher fetcher;
+  private final InputLeaders input;
+  private final BrokerUptimes uptimes;
+  private final LoneBrokerBoots boots;
   private final LongSupplier clock;
-  private final long batchMs;
-  private final ReplacedTailDetector replacements;
+  private final Supplier<Durability> durability;
+  private final Duration patience;
 
-  /** The brokers that owe an answer. They are asked nothing more, since they may be frozen. */
-  private final Set<Node> owing = new HashSet<>();
+  /** By partition, who was last seen in sync with the leader whose end is known. */
+  private final Map<Integer, List<Node>> wereInSync = new HashMap<>();
 
-  private final Map<Integer, Leader> leaders = new HashMap<>();
-  private Map<Integer, End> lastEnds = Map.of();
-  private long looks;
+  /** By partition, the leader that has followed that one. */
+  private final Map<Integer, Found> successors = new HashMap<>();
 
-  /** An answer that holds a batch is waited for as long as {@code batchMs}. */
-  InputLossDetector(KafkaSettings kafka, String topic, LongSupplier clock, long batchMs) {
-    this.batchMs = batchMs;
+  private Map<Integer, Leader> leaders = Map.of();
+  private long steppedNs = System.nanoTime();
+  private long awakeSinceNs = steppedNs;
+  private long refreshedNs = steppedNs;
+
+  /** It spends at most {@code patience} on a question, and as much on narrowing doubts. */
+  InputLossDetector(
+      KafkaSettings kafka,
+      Admin admin,
+      String topic,
+      Supplier<Durability> durability,
+      LongSupplier clock,
+      Duration patience) {
     this.clock = clock;
+    this.durability = durability;
+    this.patience = patience;
     brokers = new BrokerClient(kafka, topic);
-    offsets = OffsetRequests.ofUncommitted(brokers);
-    fetcher = Fetcher.ofUncommitted(brokers);
-    replacements = new ReplacedTailDetector(this::checksumAt, clock);
+    input = new InputLeaders(brokers, patience);
+    uptimes = new BrokerUptimes(brokers);
+    boots = new LoneBrokerBoots(admin, brokers);
+  }
+
+  /** Grows with each new connection to a broker, and so after any restart of one. */
+  int connections() {
+    return brokers.connectionsMade();
+  }
+
+  /** Keeps the replicas in sight, so that a later look can vouch for a change of leader. */
+  void witness(InputEnds known) {
+    leaders = input.find();
+    leaders.forEach(
+        (partition, leader) -> {
+          End end = known.byPartition().get(partition);
+          if (end == null || leader.epoch() <= end.leaderEpoch()) {
+            wereInSync.put(partition, leader.inSync());
+          }
+        });
+    uptimes.keep(inSync(leaders.keySet()));
+    noteAwake();
+  }
+
+  private void noteAwake() {
+    long nowNs = System.nanoTime();
+    awakeSinceNs = nowNs - steppedNs > ASLEEP.toNanos() ? nowNs : awakeSinceNs;
+    steppedNs = nowNs;
   }
 
   /** Partitions whose leaders do not answer soon are left for the next look. */
-  Finding look(InputEnds seen, TailChecksums tails, Collection<InputLoss> known) {
-    lastEnds = Map.of();
-    findLeaders();
-    if (leaders.isEmpty()) {
-      return new Finding(seen, tails, Optional.empty(), seen.byPartition().isEmpty());
+  Finding look(InputEnds known, Collection<InputLoss> losses) {
+    witness(known);
+    if (System.nanoTime() - refreshedNs > REFRESH.toNanos()) {
+      refreshedNs = System.nanoTime();
+      brokers.refresh(); // Nothing else would show a new partition, or who is in sync.
     }
-    String topicId = leaders.values().iterator().next().topicId();
-    Map<Integer, End> before = topicId.equals(seen.topicId()) ? seen.byPartition() : Map.of();
-    Map<Integer, Long> ends = ends();
-    List<Integer> newlyLed =
-        ends.keySet().stream()
-            .filter(p -> before.containsKey(p) && epochOf(p) > before.get(p).leaderEpoch())
-            .toList();
-    Map<Integer, Long> survivingEnds = survivingEnds(newlyLed, before);
-    ends.keySet().removeIf(p -> newlyLed.contains(p) && !survivingEnds.containsKey(p));
-    survivingEnds.entrySet().removeIf(end -> end.getValue() >= before.get(end.getKey()).offset());
-    Optional<InputLoss> loss =
-        survivingEnds.isEmpty()
-            ? Optional.empty()
-            : Optional.of(date(survivingEnds, before, known));
-
-    Map<Integer, End> now = new HashMap<>();
-    ends.forEach((p, offset) -> now.put(p, new End(epochOf(p), offset, clock.getAsLong())));
-    lastEnds = now;
-    var replaced = replacements.look(tails, new InputEnds(topicId, now));
+    String topicId =
+        leaders.values().stream().map(Leader::topicId).findAny().orElse(known.topicId());
+    Map<Integer, End> before = topicId.equals(known.topicId()) ? known.byPartition() : Map.of();
+    Map<Integer, End> now = ends();
+    Map<Integer, End> succeeded = noteSuccessors(before, now);
+    Map<Integer, Long> surviving = input.survivingEnds(succeeded);
+    now.keySet().removeIf(p -> succeeded.containsKey(p) && !surviving.containsKey(p));
+    succeeded.keySet().retainAll(surviving.keySet());
+    Map<Integer, LeaderChange> unexplained = unexplained(succeeded);
+    surviving.entrySet().removeIf(end -> end.getValue() >= before.get(end.getKey()).offset());
     return new Finding(
-        seen.plus(new InputEnds(topicId, now)),
-        replaced.tails(),
-        Stream.concat(loss.stream(), replaced.loss().stream()).reduce(InputLoss::with),
-        ends.keySet().containsAll(before.keySet()) && replaced.isComplete());
+        known,
+        new InputEnds(topicId, now),
+        unexplained,
+        surviving.isEmpty() ? Optional.empty() : Optional.of(date(surviving, before, losses)),
+        now.keySet().containsAll(before.keySet()));
   }
 
-  /** After a look, notes newer tails of the partitions that no other replica is in sync with. */
-  TailChecksums renew(TailChecksums tails) {
-    Map<Integer, End> lone = new HashMap<>(lastEnds);
-    lone.keySet().removeIf(partition -> leaders.get(partition).inSync().size() > 1);
-    return replacements.renew(tails, lone);
-  }
-
-  private Optional<Long> checksumAt(int partition, long offset) {
-    return probe(partition, offset)
-        .filter(answer -> answer.outcome() != Outcome.RETRY)
-        .map(
-            answer ->
-                answer.batches().stream()
-                    .findFirst()
-                    .filter(batch -> batch.baseOffset() <= offset && batch.untimed().isSound())
-                    .map(FetchedBatch::checksum)
-                    .orElse(ReplacedTailDetector.NO_BATCH));
-  }
-
-  private Optional<Fetched<FetchedBatch>> probe(int partition, long offset) {
-    List<Want> want = List.of(new Want(partition, epochOf(partition), offset, Optional.empty()));
-    Map<Integer, Fetched<FetchedBatch>> answers =
-        ask(
-            List.of(partition),
-            batchMs,
-            (only, handler) -> fetcher.probe(leaderOf(only), want, handler));
-    return Optional.ofNullable(answers.get(partition));
-  }
-
-  private void findLeaders() {
-    brokers.poll(leaders.isEmpty() ? 20 : 0);
-    leaders.clear();
-    for (int p = brokers.partitionCount() - 1; p >= 0; p--) {
-      int partition = p;
-      brokers.leaderOf(p).ifPresent(leader -> leaders.put(partition, leader));
+  private Map<Integer, End> ends() {
+    long askedMs = clock.getAsLong();
+    Map<Integer, Long> offsets = input.ends();
+    long seenMs = clock.getAsLong();
+    OptionalLong boot =
+        offsets.isEmpty() ? OptionalLong.empty() : boots.of(inSync(leaders.keySet()));
+    Map<Integer, End> ends = new HashMap<>();
+    if (boot.isPresent()) {
+      offsets.forEach(
+          (p, offset) ->
+              ends.put(
+                  p, new End(leaders.get(p).epoch(), offset, seenMs, askedMs, boot.getAsLong())));
     }
-    if (++looks % LOOKS_BETWEEN_REFRESHES == 0) {
-      brokers.refresh(); // Nothing else would show a new partition.
-    }
+    return ends;
   }
 
-  private int epochOf(int partition) {
-    return leaders.get(partition).epoch();
-  }
-
-  private Map<Integer, Long> ends() {
-    return ask(
-        leaders.keySet(),
-        ANSWER_MS,
-        (partitions, handler) ->
-            offsets.ends(
-                leaderOf(partitions),
-                partitions.stream().map(p -> new Question(p, epochOf(p), 0)).toList(),
-                handler));
-  }
-
-  /** How much each partition still has of what it had. An end that has expired proves no loss. */
-  private Map<Integer, Long> survivingEnds(List<Integer> newlyLed, Map<Integer, End> before) {
-    Map<Integer, Fetched<FetchedBatch>> answers =
-        ask(
-            newlyLed,
-            batchMs,
-            (partitions, handler) ->
-                fetcher.probe(
-                    leaderOf(partitions),
-                    partitions.stream()
-                        .map(
-                            p ->
-                                new Want(
-                                    p,
-                                    epochOf(p),
-                                    before.get(p).offset(),
-                                    before.get(p).leaderEpoch()))
-                        .toList(),
-                    handler));
-    Map<Integer, Long> surviving = new HashMap<>();
-    answers.forEach(
-        (p, answer) -> {
-          if (answer.outcome() != Outcome.RETRY) {
-            boolean diverged = answer.outcome() == Outcome.DIVERGED;
-            surviving.put(p, diverged ? answer.visibleEnd() : before.get(p).offset());
+  /** Gives the known ends of the partitions that have a new leader. */
+  private Map<Integer, End> noteSuccessors(Map<Integer, End> before, Map<Integer, End> now) {
+    Map<Integer, End> succeeded = new HashMap<>();
+    long nowNs = System.nanoTime();
+    now.forEach(
+        (p, end) -> {
+          if (before.containsKey(p) && before.get(p).isSucceededBy(end)) {
+            succeeded.put(p, before.get(p));
+            successors.merge(
+                p, new Found(end, nowNs), (old, last) -> old.end().isSucceededBy(end) ? last : old);
+          } else {
+            successors.remove(p);
           }
         });
-    return surviving;
+    return succeeded;
+  }
+
+  private Map<Integer, LeaderChange> unexplained(Map<Integer, End> succeeded) {
+    succeeded.keySet().stream()
+        .mapToLong(partition -> successors.get(partition).timeNs())
+        .max()
+        .ifPresent(foundNs -> uptimes.confirm(inSync(succeeded.keySet()), foundNs));
+    noteAwake();
+    Map<Integer, LeaderChange> changes = new HashMap<>();
+    succeeded.forEach((partition, old) -> changes.put(partition, changeOf(partition, old)));
+    changes.values().removeIf(LeaderChange::isClean);
+    // A build that kept no watch gave its word for the log, and an upgrade does not withdraw it.
+    changes.keySet().removeIf(partition -> succeeded.get(partition).watchedMs() == 0);
+    return changes;
+  }
+
+  private LeaderChange changeOf(int partition, End old) {
+    Leader leader = leaders.get(partition);
+    Found found = successors.get(partition);
+    List<Node> inSync = wereInSync.getOrDefault(partition, List.of());
+    long watchedNs = watchedNs(old);
+    var witness =
+        new Witness(
+            awakeSinceNs - watchedNs <= 0,
+            inSync.stream().anyMatch(replica -> replica.id() == leader.node().id()),
+            leader.inSync().stream()
+                .filter(inSync::contains)
+                .anyMatch(replica -> uptimes.ranThrough(replica, watchedNs, found.timeNs())));
+    Durability settings = durability.get();
+    // Within one epoch, new events can hide the loss even of those that were seen.
+    boolean mayHideLoss = old.leaderEpoch() == leader.epoch() && !settings.isFlushed();
+    return new LeaderChange(
+        old.watchedMs() - (mayHideLoss ? UNFLUSHED_MS : 0),
+        found.end().seenMs(),
+        settings.allowsUnclean(),
+        settings.isFlushed(),
+        witness);
+  }
+
+  /**
+   * The doubt, so far without an end, that is sure to come if a partition which has not answered
+   * gets a new leader. Readers may find that leader first, so results must not wait for a look.
+   */
+  Optional<InputDoubt> comingDoubt(Finding finding) {
+    return finding.before().byPartition().entrySet().stream()
+        .filter(end -> !finding.hasCompared(end.getKey()) && end.getValue().watchedMs() > 0)
+        .map(end -> bestChangeOf(end.getKey(), end.getValue()))
+        .filter(change -> !change.isClean())
+        .map(change -> new InputDoubt(change.watchedMs(), Long.MAX_VALUE))
+        .reduce(InputDoubt::through);
+  }
+
+  private LeaderChange bestChangeOf(int partition, End old) {
+    List<Node> inSync = wereInSync.getOrDefault(partition, List.of());
+    long watchedNs = watchedNs(old);
+    Durability settings = durability.get();
+    var witness =
+        new Witness(
+            awakeSinceNs - watchedNs <= 0,
+            !inSync.isEmpty() && !settings.allowsUnclean(),
+            inSync.stream().anyMatch(replica -> uptimes.mayHaveRunSince(replica, watchedNs)));
+    return new LeaderChange(
+        old.watchedMs(), clock.getAsLong(), settings.allowsUnclean(), settings.isFlushed(), witness);
+  }
+
+  private long watchedNs(End end) {
+    return System.nanoTime() - MILLISECONDS.toNanos(clock.getAsLong() - end.watchedMs());
+  }
+
+  private Set<Node> inSync(Set<Integer> partitions) {
+    return partitions.stream().flatMap(p -> leaders.get(p).inSync().stream()).collect(toSet());
+  }
+
+  /** The doubts of the last look, as narrow as brokers' stamps make them in the time allowed. */
+  List<InputDoubt> narrowDoubts(Finding finding) {
+    long giveUpNs = System.nanoTime() + patience.toNanos();
+    List<InputDoubt> doubts = new ArrayList<>();
+    finding
+        .unexplained()
+        .forEach(
+            (p, change) -> {
+              int epoch = finding.before().byPartition().get(p).leaderEpoch();
+              doubts.addAll(change.doubts(seamsSince(epoch, p, giveUpNs)));
+            });
+    return InputDoubt.joined(doubts);
+  }
+
+  private List<Seam> seamsSince(int oldEpoch, int partition, long giveUpNs) {
+    Map<Long, Seam> seams = new HashMap<>();
+    for (int epoch = oldEpoch; epoch < leaders.get(partition).epoch(); epoch++) {
+      Optional<Long> end =
+          System.nanoTime() - giveUpNs < 0 ? input.endOfEpoch(partition, epoch) : Optional.empty();
+      if (end.isEmpty()) {
+        return List.of(Seam.UNDATED);
+      }
+      seams.computeIfAbsent(
+          end.get(),
+          at -> new Seam(input.stampAt(partition, at - 1), input.stampAt(partition, at)));
+    }
+    return seams.isEmpty() ? List.of(Seam.UNDATED) : List.copyOf(seams.values());
   }
 
   /**
@@ -212,58 +308,14 @@ final class InputLossDetector implements AutoCloseable {
     long fromMs = seenMs;
     List<Long> overByMs = new ArrayList<>(known.stream().map(InputLoss::toMs).toList());
     for (var cut : cuts.entrySet()) {
-      fromMs = Math.min(fromMs, stampAt(cut.getKey(), cut.getValue() - 1).orElse(0L));
-      stampAt(cut.getKey(), cut.getValue()).ifPresent(overByMs::add);
+      fromMs = Math.min(fromMs, input.stampAt(cut.getKey(), cut.getValue() - 1).orElse(0L));
+      input.stampAt(cut.getKey(), cut.getValue()).ifPresent(overByMs::add);
     }
     long toMs =
         overByMs.stream()
             .filter(timeMs -> timeMs > lastSeenMs)
             .reduce(Math.max(lastSeenMs, clock.getAsLong()), Math::min);
     return new InputLoss(fromMs, seenMs, toMs);
-  }
-
-  /** Empty if there is no such record, or no broker stamped it. */
-  private Optional<Long> stampAt(int partition, long offset) {
-    return probe(partition, offset).stream()
-        .flatMap(answer -> answer.batches().stream())
-        .findFirst()
-        .filter(EventBatch::isSound)
-        .map(EventBatch::timestampMs);
-  }
-
-  private Node leaderOf(List<Integer> partitions) {
-    return leaders.get(partitions.get(0)).node();
-  }
-
-  /** Sends each leader a request about its partitions, and gives the answers that come in time. */
-  private <T> Map<Integer, T> ask(
-      Collection<Integer> partitions,
-      long waitMs,
-      BiConsumer<List<Integer>, Consumer<Map<Integer, T>>> request) {
-    Map<Integer, T> answers = new HashMap<>();
-    Set<Node> asked = new HashSet<>();
-    partitions.stream()
-        .collect(groupingBy(p -> leaders.get(p).node()))
-        .forEach(
-            (broker, its) -> {
-              if (owing.add(broker)) {
-                asked.add(broker);
-                request.accept(
-                    its,
-                    answered -> {
-                      answers.putAll(answered);
-                      asked.remove(broker);
-                      owing.remove(broker);
-                    });
-              } else {
-                brokers.doubt(broker);
-              }
-            });
-    long endNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(waitMs);
-    while (!asked.isEmpty() && System.nanoTime() - endNs < 0) {
-      brokers.poll(20);
-    }
-    return new HashMap<>(answers); // A late answer still goes into the original.
   }
 
   @Override

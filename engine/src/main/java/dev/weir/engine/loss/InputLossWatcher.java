@@ -1,224 +1,245 @@
 package dev.weir.engine.loss;
 
-import dev.weir.core.job.Job;
-import dev.weir.core.recount.InputLoss;
-import dev.weir.core.recount.TailChecksums;
+import dev.weir.core.loss.InputDoubt;
+import dev.weir.core.loss.InputEnds;
+import dev.weir.core.loss.InputGaps;
+import dev.weir.core.loss.InputLoss;
+import dev.weir.core.loss.LeaderChange;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputLossDetector.Finding;
-import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongPredicate;
-import java.util.function.LongSupplier;
 import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.errors.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Tells a node's mergers of input that the log has lost. A power cut takes the input's tail
- * together with the partials and checkpoints that could have shown it. An unclean election takes it
- * even from an input that is flushed, and the reader that had heard of it may be gone. So the
- * input's ends are saved to disk several times a second, and compared with the log after each
- * change of leader.
+ * Keeps watch over the input, and tells a node's mergers what is lost or in doubt. A power cut, an
+ * unclean election or a restore takes the input's tail together with the partials and checkpoints
+ * that could have shown it. So the input's ends are saved to disk several times a second, with the
+ * time until which they were watched, and each change of leader is judged against them.
  */
 public final class InputLossWatcher implements WorkerThread.Task {
 
   private static final Logger LOG = LoggerFactory.getLogger(InputLossWatcher.class);
 
+  /** How long a change of leader is left for a node that saw more of it to vouch for. */
+  static final Duration GRACE = Duration.ofSeconds(3);
+
   private static final Duration EVERY = Duration.ofMillis(200);
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
 
-  private static final Duration RESTORE_CHECK = Duration.ofSeconds(1);
+  /** Idle ends are saved at each multiple of this, and so just after every window's end. */
+  private static final long IDLE_SAVE_MS = 1000;
 
-  private static final int LOOKS_BETWEEN_TAILS = 5;
+  /** If the saved ends are older, every node looks for itself. */
+  private static final long STALE_MS = 2000;
 
   /** After this, a partition that has not answered no longer holds results up. */
   private static final Duration FIRST_LOOK_PATIENCE = Duration.ofSeconds(10);
 
-  private static final Duration BILL_PATIENCE = Duration.ofSeconds(60);
+  /** No step takes as long, unless the process was paused. */
+  private static final Duration LONGEST_STEP = Duration.ofSeconds(5);
 
   private final NodeContext context;
-  private final String jobId;
   private final BooleanSupplier savesEnds;
+  private final RestoreWatcher restores;
   private final InputEndsTopic topic;
+  private final InputLossDetector detector;
 
-  /** Empty while the node has had no shard, and only keeps the note that shows a restore. */
+  private boolean hasCaughtUp;
+  private long savedMs;
+  private int connections;
+  private long connectedNs = System.nanoTime();
+
+  // What it has found, but not recorded yet.
+  private final Set<InputLoss> losses = new HashSet<>();
+  private final Map<Integer, LeaderChange> suspected = new HashMap<>();
+  private long suspectedNs;
+  private Optional<InputDoubt> coming = Optional.empty();
+
+  /** Empty while the node has had no shard. */
   private volatile OptionalLong neededSinceNs = OptionalLong.empty();
 
-  private InputLossDetector detector;
-  private ReachedEnd noted;
-  private long restoreCheckedNs = System.nanoTime() - RESTORE_CHECK.toNanos();
-  private boolean hasCaughtUp;
-  private long looks;
   private volatile boolean hasLooked;
-  private final Set<InputLoss> heard = new HashSet<>();
-  private volatile Optional<LongPredicate> lostWindows = Optional.empty();
+  private volatile long steppedNs = System.nanoTime();
+  private volatile InputGaps gaps = InputGaps.NONE;
+  private volatile List<InputDoubt> recordedDoubts = List.of();
 
-  /** Only a few nodes need save the ends. The others look once, and then follow those. */
-  public InputLossWatcher(NodeContext context, BooleanSupplier savesEnds) {
+  /** Only a few nodes need save the ends. The others follow those, and stand by as witnesses. */
+  public InputLossWatcher(NodeContext context, RestoreWatcher restores, BooleanSupplier savesEnds) {
     this.context = context;
+    this.restores = restores;
     this.savesEnds = savesEnds;
     topic = new InputEndsTopic(context.kafka(), context.topics());
-    jobId = context.history().get().first().id();
-    noted = ReachedEnd.readFrom(context.folder(), jobId);
-    detector = newDetector(context);
+    detector =
+        new InputLossDetector(
+            context.kafka(),
+            context.admin(),
+            context.compiled().job().topic(),
+            context.input()::durability,
+            context.clock()::nowMs,
+            PATIENCE);
   }
 
-  private static InputLossDetector newDetector(NodeContext context) {
-    String input = context.compiled().job().topic();
-    return new InputLossDetector(
-        context.kafka(), input, context.clock()::nowMs, InputLossDetector.ANSWER_MS);
-  }
-
-  /**
-   * Every loss, with one that no node has noticed yet. It waits for the leaders, and saves nothing.
-   */
-  public static Set<InputLoss> lookOnce(KafkaSettings kafka, Job job, LongSupplier clock) {
-    try (var topic = new InputEndsTopic(kafka, new TopicNames(job.namespace()));
-        var detector =
-            new InputLossDetector(kafka, job.topic(), clock, InputLossDetector.PATIENT_MS)) {
-      topic.catchUp();
-      long giveUpNs = System.nanoTime() + BILL_PATIENCE.toNanos();
-      Set<InputLoss> losses = new HashSet<>(topic.losses());
-      while (System.nanoTime() - giveUpNs < 0) {
-        Finding finding = detector.look(topic.ends(), topic.tails(), losses);
-        if (finding.isComplete()) {
-          finding.loss().ifPresent(losses::add);
-          return losses;
-        }
-        WorkerThread.rest(20);
-      }
-      throw new TimeoutException(
-          "A leader of " + job.topic() + " does not answer. Is a broker down?");
-    }
-  }
-
-  /** Has it look at the input, since the node has its first shard. */
+  /** Tells it that the node has a shard, whose results wait for its first look. */
   public void beginLooking() {
     if (neededSinceNs.isEmpty()) {
       neededSinceNs = OptionalLong.of(System.nanoTime());
     }
   }
 
-  /** Whether mergers may publish. For any thread. */
+  /** Whether mergers may publish: not before its first look, nor its first after a pause. */
   public boolean hasLooked() {
     long nowNs = System.nanoTime();
-    return hasLooked || nowNs - neededSinceNs.orElse(nowNs) > FIRST_LOOK_PATIENCE.toNanos();
+    return hasLooked
+        ? nowNs - steppedNs < LONGEST_STEP.toNanos()
+        : nowNs - neededSinceNs.orElse(nowNs) > FIRST_LOOK_PATIENCE.toNanos();
   }
 
-  /** Which windows, by their start, any loss may have reached. For any thread. */
-  public Optional<LongPredicate> lostWindows() {
-    return lostWindows;
+  /** With the doubts that another node may yet dispel. For any thread. */
+  public InputGaps gaps() {
+    return gaps;
+  }
+
+  /** Those that wait for an operator. For any thread. */
+  public List<InputDoubt> recordedDoubts() {
+    return recordedDoubts;
   }
 
   @Override
   public void step() {
+    long beganNs = System.nanoTime();
     try {
       if (!hasCaughtUp) {
         topic.catchUp();
         hasCaughtUp = true;
       }
-      topic.losses().forEach(this::hear);
-      if (System.nanoTime() - restoreCheckedNs >= RESTORE_CHECK.toNanos()) {
-        checkForRestore();
-        restoreCheckedNs = System.nanoTime();
-      }
-      boolean isNeeded = neededSinceNs.isPresent();
-      if (isNeeded && (!hasLooked || savesEnds.getAsBoolean())) {
+      boolean isUnsure = !hasLooked || !suspected.isEmpty() || coming.isPresent();
+      if (isUnsure || savesEnds.getAsBoolean() || isStale()) {
         look();
+      } else {
+        detector.witness(topic.ends());
       }
-      topic.follow(isNeeded && !hasLooked ? EVERY.dividedBy(10) : EVERY);
+      announce();
+      long nowNs = System.nanoTime();
+      steppedNs = nowNs - beganNs < LONGEST_STEP.toNanos() ? nowNs : beganNs;
+      topic.follow(hasLooked || neededSinceNs.isEmpty() ? EVERY : EVERY.dividedBy(10));
     } catch (KafkaException e) {
       LOG.debug("The input's ends cannot be checked or saved", e);
-      hasCaughtUp = false;
+      announce();
+      steppedNs = System.nanoTime();
       WorkerThread.rest(EVERY.toMillis());
     }
   }
 
-  /**
-   * A restore takes the saved ends back together with the input, and may bring back the same leader
-   * epochs. Only a node that remembers later ends can tell.
-   */
-  private void checkForRestore() {
-    ReachedEnd once = topic.reached().offset() > noted.offset() ? topic.reached() : noted;
-    long askedMs = context.clock().nowMs();
-    noted = once; // Until any loss is saved.
-    long windowMs = context.compiled().job().windowLengthMs();
-    OptionalLong restoredToMs =
-        once.offset() > 0 ? topic.restoredToMs(once, windowMs) : OptionalLong.empty();
-    if (restoredToMs.isPresent()) {
-      long fromMs = restoredToMs.getAsLong();
-      if (topic.losses().stream()
-          .noneMatch(l -> l.seenMs() <= fromMs && l.toMs() > once.timeMs())) {
-        InputLoss loss = new InputLoss(fromMs, fromMs, context.clock().nowMs());
-        LOG.error(
-            "Kafka has gone back in time, as after a restore from a backup. Windows from {} to {} cannot be exact",
-            Instant.ofEpochMilli(loss.fromMs()),
-            Instant.ofEpochMilli(loss.toMs()));
-        hear(loss);
-        topic.save(loss);
-      }
-      // The backup may have lower leader epochs, which a client that knows higher ones ignores.
-      detector.close();
-      detector = newDetector(context);
-      topic.readAgain();
-    }
-    noted = topic.reached().heldAt(askedMs);
-    noted.writeTo(context.folder(), jobId);
+  private boolean isStale() {
+    return context.clock().nowMs() - topic.savedEnds().watchedMs().orElse(0) > STALE_MS;
   }
 
   private void look() {
-    Finding finding = detector.look(topic.ends(), topic.tails(), topic.losses());
-    if (finding.loss().isPresent()) {
-      // This node may have been paused, while another dated the same loss long ago.
-      topic.catchUp();
-      finding = detector.look(topic.ends(), topic.tails(), topic.losses());
-      topic.losses().forEach(this::hear);
+    Finding finding = detector.look(topic.ends(), topic.losses());
+    suspect(finding);
+    hasLooked |= finding.isComplete() && finding.loss().isEmpty();
+    if (finding.ends().byPartition().isEmpty() || !isSameKafka()) {
+      return;
     }
-    if (finding.loss().isPresent()) {
-      InputLoss loss = finding.loss().get();
+    topic.note(finding.cleanEnds());
+    if (finding.loss().isPresent() || (!finding.isClean() && isGraceOver())) {
+      record();
+    } else if (savesEnds.getAsBoolean() ? isDue() : hasNewLeader(finding.cleanEnds())) {
+      savedMs = topic.ends().watchedMs().orElse(0);
+      topic.saveEndsSoon();
+    }
+  }
+
+  private void suspect(Finding finding) {
+    if (suspected.isEmpty()) {
+      suspectedNs = System.nanoTime();
+    } else if (finding.unexplained().isEmpty()) {
+      topic.catchUp(); // Another node has vouched for the change, or has recorded the doubt.
+    }
+    forgetAnswered(finding);
+    suspected.putAll(finding.unexplained());
+    announce();
+  }
+
+  private void forgetAnswered(Finding finding) {
+    suspected.keySet().removeIf(finding::hasCompared);
+    coming = detector.comingDoubt(finding);
+  }
+
+  private boolean isGraceOver() {
+    return System.nanoTime() - suspectedNs > GRACE.toNanos();
+  }
+
+  /** Nothing that was learnt on a new connection counts until a restore has been ruled out. */
+  private boolean isSameKafka() {
+    if (connections != detector.connections()) {
+      connections = detector.connections();
+      connectedNs = System.nanoTime();
+    }
+    return restores.hasCheckedSince(connectedNs);
+  }
+
+  private boolean isDue() {
+    return topic.ends().reachBeyond(topic.savedEnds())
+        || context.clock().nowMs() / IDLE_SAVE_MS != savedMs / IDLE_SAVE_MS;
+  }
+
+  private boolean hasNewLeader(InputEnds ends) {
+    var saved = topic.savedEnds().byPartition();
+    return ends.byPartition().entrySet().stream()
+        .anyMatch(
+            end ->
+                saved.containsKey(end.getKey())
+                    && saved.get(end.getKey()).isSucceededBy(end.getValue()));
+  }
+
+  private void record() {
+    // This node may have been paused, while another recorded the same long ago.
+    topic.catchUp();
+    Finding finding = detector.look(topic.ends(), topic.losses());
+    finding.loss().ifPresent(this::report);
+    List<InputDoubt> doubts = detector.narrowDoubts(finding);
+    topic.save(finding, doubts);
+    forgetAnswered(finding);
+    for (InputDoubt doubt : doubts) {
       LOG.error(
-          "The input has lost events that it had acknowledged, as after a power cut without flush.messages=1. Windows from {} to {} cannot be exact",
-          Instant.ofEpochMilli(loss.seenMs()),
-          Instant.ofEpochMilli(loss.toMs()));
-      hear(loss);
-      topic.save(loss); // Before the new ends, which replace the evidence.
-    }
-    hasLooked |= finding.isComplete();
-    if (savesEnds.getAsBoolean() || finding.loss().isPresent()) {
-      saveTails(finding);
-      topic.save(finding.ends());
+          "The time {} is in doubt: {}. {}",
+          doubt,
+          InputDoubt.CAUSE,
+          doubt.advice(context.kafka().bootstrap(), context.topics().namespace()));
     }
   }
 
-  /** A log that is flushed loses its tail only with its leader. */
-  private void saveTails(Finding finding) {
-    if (finding.loss().isPresent()) {
-      topic.save(finding.tails());
-    } else if (!context.input().isFlushed() && ++looks % LOOKS_BETWEEN_TAILS == 0) {
-      TailChecksums tails = detector.renew(finding.tails());
-      if (!tails.byPartition().isEmpty()) {
-        topic.save(tails);
-      }
-    }
+  private void report(InputLoss loss) {
+    LOG.error(
+        "The input has lost events that it had acknowledged, as after a power cut without flush.messages=1. Windows from {} to {} cannot be exact",
+        Instant.ofEpochMilli(loss.seenMs()),
+        Instant.ofEpochMilli(loss.toMs()));
+    losses.add(loss);
+    announce();
   }
 
-  private void hear(InputLoss loss) {
-    if (heard.add(loss)) {
-      Set<InputLoss> all = Set.copyOf(heard);
-      long lengthMs = context.compiled().job().windowLengthMs();
-      lostWindows =
-          Optional.of(
-              startMs ->
-                  all.stream().anyMatch(each -> each.touches(startMs, startMs + lengthMs, false)));
-    }
+  /** Lets other threads see what it knows. */
+  private void announce() {
+    losses.addAll(topic.losses());
+    recordedDoubts = topic.doubts();
+    List<InputDoubt> doubts = new ArrayList<>(recordedDoubts);
+    doubts.addAll(LeaderChange.widestDoubts(suspected.values()));
+    coming.ifPresent(doubts::add);
+    gaps = new InputGaps(Set.copyOf(losses), List.copyOf(doubts));
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.failover.LedgerClaimRecord;
 import dev.weir.core.failover.ShardLog;
 import dev.weir.core.job.Job;
+import dev.weir.core.loss.InputGaps;
 import dev.weir.core.merge.LeaderWindowOffsets;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
@@ -36,7 +37,6 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.PrimitiveIterator;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
@@ -166,8 +166,8 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
   }
 
   @Override
-  public Optional<LongPredicate> lostWindows() {
-    return losses.lostWindows();
+  public InputGaps inputGaps() {
+    return losses.gaps();
   }
 
   @Override

@@ -1,14 +1,18 @@
 package dev.weir.engine.merge;
 
 import dev.weir.core.failover.MergerReplica;
+import dev.weir.core.loss.InputDoubt;
+import dev.weir.core.loss.InputGaps;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.WindowRoom;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputLossWatcher;
+import dev.weir.engine.loss.RestoreWatcher;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -20,6 +24,7 @@ public final class MergerReplicas implements AutoCloseable {
   private record Running(MergerReplica replica, List<WorkerThread> workers) {}
 
   private final NodeContext context;
+  private final RestoreWatcher restores;
   private final MergerMetrics metrics;
   private final long startedMs;
   private final Map<Integer, Running> running = new ConcurrentSkipListMap<>();
@@ -27,12 +32,13 @@ public final class MergerReplicas implements AutoCloseable {
   // Started with the first shard, since a node may never have one.
   private WindowOffsetLookups offsetLookups;
   private WorkerThread edgeWorker;
-  private InputLossWatcher lossWatcher;
+  private volatile InputLossWatcher lossWatcher;
   private WorkerThread lossWorker;
   private InputTransactionWatcher transactionWatcher;
   private WorkerThread transactionWorker;
 
-  public MergerReplicas(NodeContext context) {
+  public MergerReplicas(NodeContext context, RestoreWatcher restores) {
+    this.restores = restores;
     this.context = context;
     metrics = new MergerMetrics(context.meters(), context.compiled().job().queries());
     startedMs = context.clock().nowMs();
@@ -91,20 +97,30 @@ public final class MergerReplicas implements AutoCloseable {
     return offsetLookups;
   }
 
-  /**
-   * Any node that may merge must be able to notice a restore, since it may be the first to start.
-   */
-  public synchronized void watchForRestore() {
+  /** Any node that may merge keeps watch, since it may be the only one to see leaders change. */
+  public synchronized void watchInput() {
     if (lossWatcher == null) {
-      lossWatcher = new InputLossWatcher(context, () -> running.containsKey(0));
+      lossWatcher = new InputLossWatcher(context, restores, () -> running.containsKey(0));
       lossWorker = context.start("input-ends", lossWatcher);
     }
   }
 
   private InputLossWatcher losses() {
-    watchForRestore();
+    watchInput();
     lossWatcher.beginLooking();
     return lossWatcher;
+  }
+
+  /** The doubts that wait for an operator, if this node keeps watch. This never blocks. */
+  public List<InputDoubt> doubts() {
+    return lossWatcher == null ? List.of() : lossWatcher.recordedDoubts();
+  }
+
+  /** What is lost or in doubt; empty unless this node has a fresh view. This never blocks. */
+  public Optional<InputGaps> inputGaps() {
+    return Optional.ofNullable(lossWatcher)
+        .filter(InputLossWatcher::hasLooked)
+        .map(InputLossWatcher::gaps);
   }
 
   private InputTransactionWatcher transactions() {

@@ -4,6 +4,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.group.GroupMembership;
+import dev.weir.engine.loss.RestoreWatcher;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.DecodeCapacityProbe;
 import dev.weir.engine.read.ReaderThreads;
@@ -47,7 +48,9 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     context = node.ofVersion(version, control, bulk);
     plans = new SamplePlanFollower(context);
     closers.push(plans::close);
-    replicas = new MergerReplicas(context);
+    var restores = new RestoreWatcher(context);
+    closers.push(context.start("restores", restores)::abandon);
+    replicas = new MergerReplicas(context, restores);
     readerThreads = new ReaderThreads(context, cpu, plans, replicas::isPublishing);
     warmUp = new JitWarmUp(context, cpu, plans, isWarm);
     closers.push(context.start("warm-up", warmUp)::close);
@@ -56,7 +59,7 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     // replicas stop last.
     closers.push(replicas::close);
     if (offer.merges()) {
-      replicas.watchForRestore();
+      replicas.watchInput();
     }
     closers.push(context.start("group", membership)::close);
     closers.push(readerThreads::close);

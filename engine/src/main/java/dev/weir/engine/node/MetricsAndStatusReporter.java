@@ -1,6 +1,7 @@
 package dev.weir.engine.node;
 
 import dev.weir.core.read.Reader;
+import dev.weir.engine.InputFindings;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.NodeStatus;
@@ -193,7 +194,8 @@ final class MetricsAndStatusReporter implements WorkerThread.Task {
         JobManifest.FORMAT,
         asksFor.getAsInt(),
         Runtime.getRuntime().maxMemory(),
-        BrokerClient.fetchQuotasOfThisProcess());
+        BrokerClient.fetchQuotasOfThisProcess(),
+        new InputFindings(replicas().doubts(), context.clock().slowClocks()));
   }
 
   private static double totalOf(Map<String, Long> quotas) {

@@ -3,9 +3,10 @@ package dev.weir.engine.recount;
 import dev.weir.core.compose.PaneMessage;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
+import dev.weir.core.loss.InputGaps;
+import dev.weir.core.loss.RecordedGaps;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
-import dev.weir.core.recount.InputLoss;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
@@ -18,7 +19,6 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicReader;
 import dev.weir.kafka.log.PartitionCountProbe;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -154,11 +154,11 @@ final class JobTopicRangeReader implements AutoCloseable {
         });
   }
 
-  /** The losses of input that nodes have recorded. */
-  List<InputLoss> losses(TopicNames topics) {
-    List<InputLoss> losses = new ArrayList<>();
-    findings(topics, record -> InputLoss.parse(record.value()).ifPresent(losses::add));
-    return losses;
+  /** The losses and doubts that nodes have recorded. */
+  InputGaps findings(TopicNames topics) {
+    RecordedGaps recorded = new RecordedGaps();
+    findings(topics, record -> recorded.take(record.value()));
+    return recorded.gaps();
   }
 
   /** Hands over every record of a loss or of stragglers. */

@@ -93,7 +93,10 @@ final class LeadInRecount {
     compiled = RecountResultBuilder.compiled(job, job.queries());
   }
 
-  /** False while versions before its own still owe results, or a missing schema may yet come. */
+  /**
+   * False while versions before its own still owe results, its time is in doubt, or a missing
+   * schema may yet come.
+   */
   boolean run(long versionMs) {
     List<JobManifest> versions = history.between(fromMs, toMs);
     boolean isBeforeJob = toMs <= history.first().firstWindowMs();
@@ -103,11 +106,20 @@ final class LeadInRecount {
             .anyMatch(history.unfinished()::contains)) {
       return false;
     }
+    if (isInDoubt()) {
+      return false;
+    }
     boolean schemasAreSettled = context.clock().nowMs() >= toMs + Decoder.SCHEMA_LAG_MS;
     for (JobManifest version : versions) {
       obstacle = obstacle.or(() -> read(version));
     }
     return !lacksSchema || schemasAreSettled;
+  }
+
+  private boolean isInDoubt() {
+    try (var reader = new JobTopicRangeReader(context.kafka(), context.admin())) {
+      return reader.findings(context.topics()).isInDoubt(fromMs, toMs);
+    }
   }
 
   /** Whether some of its panes cannot be recounted, so that none is. */
@@ -155,7 +167,7 @@ final class LeadInRecount {
     PublishedOffsetRanges known;
     try (var reader = new JobTopicRangeReader(context.kafka(), context.admin())) {
       known = reader.extentsOfPublished(history, firstMs, endMs);
-      reader.losses(context.topics()).forEach(known::add);
+      reader.findings(context.topics()).losses().forEach(known::add);
     }
     boolean lacksCuts =
         version.byArrival()

@@ -155,7 +155,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     if (lateSchemas.look(nowMs(), this::reopenForSchema)) {
       log.save(); // Or else the next coordinator would reopen them too.
     }
-    List<Long> next = backlog.next(WINDOWS_IN_HAND);
+    List<Long> next = next();
     inHand.keySet().retainAll(next);
     inHand.keySet().removeIf(windowMs -> held.containsKey(windowMs) && !isDue(held.get(windowMs)));
     held.keySet().retainAll(inHand.keySet());
@@ -194,6 +194,15 @@ final class RecountCoordinator implements WorkerThread.Task {
     }
   }
 
+  /** A window in doubt waits in the backlog until an operator accepts that. */
+  private List<Long> next() {
+    return live.get()
+        .replicas()
+        .inputGaps()
+        .map(gaps -> backlog.next(WINDOWS_IN_HAND, ms -> !gaps.isInDoubt(ms, endOf(ms))))
+        .orElse(List.of());
+  }
+
   private void reopenForSchema(long windowMs) {
     LOG.info("A schema has come for the window at {}", Instant.ofEpochMilli(windowMs));
     log.notices().announceLateSchema(endOf(windowMs));
@@ -227,7 +236,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     List<RecountRequest> requests =
         next.stream()
             .filter(w -> inHand.containsKey(w) && !held.containsKey(w))
-            .map(w -> inHand.get(w).request(next.indexOf(w) < backlog.waiting(Need.OPEN)))
+            .map(w -> inHand.get(w).request(backlog.isOpen(w)))
             .toList();
     List<Long> ids = requests.stream().map(RecountRequest::id).toList();
     if (!ids.equals(requested) || (!ids.isEmpty() && nowMs() - requestedMs >= ROUND_MS)) {

@@ -7,6 +7,8 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.job.WindowArithmetic;
+import dev.weir.core.loss.InputDoubt;
+import dev.weir.core.loss.InputGaps;
 import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.PublishedOffsetRanges;
@@ -20,12 +22,13 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
-import dev.weir.engine.loss.InputLossWatcher;
+import dev.weir.engine.loss.InputInspection;
 import dev.weir.engine.read.InputSourceFactory;
 import dev.weir.engine.transaction.ForgottenTransactions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.Decoders;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -245,8 +248,10 @@ public final class TimeRangeRecount {
     if (!manifest.byArrival() && !known.has(history.windowBefore(run.fromMs()))) {
       reader.lastDecisions(history, known::addEarlier); // The run begins while no node ran.
     }
-    InputLossWatcher.lookOnce(kafka, job, clock::nowMs).forEach(known::add);
+    InputGaps gaps = gaps(clock);
+    gaps.losses().forEach(known::add);
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
+    gaps.doubts().stream().reduce(InputDoubt::through).ifPresent(this::refuse);
     noteResultsWithoutDecisions(run, reader, known);
     ExactTotals totals =
         IntStream.range(0, Math.min(MOST_THREADS, known.input().partitions()))
@@ -260,6 +265,14 @@ public final class TimeRangeRecount {
       refuse(List.of(fromMs, toMs - job.windowLengthMs()), UnrecountableReason.INPUT_LOST);
     }
     return totals;
+  }
+
+  private InputGaps gaps(LogClock clock) {
+    try (Admin admin = kafka.admin();
+        var input =
+            new InputInspection(kafka, admin, job, clock::nowMs, Duration.ofMillis(PATIENCE_MS))) {
+      return input.gaps(fromMs, toMs);
+    }
   }
 
   private void noteResultsWithoutDecisions(
@@ -331,6 +344,13 @@ public final class TimeRangeRecount {
 
   private boolean isBeforeCuts(long windowMs) {
     return manifest.byArrival() && windowMs < history.first().firstWindowMs();
+  }
+
+  private void refuse(InputDoubt doubt) {
+    throw new Refusal(
+        UnrecountableReason.IN_DOUBT,
+        "The time %s cannot be recounted while it is in doubt: %s. %s"
+            .formatted(doubt, InputDoubt.CAUSE, doubt.advice(kafka.bootstrap(), job.namespace())));
   }
 
   /** Does nothing if there are no such windows. They come oldest first. */

@@ -102,7 +102,7 @@ final class WindowRecountState {
     known =
         reader.extentsOfPublished(
             context.history().get(), windowMs, windowMs + job.windowLengthMs());
-    reader.losses(context.topics()).forEach(known::add);
+    reader.findings(context.topics()).losses().forEach(known::add);
     if (!known.has(windowMs)) {
       obstacle = Optional.of(UnrecountableReason.NO_DECISION);
     } else if (!known.lostWindows().isEmpty()) {

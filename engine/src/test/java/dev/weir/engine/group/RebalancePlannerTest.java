@@ -2,6 +2,7 @@ package dev.weir.engine.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.engine.InputFindings;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.group.WorkPlacement.Member;
 import dev.weir.engine.group.WorkPlacement.Share;
@@ -164,7 +165,8 @@ class RebalancePlannerTest {
         2,
         0,
         1 << 30,
-        Map.of());
+        Map.of(),
+        InputFindings.NONE);
   }
 
   private void place() {

@@ -75,6 +75,7 @@ public final class TroubleDetector {
     } else if (troubles.isEmpty()) {
       troubles.add(kafkaWorks ? gatewayBehind() : recovering(kafka));
     }
+    troubles.addAll(InputTroubleDetector.of(job, evidence));
     checkDeadLetters();
     evidence
         .unused()

@@ -5,7 +5,7 @@ import static dev.weir.gateway.Log.START;
 import static dev.weir.gateway.Log.WINDOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.recount.InputLoss;
+import dev.weir.core.loss.InputLoss;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.gateway.Log;
 import java.util.List;

@@ -107,6 +107,7 @@ public final class BrokerClient implements AutoCloseable {
   private final Map<Node, ArrayDeque<Call>> waiting = new HashMap<>();
   private final Map<Integer, Call> inFlight = new HashMap<>();
   private final Map<String, Arriving> owing = new HashMap<>();
+  private final Map<String, Integer> connectionsMade = new HashMap<>();
   private final Set<String> topics = new LinkedHashSet<>();
   private final Map<TopicPartition, Optional<Leader>> leaders = new HashMap<>();
   private final List<ByteBuffer> received = new ArrayList<>();
@@ -245,6 +246,19 @@ public final class BrokerClient implements AutoCloseable {
     return number == 0
         ? broker
         : new Node(broker.id() ^ (number << 28), broker.host(), broker.port());
+  }
+
+  /** How often it has connected to a broker, or to one such address of it. */
+  public int connectionsMadeTo(Node broker) {
+    return connectionsMade.getOrDefault(broker.idString(), 0);
+  }
+
+  public int connectionsMade() {
+    return connectionsMade.values().stream().mapToInt(Integer::intValue).sum();
+  }
+
+  public boolean isDisconnected(Node broker) {
+    return client.connectionFailed(broker);
   }
 
   /** A count that rises with each metadata response. */
@@ -387,6 +401,7 @@ public final class BrokerClient implements AutoCloseable {
     List<ClientResponse> responses =
         client.poll(allSent ? timeoutMs : Math.min(timeoutMs, 5), time.milliseconds());
     long nowMs = time.hiResClockMs();
+    connections.connected().forEach(id -> connectionsMade.merge(id, 1, Integer::sum));
     owing.values().forEach(next -> next.polledFor(nowMs - beganMs));
     for (ClientResponse response : responses) {
       Call call = inFlight.remove(response.requestHeader().correlationId());

@@ -50,7 +50,7 @@ class BrokerClientTest {
     try (ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       Node broker = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
       var metadata = new AtomicReference<>(ledBy(broker, 1));
-      accept(server, 0, metadata::get);
+      StubBroker.accept(server, 0, request -> metadata.get());
       var kafka = new KafkaSettings(KafkaInternalRules.address(broker), Map.of());
       try (BrokerClient client = new BrokerClient(kafka, "events")) {
         while (client.leaderOf(0).isEmpty()) {
@@ -67,7 +67,40 @@ class BrokerClientTest {
     }
   }
 
-  private static MetadataResponseData ledBy(Node leader, int epoch) {
+  @Test
+  void eachNewConnectionToABrokerIsCounted() throws IOException {
+    try (ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      Node broker = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
+      var answer = new AtomicReference<>(ledBy(broker, 1));
+      StubBroker.accept(server, 0, request -> answer.get());
+      var kafka = new KafkaSettings(KafkaInternalRules.address(broker), Map.of());
+      Node line = BrokerClient.connection(broker, 1);
+      try (BrokerClient client = new BrokerClient(kafka, "events")) {
+        pingUntil(true, client, line);
+        pingUntil(true, client, line);
+        assertThat(client.connectionsMadeTo(line)).isEqualTo(1);
+
+        answer.set(null);
+        pingUntil(false, client, line);
+        answer.set(ledBy(broker, 1));
+        pingUntil(true, client, line);
+        assertThat(client.connectionsMadeTo(line)).isEqualTo(2);
+      }
+    }
+  }
+
+  private static void pingUntil(boolean isAnswered, BrokerClient client, Node broker) {
+    List<Boolean> answers = new ArrayList<>();
+    while (!answers.contains(isAnswered)) {
+      answers.clear();
+      client.ping(broker, answers::add);
+      while (answers.isEmpty()) {
+        client.poll(50);
+      }
+    }
+  }
+
+  static MetadataResponseData ledBy(Node leader, int epoch) {
     var data = new MetadataResponseData().setClusterId("c");
     if (!leader.isEmpty()) {
       data.brokers()
@@ -87,22 +120,11 @@ class BrokerClientTest {
     return data;
   }
 
-  private static void accept(
-      ServerSocket server, long msForEachByte, Supplier<ApiMessage> metadata) {
-    inBackground(
-        () -> {
-          while (true) {
-            Socket socket = server.accept();
-            inBackground(() -> serve(socket, msForEachByte, metadata));
-          }
-        });
-  }
-
   /** The answer has some 70 bytes, which come one at a time. */
   private static boolean isAnswered(long msForEachByte) throws IOException {
     try (ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       Node broker = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
-      accept(server, msForEachByte, () -> new MetadataResponseData().setClusterId("c".repeat(50)));
+      StubBroker.accept(server, msForEachByte, request -> new MetadataResponseData().setClusterId("c".repeat(50)));
       var kafka = new KafkaSettings(KafkaInternalRules.address(broker), Map.of());
       try (BrokerClient client = new BrokerClient(kafka, "events")) {
         List<Boolean> answers = new ArrayList<>();
@@ -115,51 +137,4 @@ class BrokerClientTest {
     }
   }
 
-  private static void serve(Socket socket, long msForEachByte, Supplier<ApiMessage> metadata)
-      throws IOException, InterruptedException {
-    try (socket) {
-      var in = new DataInputStream(socket.getInputStream());
-      var out = new DataOutputStream(socket.getOutputStream());
-      while (true) {
-        RequestHeader asked = RequestHeader.parse(ByteBuffer.wrap(in.readNBytes(in.readInt())));
-        boolean isHandshake = asked.apiKey() == ApiKeys.API_VERSIONS;
-        byte[] answer = answer(asked, isHandshake, metadata);
-        out.writeInt(answer.length);
-        for (byte next : answer) {
-          Thread.sleep(isHandshake ? 0 : msForEachByte);
-          out.write(next);
-        }
-      }
-    }
-  }
-
-  private static byte[] answer(
-      RequestHeader asked, boolean isHandshake, Supplier<ApiMessage> metadata) {
-    ApiMessage body =
-        isHandshake
-            ? new ApiVersionsResponseData()
-                .setApiKeys(ApiVersionsResponse.filterApis(ListenerType.BROKER, false, false))
-            : metadata.get();
-    var header = asked.toResponseHeader();
-    return Utils.toArray(
-        RequestUtils.serialize(header.data(), header.headerVersion(), body, asked.apiVersion()));
-  }
-
-  private interface SocketWork {
-    void run() throws IOException, InterruptedException;
-  }
-
-  private static void inBackground(SocketWork work) {
-    Thread thread =
-        new Thread(
-            () -> {
-              try {
-                work.run();
-              } catch (IOException | InterruptedException closed) {
-                // The test is over.
-              }
-            });
-    thread.setDaemon(true);
-    thread.start();
-  }
 }

@@ -27,20 +27,6 @@ class RecreationAwareMetadataTest {
     assertThat(partitionsAfter(new Uuid(2, 2), 3, 0)).isEqualTo(3);
   }
 
-  /** Consumers and producers use the class that this one extends. */
-  @Test
-  @ExpectedToFail(
-      value = "Known issue: INPUT-18, a client that outlives a restore keeps its higher epochs",
-      withExceptions = AssertionError.class)
-  void followsARestoredClusterWhoseLeaderEpochsAreLower() {
-    partitionsAfter(new Uuid(1, 1), 1, 7);
-    for (int answers = 0; answers < 100; answers++) {
-      partitionsAfter(new Uuid(1, 1), 1, 3);
-    }
-
-    assertThat(metadata.currentLeader(new TopicPartition("input", 0)).epoch).hasValue(3);
-  }
-
   private int partitionsAfter(Uuid id, int partitions, int epoch) {
     var topic = new MetadataResponseTopic().setName("input").setTopicId(id);
     for (int i = 0; i < partitions; i++) {

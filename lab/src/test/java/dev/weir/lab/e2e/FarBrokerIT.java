@@ -3,7 +3,8 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.cli.local.FreePorts;
-import dev.weir.engine.loss.InputLossWatcher;
+import dev.weir.core.loss.InputGaps;
+import dev.weir.engine.loss.InputInspection;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
@@ -60,10 +61,16 @@ class FarBrokerIT {
       relay.slowAnswers(50);
 
       var far = new KafkaSettings("127.0.0.1:" + relay.port(), Map.of());
-      assertThat(
-              InputLossWatcher.lookOnce(
-                  far, JobFile.parse(site.jobText()), System::currentTimeMillis))
-          .isEmpty();
+      try (var admin = far.admin();
+          var input =
+              new InputInspection(
+                  far,
+                  admin,
+                  JobFile.parse(site.jobText()),
+                  System::currentTimeMillis,
+                  Site.PATIENCE)) {
+        assertThat(input.gaps(0, Long.MAX_VALUE)).isEqualTo(InputGaps.NONE);
+      }
     }
   }
 }

@@ -29,7 +29,9 @@ final class Kafka3Broker implements AutoCloseable {
 
   private final String open = "127.0.0.1:" + FreePorts.free();
   private final String guarded = "127.0.0.1:" + FreePorts.free();
-  private final ChildProcess process;
+  private final String file;
+  private final Path log;
+  private ChildProcess process;
 
   Kafka3Broker(Path folder) throws IOException {
     this(folder, FreePorts.free(), FreePorts.free());
@@ -63,11 +65,19 @@ final class Kafka3Broker implements AutoCloseable {
                 LOGIN,
                 farPort,
                 relayPort);
-    String file = Files.writeString(folder.resolve("server.properties"), settings).toString();
-    Path log = folder.resolve("kafka.log");
+    file = Files.writeString(folder.resolve("server.properties"), settings).toString();
+    log = folder.resolve("kafka.log");
     String clusterId = "d2Vpci1sb2NhbC1rYWZrYQ";
     Site.succeed(java(log, "kafka.tools.StorageTool", "format", "-t", clusterId, "-c", file));
+    start();
+  }
+
+  void start() {
     process = java(log, "kafka.Kafka", file);
+  }
+
+  void crash() {
+    process.kill();
   }
 
   private static ChildProcess java(Path log, String... arguments) {

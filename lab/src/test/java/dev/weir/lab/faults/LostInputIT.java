@@ -104,6 +104,7 @@ class LostInputIT {
     leader.start();
     send(0, 400);
 
+    await().atMost(PATIENCE).until(() -> results.containsKey(windowMs)); // A backlog comes last.
     await()
         .atMost(PATIENCE)
         .until(() -> recounts.containsKey(windowMs) || isExact(results.get(windowMs)));

@@ -10,7 +10,7 @@ import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.cli.watch.RawResultRecord;
-import dev.weir.core.recount.InputEnds;
+import dev.weir.core.loss.InputEnds;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.recount.TimeRangeRecount;
 import dev.weir.engine.transaction.TransactionalId;
@@ -49,7 +49,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A broker that flushes neither the input nor its transaction log loses power, with the node. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -206,20 +205,18 @@ class PowerCutIT {
   }
 
   @Test
-  void aRestartThatLosesNothingLeavesTheWindowBillable() {
+  void aRestartThatLosesNothingLeavesTheWindowBillableOnceAccepted() {
     awaitANodeThatPublishes();
     long windowMs = sendAndAwaitItsEnd();
     cluster.brokers().get(0).kill();
     cluster.startBrokers();
 
     resultOf(windowOf(System.currentTimeMillis()));
+    WatchedJob.acceptAll(cluster.kafka());
     assertThat(bill(windowMs)).isEqualTo(1);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: AUDIT-2, input that is lost before any node has seen it",
-      withExceptions = AssertionError.class)
   void aBillIsRefusedIfItsInputCameAndWentWhileNoNodeRan() {
     awaitANodeThatPublishes(); // An earlier test's loss has no end until a node has seen it.
     node.kill();
@@ -296,6 +293,7 @@ class PowerCutIT {
     }
     power.cut(0);
 
+    WatchedJob.acceptAll(cluster.kafka());
     assertThat(bill(windowMs)).isEqualTo(1);
   }
 

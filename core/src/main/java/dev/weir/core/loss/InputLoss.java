@@ -1,4 +1,4 @@
-package dev.weir.core.recount;
+package dev.weir.core.loss;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;

@@ -1,0 +1,78 @@
+package dev.weir.cli;
+
+import dev.weir.core.job.Job;
+import dev.weir.core.job.SetupException;
+import dev.weir.core.loss.InputDoubt;
+import dev.weir.engine.JobManifest;
+import dev.weir.engine.LogClock;
+import dev.weir.engine.WorkerThread;
+import dev.weir.engine.loss.InputInspection;
+import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.KafkaException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "accept",
+    description =
+        "Take the log as it is for a time in doubt, so that it is recounted and can be billed.",
+    sortOptions = false)
+final class AcceptCommand implements Callable<Integer> {
+
+  private static final Duration PATIENCE = Duration.ofSeconds(60);
+
+  @Mixin private KafkaOptions kafkaOptions;
+  @Mixin private RunningJobOptions jobOptions;
+
+  @Option(
+      names = "--from",
+      paramLabel = "TIME",
+      description = "Only doubts that end at or after this.")
+  private String from;
+
+  @Option(
+      names = "--to",
+      paramLabel = "TIME",
+      description = "Only doubts that begin at or before this.")
+  private String to;
+
+  @Override
+  public Integer call() {
+    long fromMs = from == null ? 0 : TimeArguments.parseMs("--from", from);
+    long endMs = to == null ? Long.MAX_VALUE : TimeArguments.parseMs("--to", to) + 1;
+    if (endMs <= fromMs) {
+      throw new SetupException("--to is before --from.");
+    }
+    List<InputDoubt> accepted = accept(kafkaOptions.connect(), fromMs, endMs);
+    accepted.forEach(doubt -> System.out.printf("Accepted the log as it is %s.%n", doubt));
+    if (accepted.isEmpty()) {
+      System.out.println(
+          from == null && to == null ? "No time is in doubt." : "None of that time is in doubt.");
+    }
+    return 0;
+  }
+
+  private List<InputDoubt> accept(KafkaSettings kafka, long fromMs, long endMs) {
+    JobManifest manifest = jobOptions.manifest(kafka);
+    Job job = manifest.job();
+    try (Admin admin = kafka.admin()) {
+      LogClock clock = InputSourceFactory.clock(kafka, admin, job, manifest.byArrival());
+      WorkerThread ticking = new WorkerThread("clock", clock, new CompletableFuture<>());
+      try (var input = new InputInspection(kafka, admin, job, clock::nowMs, PATIENCE)) {
+        clock.awaitFirstReading();
+        return input.accept(fromMs, endMs);
+      } finally {
+        ticking.abandon();
+      }
+    } catch (KafkaException e) {
+      throw new SetupException("Cannot accept: " + e.getMessage(), e);
+    }
+  }
+}

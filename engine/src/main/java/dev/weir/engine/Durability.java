@@ -1,0 +1,30 @@
+package dev.weir.engine;
+
+import dev.weir.kafka.TopicSpec;
+import java.util.Optional;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.ConfigEntry;
+import org.apache.kafka.common.config.TopicConfig;
+
+/**
+ * The settings of the input that decide what an acknowledged event survives.
+ *
+ * @param isFlushed whether it is on disk before it is acknowledged
+ * @param allowsUnclean whether a replica that lacks it may be elected
+ */
+public record Durability(boolean isFlushed, boolean allowsUnclean) {
+
+  /** Until the settings have been asked for, it assumes the worst. */
+  public static final Durability UNKNOWN = new Durability(false, true);
+
+  /** Settings that are hidden are taken to be Kafka's defaults. */
+  public static Durability of(Optional<Config> settings) {
+    return new Durability(
+        has(settings, TopicSpec.FLUSH, "1"),
+        has(settings, TopicConfig.UNCLEAN_LEADER_ELECTION_ENABLE_CONFIG, "true"));
+  }
+
+  private static boolean has(Optional<Config> settings, String name, String value) {
+    return settings.map(all -> all.get(name)).map(ConfigEntry::value).equals(Optional.of(value));
+  }
+}

@@ -1,0 +1,137 @@
+package dev.weir.engine.loss;
+
+import static dev.weir.kafka.KafkaFutures.await;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.core.loss.InputDoubt;
+import dev.weir.engine.NodeContext;
+import dev.weir.engine.ProvenEnd;
+import dev.weir.engine.WorkerThread;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.RetriableException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Ends the node if Kafka goes back in time, as after a restore from a backup. All that the node
+ * knows is then of a log that is gone, and Kafka's clients ignore leader epochs below those that
+ * they have seen. The sign is the end of the input-ends topic, which grows every second.
+ */
+public final class RestoreWatcher implements WorkerThread.Task {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreWatcher.class);
+
+  private static final long EVERY_MS = 1000;
+  private static final long GLANCE_MS = 50;
+  private static final int ANSWER_MS = 5000;
+
+  private final NodeContext context;
+  private final TopicPartition partition;
+  private Uuid topicId;
+  private long reached;
+  private boolean isRestored;
+  private volatile long checkedNs = System.nanoTime();
+  private volatile boolean isAwaited;
+
+  public RestoreWatcher(NodeContext context) {
+    this.context = context;
+    partition = new TopicPartition(context.topics().inputEnds(), 0);
+  }
+
+  /** Whether Kafka had not gone back by a time. If that is not known yet, it soon finds out. */
+  boolean hasCheckedSince(long timeNs) {
+    boolean hasChecked = checkedNs - timeNs >= 0;
+    isAwaited = !hasChecked;
+    return hasChecked;
+  }
+
+  @Override
+  public void step() {
+    long askedNs = System.nanoTime();
+    try {
+      isRestored = isRestored || hasGoneBack();
+      if (isRestored) {
+        InputDoubt doubt = recordDoubt();
+        throw new SetupException(
+            ("Kafka has gone back in time, as after a restore from a backup, so this node must be"
+                    + " started again. The time %s is in doubt. %s")
+                .formatted(
+                    doubt,
+                    doubt.advice(context.kafka().bootstrap(), context.topics().namespace())));
+      }
+      checkedNs = askedNs;
+      isAwaited = false;
+    } catch (RetriableException | InterruptException e) {
+      LOG.debug("Cannot tell yet whether Kafka has been restored", e);
+    } catch (KafkaException e) {
+      LOG.warn("Cannot tell whether Kafka has been restored: {}", e.toString());
+      WorkerThread.rest(ANSWER_MS);
+    }
+    long restedMs = 0;
+    do {
+      WorkerThread.rest(GLANCE_MS);
+      restedMs += GLANCE_MS;
+    } while (restedMs < EVERY_MS && !isAwaited);
+  }
+
+  private boolean hasGoneBack() {
+    var options = new ListOffsetsOptions().timeoutMs(ANSWER_MS);
+    var ends = context.admin().listOffsets(Map.of(partition, OffsetSpec.latest()), options);
+    long end = await(ends.partitionResult(partition)).offset();
+    if (topicId == null || end < reached) {
+      Uuid id = topicId();
+      if (id.equals(topicId)) {
+        // That end may be a deposed leader's, which cannot acknowledge a write.
+        return ProvenEnd.ofCompacted(context.kafka(), partition).offset() <= reached;
+      }
+      topicId = id;
+      end = 0; // It may be that of a topic which has just been deleted.
+    }
+    reached = end;
+    return false;
+  }
+
+  private Uuid topicId() {
+    var options = new DescribeTopicsOptions().timeoutMs(ANSWER_MS);
+    var found = context.admin().describeTopics(List.of(partition.topic()), options);
+    return await(found.allTopicNames()).get(partition.topic()).topicId();
+  }
+
+  /**
+   * The next node would find this doubt by the leader epochs, unless the backup is one that a build
+   * without a watch left. New clients are used, which know no later epochs.
+   */
+  private InputDoubt recordDoubt() {
+    long nowMs = context.clock().nowMs();
+    long wholeMs = nowMs - (System.nanoTime() - checkedNs) / 1_000_000;
+    try (var topic = new InputEndsTopic(context.kafka(), context.topics())) {
+      topic.catchUp();
+      for (InputDoubt known : topic.doubts()) {
+        if (known.touches(wholeMs, nowMs)) {
+          return known;
+        }
+      }
+      long firstMs = context.history().get().first().firstWindowMs();
+      var doubt =
+          new InputDoubt(Math.min(wholeMs, topic.ends().watchedMs().orElse(firstMs)), nowMs);
+      topic.save(new InputDoubt.Entry(doubt, false));
+      return doubt;
+    }
+  }
+
+  @Override
+  public boolean holdsUpOthers() {
+    return false;
+  }
+
+  @Override
+  public void finish() {}
+}

@@ -1,0 +1,63 @@
+package dev.weir.lab.faults;
+
+import static dev.weir.lab.faults.WatchedJob.PATIENCE;
+import static dev.weir.lab.faults.WatchedJob.WINDOW_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.core.loss.InputGaps;
+import dev.weir.lab.faults.rig.FaultableHost;
+import java.nio.file.Path;
+import java.util.List;
+import org.apache.kafka.clients.admin.Admin;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three brokers that do not flush the input are restarted one at a time. */
+class RollingRestartIT {
+
+  @Test
+  void noTimeIsInDoubtWhetherTheyAreStoppedOrKilledOrTheNodeIsPaused(@TempDir Path folder)
+      throws Exception {
+    try (var job = new WatchedJob(folder, 3, false)) {
+      List<FaultableHost> brokers = job.cluster.brokers();
+      job.startNode();
+      long fromMs = WatchedJob.windowOf(System.currentTimeMillis());
+      job.awaitResult(job.send());
+
+      brokers.get(0).stop();
+      rejoin(job, brokers.get(0));
+      brokers.get(1).kill();
+      rejoin(job, brokers.get(1));
+      job.awaitWatchPast(System.currentTimeMillis());
+      job.node.pause();
+      brokers.get(2).kill();
+      rejoin(job, brokers.get(2));
+      job.node.resume();
+      long toMs = job.send() + WINDOW_MS;
+      job.awaitWatchPast(toMs);
+
+      assertThat(job.gaps()).isEqualTo(InputGaps.NONE);
+      assertThat(job.bill(fromMs, toMs)).isEqualTo(6);
+    }
+  }
+
+  private static void rejoin(WatchedJob job, FaultableHost broker) {
+    broker.start();
+    try (Admin admin = job.cluster.kafka().admin()) {
+      await()
+          .atMost(PATIENCE)
+          .ignoreExceptions()
+          .until(
+              () ->
+                  admin
+                      .describeTopics(admin.listTopics().names().get())
+                      .allTopicNames()
+                      .get()
+                      .values()
+                      .stream()
+                      .flatMap(topic -> topic.partitions().stream())
+                      .allMatch(each -> each.isr().size() == each.replicas().size()));
+    }
+  }
+}
