@@ -256,7 +256,11 @@ final class InputLossDetector implements AutoCloseable {
             !inSync.isEmpty() && !settings.allowsUnclean(),
             inSync.stream().anyMatch(replica -> uptimes.mayHaveRunSince(replica, watchedNs)));
     return new LeaderChange(
-        old.watchedMs(), clock.getAsLong(), settings.allowsUnclean(), settings.isFlushed(), witness);
+        old.watchedMs(),
+        clock.getAsLong(),
+        settings.allowsUnclean(),
+        settings.isFlushed(),
+        witness);
   }
 
   private long watchedNs(End end) {

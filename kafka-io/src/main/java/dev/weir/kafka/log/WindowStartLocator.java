@@ -59,7 +59,8 @@ public final class WindowStartLocator {
                 };
             Place place = found.get(question.partition());
             if (hasFailed(place)) {
-              // The last batch settles a quiet partition, whose others may be in a slow remote tier.
+              // The last batch settles a quiet partition, whose others may be in a slow remote
+              // tier.
               long end = place.visibleEnd();
               bisect(broker, question, moved(place, place.logStart(), 0), end - 1, end, done);
             } else {
@@ -80,7 +81,12 @@ public final class WindowStartLocator {
   }
 
   private void bisect(
-      Node broker, Question question, Place low, long middle, long high, Consumer<Optional<Place>> handler) {
+      Node broker,
+      Question question,
+      Place low,
+      long middle,
+      long high,
+      Consumer<Optional<Place>> handler) {
     if (low.offset() >= high) {
       handler.accept(Optional.of(low));
       return;

@@ -3,31 +3,18 @@ package dev.weir.kafka.log;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.kafka.KafkaSettings;
-import java.io.DataInputStream;
-import java.io.DataOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
-import java.net.Socket;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
 import org.apache.kafka.common.Node;
-import org.apache.kafka.common.message.ApiMessageType.ListenerType;
-import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.requests.ApiVersionsResponse;
-import org.apache.kafka.common.requests.RequestHeader;
-import org.apache.kafka.common.requests.RequestUtils;
-import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -124,7 +111,10 @@ class BrokerClientTest {
   private static boolean isAnswered(long msForEachByte) throws IOException {
     try (ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
       Node broker = new Node(1, server.getInetAddress().getHostAddress(), server.getLocalPort());
-      StubBroker.accept(server, msForEachByte, request -> new MetadataResponseData().setClusterId("c".repeat(50)));
+      StubBroker.accept(
+          server,
+          msForEachByte,
+          request -> new MetadataResponseData().setClusterId("c".repeat(50)));
       var kafka = new KafkaSettings(KafkaInternalRules.address(broker), Map.of());
       try (BrokerClient client = new BrokerClient(kafka, "events")) {
         List<Boolean> answers = new ArrayList<>();
@@ -136,5 +126,4 @@ class BrokerClientTest {
       }
     }
   }
-
 }

@@ -22,7 +22,10 @@ final class StubBroker {
 
   private StubBroker() {}
 
-  /** Serves in the background until the socket is closed. Answers come one byte at a time, and a null one ends the connection. */
+  /**
+   * Serves in the background until the socket is closed. Answers come one byte at a time, and a
+   * null one ends the connection.
+   */
   static void accept(ServerSocket server, long msForEachByte, UnaryOperator<ApiMessage> answers) {
     inBackground(
         () -> {

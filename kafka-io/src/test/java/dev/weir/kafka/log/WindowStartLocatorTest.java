@@ -89,7 +89,11 @@ class WindowStartLocatorTest {
 
   private static ApiMessage offsetAt(long timeMs) {
     long offset =
-        Map.of(ListOffsetsRequest.EARLIEST_TIMESTAMP, START, ListOffsetsRequest.LATEST_TIMESTAMP, END)
+        Map.of(
+                ListOffsetsRequest.EARLIEST_TIMESTAMP,
+                START,
+                ListOffsetsRequest.LATEST_TIMESTAMP,
+                END)
             .getOrDefault(timeMs, -1L);
     var partition = new ListOffsetsPartitionResponse().setOffset(offset);
     var topic = new ListOffsetsTopicResponse().setName("events").setPartitions(List.of(partition));
@@ -98,9 +102,14 @@ class WindowStartLocatorTest {
 
   private ApiMessage batchAt(long offset) {
     fetched.add(offset);
-    var records = MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(new byte[1]));
-    records.batches().forEach(batch -> batch.setMaxTimestamp(TimestampType.LOG_APPEND_TIME, offset * MS_PER_OFFSET));
-    var partition = new PartitionData().setHighWatermark(END).setLastStableOffset(END).setRecords(records);
+    var records =
+        MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(new byte[1]));
+    records
+        .batches()
+        .forEach(
+            batch -> batch.setMaxTimestamp(TimestampType.LOG_APPEND_TIME, offset * MS_PER_OFFSET));
+    var partition =
+        new PartitionData().setHighWatermark(END).setLastStableOffset(END).setRecords(records);
     var topic = new FetchableTopicResponse().setTopicId(TOPIC_ID).setPartitions(List.of(partition));
     return new FetchResponseData().setResponses(List.of(topic));
   }

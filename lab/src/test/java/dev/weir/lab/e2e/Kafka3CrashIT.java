@@ -40,7 +40,8 @@ class Kafka3CrashIT {
       var job = JobFile.parse(site.jobText());
       try (var admin = site.kafka().admin();
           var input =
-              new InputInspection(site.kafka(), admin, job, System::currentTimeMillis, Site.PATIENCE)) {
+              new InputInspection(
+                  site.kafka(), admin, job, System::currentTimeMillis, Site.PATIENCE)) {
         assertThat(input.gaps(lostMs, lostMs + 1).doubts()).isNotEmpty();
       }
     }

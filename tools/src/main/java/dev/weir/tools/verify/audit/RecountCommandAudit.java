@@ -1,5 +1,7 @@
 package dev.weir.tools.verify.audit;
 
+import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
@@ -13,10 +15,13 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.ToLongFunction;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -30,8 +35,12 @@ public final class RecountCommandAudit {
   private static final List<String> EXCUSES =
       List.of("retention has deleted", "Cannot read the log");
 
-  /** The one cause that a result's missing input can excuse. */
+  /** The cause that any result's missing input can excuse. */
   private static final String LOSS = "has lost some of its input";
+
+  /** The command that a refusal for a time in doubt must name. */
+  private static final Pattern ACCEPT =
+      Pattern.compile("weir accept .*--from (\\S+Z) --to (\\S+Z)");
 
   private final Job job;
   private final InputCensus census;
@@ -100,12 +109,7 @@ public final class RecountCommandAudit {
             run.get(run.size() - 1).windowStart() + ResultSchedule.of(job, query).slideMs());
     Printed printed = command.apply(query, span);
     if (!printed.succeeded()) {
-      boolean missedInput =
-          run.stream().anyMatch(window -> window.reasons().contains(DegradedReasons.MISSING_INPUT));
-      boolean excused =
-          (missedInput && printed.complaint().contains(LOSS))
-              || EXCUSES.stream().anyMatch(printed.complaint()::contains);
-      if (!excused) {
+      if (!isExcused(query, run, printed.complaint())) {
         breaches.add(ContractBreachKind.REFUSED_BILL, query.name() + ": " + printed.complaint());
       }
       return new AuditReport.Bill(query.name(), run.size(), 0, printed.complaint());
@@ -131,6 +135,25 @@ public final class RecountCommandAudit {
                 ContractBreachKind.WRONG_BILL,
                 query.name() + (count > 0 ? " has " : " lacks ") + line));
     return new AuditReport.Bill(query.name(), run.size(), truth.size(), null);
+  }
+
+  /** A doubt excuses a refusal only if a result of that very time says that it missed input. */
+  private boolean isExcused(Query query, List<AuditReport.Window> run, String complaint) {
+    Stream<AuditReport.Window> flagged =
+        run.stream().filter(window -> window.reasons().contains(DegradedReasons.MISSING_INPUT));
+    Matcher accept = ACCEPT.matcher(complaint);
+    if (accept.find()) {
+      Optional<EventTime> time = query.composition().flatMap(ComposedQuery::eventTime);
+      long fromMs =
+          Instant.parse(accept.group(1)).toEpochMilli()
+              - ResultSchedule.of(job, query).latenessMs();
+      long toMs =
+          Instant.parse(accept.group(2)).toEpochMilli()
+              + time.map(EventTime::earlinessMs).orElse(0L);
+      return flagged.anyMatch(each -> each.windowStart() <= toMs && each.windowEnd() > fromMs);
+    }
+    return (complaint.contains(LOSS) && flagged.findAny().isPresent())
+        || EXCUSES.stream().anyMatch(complaint::contains);
   }
 
   /** A group's record, which is one line unless a name has a line break. */

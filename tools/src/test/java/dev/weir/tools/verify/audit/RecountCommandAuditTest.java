@@ -2,6 +2,7 @@ package dev.weir.tools.verify.audit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.loss.InputDoubt;
 import dev.weir.tools.verify.audit.AuditTest.Lie;
 import dev.weir.tools.verify.audit.RecountCommandAudit.Printed;
 import java.util.function.UnaryOperator;
@@ -41,6 +42,23 @@ class RecountCommandAuditTest {
     refuse(run, "the log has lost some of its input");
     run.first().closing().putArray("reasons").add("missing_input");
     assertThat(run.audit().breaches()).doesNotContain(ContractBreachKind.REFUSED_BILL);
+  }
+
+  @Test
+  void aDoubtExcusesARefusalOnlyIfItNamesItsCommandAndAResultOfItsTimeIsFlagged() {
+    long firstMs = run.first().closing().path("window_start").asLong();
+    long nextMs = firstMs + Run.JOB.windowLengthMs();
+    refuse(run, new InputDoubt(firstMs, firstMs + 1).advice("kafka:9092", "weir"));
+    assertThat(run.audit().breaches()).contains(ContractBreachKind.REFUSED_BILL);
+
+    run.first().closing().putArray("reasons").add("missing_input");
+    assertThat(run.audit().breaches()).doesNotContain(ContractBreachKind.REFUSED_BILL);
+
+    refuse(run, new InputDoubt(nextMs, nextMs + 1).advice("kafka:9092", "weir"));
+    assertThat(run.audit().breaches()).contains(ContractBreachKind.REFUSED_BILL);
+
+    refuse(run, InputDoubt.CAUSE);
+    assertThat(run.audit().breaches()).contains(ContractBreachKind.REFUSED_BILL);
   }
 
   @Test
