@@ -35,6 +35,7 @@ class ArchitectureTest {
     "org.apache.kafka.common",
     "org.apache.kafka.common.config",
     "org.apache.kafka.common.errors",
+    "org.apache.kafka.common.quota",
     "org.apache.kafka.common.header",
     "org.apache.kafka.common.record",
     "org.apache.kafka.common.serialization"
