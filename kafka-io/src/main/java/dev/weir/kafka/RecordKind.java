@@ -20,7 +20,7 @@ public enum RecordKind {
    */
   RECEIPT("weir.readable.before"),
 
-  /** A {@link LateMark}. The header has the offset of the {@code window} record that it marks. */
+  /** A late mark. The header has the offset of the {@code window} record that it marks. */
   LATE("weir.marks");
 
   private final String header;

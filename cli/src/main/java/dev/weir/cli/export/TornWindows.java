@@ -56,11 +56,12 @@ final class TornWindows {
       return false;
     }
     RawResultRecord result = RawResultRecord.parseWithMarks(record, 0).orElseThrow();
-    if (!result.json().has("rows")) {
+    var window = result.window();
+    if (window.isEmpty()) {
       rowsSinceLoss += rowsSinceLoss >= 0 && result.isRow() ? 1 : 0;
       return false;
     }
-    int rows = result.json().get("rows").asInt();
+    int rows = window.get().rows();
     boolean isShort = rowsSinceLoss >= 0 && rowsSinceLoss < rows;
     rowsSinceLoss = SourcePosition.NO_LOSS;
     // An export that has started again among those rows has not counted them.

@@ -7,6 +7,8 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.loss.InputInspection;
+import dev.weir.engine.result.LateMark;
+import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
 import dev.weir.gateway.health.DeadLetter;
@@ -18,11 +20,7 @@ import dev.weir.gateway.health.RecentUnusedEvents;
 import dev.weir.gateway.health.Trouble;
 import dev.weir.gateway.health.TroubleDetector;
 import dev.weir.gateway.health.WindowHealth;
-import dev.weir.gateway.store.ShardWindowRecord;
-import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.LateMark;
-import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -229,10 +227,7 @@ public record JobStatusSnapshot(
             (json, ms) -> {
               LateMark.parse(json)
                   .ifPresent(it -> marked.add(Map.entry(it.query(), it.windowEnd())));
-              Optional.ofNullable(json)
-                  .filter(RecordKind.WINDOW::isOf)
-                  .flatMap(window -> JsonRecords.parse(window, ShardWindowRecord.class))
-                  .filter(it -> it.query() != null)
+              ShardWindowRecord.parse(json)
                   .ifPresent(
                       it ->
                           unused.merge(

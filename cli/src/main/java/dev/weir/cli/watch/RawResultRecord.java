@@ -1,6 +1,7 @@
 package dev.weir.cli.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.RecordKind;
 import java.math.BigDecimal;
@@ -42,6 +43,13 @@ public record RawResultRecord(String text, JsonNode json, long appendedMs) {
         && json.path("window_start").isIntegralNumber()
         && shard >= 0
         && shard < MOST_SHARDS;
+  }
+
+  /** Empty unless it is a window record. */
+  public Optional<ShardWindowRecord> window() {
+    return isRow()
+        ? Optional.empty()
+        : ShardWindowRecord.parse(text.getBytes(StandardCharsets.UTF_8));
   }
 
   public boolean isRow() {

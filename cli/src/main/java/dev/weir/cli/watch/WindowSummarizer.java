@@ -1,5 +1,6 @@
 package dev.weir.cli.watch;
 
+import dev.weir.engine.result.ShardWindowRecord;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -31,8 +32,9 @@ public final class WindowSummarizer {
       window.addRow(result);
       return Optional.empty();
     }
-    window.addShard(result);
-    if (window.shards.cardinality() < result.json().path("shards").asInt()) {
+    Optional<ShardWindowRecord> shard = result.window();
+    shard.ifPresent(counts -> window.addShard(result, counts));
+    if (shard.isEmpty() || window.shards.cardinality() < shard.get().shards()) {
       return Optional.empty();
     }
     open.remove(key);
@@ -65,12 +67,12 @@ public final class WindowSummarizer {
       widestArm = Math.max(widestArm, row.widestArm());
     }
 
-    void addShard(RawResultRecord window) {
-      shards.set(window.json().path("shard").asInt());
-      events += window.json().path("events").asLong();
-      eventsDecoded += window.json().path("events_decoded").asLong();
-      eventsLate += window.json().path("events_late").asLong();
-      rows += window.json().path("rows").asInt();
+    void addShard(RawResultRecord window, ShardWindowRecord counts) {
+      shards.set(counts.shard());
+      events += counts.events();
+      eventsDecoded += counts.eventsDecoded();
+      eventsLate += counts.eventsLate();
+      rows += counts.rows();
       reasons.addAll(window.reasons());
       late |= window.isLate();
       cutByTimestamps |= window.isCutByTimestamps();

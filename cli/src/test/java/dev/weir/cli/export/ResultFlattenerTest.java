@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
 import dev.weir.core.job.Job;
-import dev.weir.kafka.LateMark;
+import dev.weir.engine.result.LateMark;
 import dev.weir.query.JobFile;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;

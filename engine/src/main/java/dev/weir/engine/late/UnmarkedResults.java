@@ -2,7 +2,8 @@ package dev.weir.engine.late;
 
 import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.core.sample.EventBatch;
-import dev.weir.kafka.LateMark;
+import dev.weir.engine.result.LateMark;
+import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.log.FetchedBatch;
 import java.util.Arrays;
@@ -76,7 +77,8 @@ final class UnmarkedResults {
 
   private void await(FetchedBatch batch, EventBatch.Events at, long dueMs) {
     int start = at.valueStart();
-    LateMark.following(Arrays.copyOfRange(at.buffer(), start, start + at.valueLength()))
+    ShardWindowRecord.parse(Arrays.copyOfRange(at.buffer(), start, start + at.valueLength()))
+        .map(ShardWindowRecord::lateMark)
         .ifPresent(
             mark -> {
               receipts.await(at.offset(), dueMs);

@@ -18,6 +18,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.engine.recount.RecordSpool.Records;
+import dev.weir.engine.result.ResultRecordReader;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.Ledger;
 import dev.weir.engine.transaction.TransactionalId;
@@ -83,6 +84,7 @@ final class RecountPublisher implements AutoCloseable {
 
   // For each shard, of the result that is being read.
   private final boolean[] hasEstimatedRows;
+  private final ResultRecordReader rows = new ResultRecordReader(List.of(), List.of());
   private final Need[] needs;
 
   private final AwaitedSchemas awaitedSchemas = new AwaitedSchemas();
@@ -276,8 +278,7 @@ final class RecountPublisher implements AutoCloseable {
     Optional<PublishedWindowSummary> window =
         PublishedWindowSummary.of(record, context.history().covering(record));
     if (window.isEmpty()) {
-      hasEstimatedRows[shard] =
-          hasEstimatedRows[shard] || PublishedWindowSummary.isEstimatedRow(record);
+      hasEstimatedRows[shard] = hasEstimatedRows[shard] || rows.isEstimatedRow(record.value());
       return;
     }
     needs[shard] = needs[shard].orWorse(window.get().need(hasEstimatedRows[shard]));

@@ -3,7 +3,7 @@ package dev.weir.gateway.health;
 import static dev.weir.gateway.health.TroubleFigureFormatter.percent;
 import static dev.weir.gateway.health.TroubleFigureFormatter.whole;
 
-import dev.weir.gateway.store.ShardWindowRecord;
+import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.gateway.store.UnusedEvents;
 import java.util.Optional;
 

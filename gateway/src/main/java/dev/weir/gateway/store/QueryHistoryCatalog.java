@@ -150,7 +150,7 @@ final class QueryHistoryCatalog {
   }
 
   QueryResultHistory history(ShardResult result) {
-    return byKey.get(key(result.summary().query(), result.jobVersion()));
+    return byKey.get(key(result.query(), result.jobVersion()));
   }
 
   Optional<QueryResultHistory> history(String key) {

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
+import dev.weir.engine.result.ShardWindowRecord;
 import java.util.Optional;
 
 /**
@@ -44,6 +45,10 @@ public record ShardResult(
 
   public ShardResult withoutReceipt() {
     return new ShardResult(summary, rows, location, committedMs, jobVersion, true, widened);
+  }
+
+  public String query() {
+    return summary.query();
   }
 
   public int shard() {

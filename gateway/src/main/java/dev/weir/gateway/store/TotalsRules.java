@@ -11,6 +11,7 @@ import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.core.recount.ShortfallCause;
+import dev.weir.engine.result.ShardWindowRecord;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.recount.ShortfallCause;
+import dev.weir.engine.result.ShardWindowRecord;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.engine.result.ShardWindowRecord;
 
 /**
  * What one shard's result says of the number of events in its window.

@@ -2,9 +2,9 @@ package dev.weir.lab.faults;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
+import dev.weir.engine.result.LateMark;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.KafkaSettings;
-import dev.weir.kafka.LateMark;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.judge.WindowArrival;
 import dev.weir.lab.faults.rig.TopicSubscription;

@@ -72,8 +72,7 @@ public final class InProcessGatewayTotals {
     var byWindow =
         recounts.stream()
             .filter(recount -> span.contains(recount.positionMs()))
-            .collect(
-                Collectors.groupingBy(each -> List.of(each.positionMs(), each.summary().query())));
+            .collect(Collectors.groupingBy(each -> List.of(each.positionMs(), each.query())));
     if (!byWindow.isEmpty()) {
       ResultStore store = store(span);
       byWindow.values().forEach(window -> store.addRecount(window.toArray(ShardResult[]::new)));

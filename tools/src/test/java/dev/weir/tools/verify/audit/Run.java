@@ -2,8 +2,8 @@ package dev.weir.tools.verify.audit;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.weir.core.job.Job;
+import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.kafka.JsonRecords;
-import dev.weir.kafka.LateMark;
 import dev.weir.query.JobFile;
 import dev.weir.tools.verify.ExactResults;
 import dev.weir.tools.verify.InProcessGatewayTotals;
@@ -93,7 +93,10 @@ final class Run {
   }
 
   Run markLate(Commit commit) {
-    byte[] mark = LateMark.following(JsonRecords.write(commit.closing())).orElseThrow().toBytes();
+    byte[] mark =
+        JsonRecords.read(JsonRecords.write(commit.closing()), ShardWindowRecord.class)
+            .lateMark()
+            .toBytes();
     commits.add(new Commit(commit.windowEndMs, List.of(JsonRecords.read(mark, ObjectNode.class))));
     return this;
   }

@@ -1,4 +1,4 @@
-package dev.weir.gateway.log;
+package dev.weir.engine.result;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,5 +1,7 @@
-package dev.weir.kafka;
+package dev.weir.engine.result;
 
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.RecordKind;
 import java.util.Optional;
 
 /**
@@ -11,12 +13,6 @@ public record LateMark(
 
   public LateMark(String query, long windowStart, long windowEnd, int shard) {
     this(RecordKind.LATE.text(), query, windowStart, windowEnd, shard, true);
-  }
-
-  /** The mark for the result that a {@code window} record ends. */
-  public static Optional<LateMark> following(byte[] windowRecord) {
-    return JsonRecords.parse(windowRecord, LateMark.class)
-        .map(it -> new LateMark(it.query, it.windowStart, it.windowEnd, it.shard));
   }
 
   /** Empty for any other record. */

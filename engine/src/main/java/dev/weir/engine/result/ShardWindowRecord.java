@@ -1,4 +1,4 @@
-package dev.weir.gateway.store;
+package dev.weir.engine.result;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.edge.CutDoubt;
@@ -7,9 +7,12 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Stragglers;
+import dev.weir.kafka.JsonRecords;
+import dev.weir.kafka.RecordKind;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalDouble;
 
 /**
@@ -33,8 +36,10 @@ public record ShardWindowRecord(
     @JsonProperty("window_start") long startMs,
     @JsonProperty("window_end") long endMs,
     int shard,
+    int shards,
     int rows,
     long events,
+    long eventsDecoded,
     long eventsUnopened,
     Long eventsMissing,
     long eventsUnread,
@@ -46,6 +51,7 @@ public record ShardWindowRecord(
     @JsonProperty("late_from") long lateFromMs,
     @JsonProperty("late_to") long lateToMs,
     Map<String, Ceiling> unlisted,
+    boolean degraded,
     List<String> reasons,
     boolean late,
     String cutBy,
@@ -67,6 +73,31 @@ public record ShardWindowRecord(
    * @param likely what a total should allow for them, at the query's confidence; may be null
    */
   public record Ceiling(Double low, Double high, Double each, Double likely) {}
+
+  /**
+   * Empty for any other record, which it tells from the first bytes. Anybody may have written it,
+   * so members may be null unless it {@link #fits}.
+   */
+  public static Optional<ShardWindowRecord> parse(byte[] record) {
+    return Optional.ofNullable(record)
+        .filter(RecordKind.WINDOW::isOf)
+        .flatMap(ShardWindowRecord::bind);
+  }
+
+  static Optional<ShardWindowRecord> bind(byte[] json) {
+    return JsonRecords.parse(json, ShardWindowRecord.class).filter(window -> window.query != null);
+  }
+
+  /** Whether the job has its query, and mergers publish that without a composer. */
+  public boolean isOfPlainQuery(Job job) {
+    return job.queries().stream()
+        .anyMatch(q -> q.name().equals(query) && q.composition().isEmpty());
+  }
+
+  /** The mark that follows its result, if that turns out to be late. */
+  public LateMark lateMark() {
+    return new LateMark(query, startMs, endMs, shard);
+  }
 
   /** Whether it is whole, and about a window that a shard of this job could have published. */
   public boolean fits(Job job, int expectedShard) {
@@ -94,45 +125,45 @@ public record ShardWindowRecord(
   }
 
   /** The least that they can add up to. */
-  double leastUnlisted(String measure) {
+  public double leastUnlisted(String measure) {
     Ceiling ceiling = unlisted.get(measure);
     return ceiling == null || ceiling.low() == null ? 0 : Math.min(0, ceiling.low());
   }
 
   /** The most that any one of them can have. */
-  double eachUnlisted(String measure) {
+  public double eachUnlisted(String measure) {
     Ceiling ceiling = unlisted.get(measure);
     return ceiling == null || ceiling.each() == null ? unlisted(measure) : ceiling.each();
   }
 
-  OptionalDouble likelyUnlisted(String measure) {
+  public OptionalDouble likelyUnlisted(String measure) {
     Ceiling ceiling = unlisted.get(measure);
     return ceiling == null || ceiling.likely() == null
         ? OptionalDouble.empty()
         : OptionalDouble.of(ceiling.likely());
   }
 
-  WindowEdges edges() {
+  public WindowEdges edges() {
     return startDoubt == null || endDoubt == null
         ? WindowEdges.SOUND
         : new WindowEdges(false, startDoubt, endDoubt);
   }
 
-  Stragglers stragglers() {
+  public Stragglers stragglers() {
     return new Stragglers(stragglersBefore, stragglersIncluded);
   }
 
   /** Whether it misses input, and all of that is safe in the log. */
-  boolean missesOnlyUnread() {
+  public boolean missesOnlyUnread() {
     return eventsUnread > 0 && eventsMissing != null && eventsMissing == eventsUnread;
   }
 
   /** Whether some of the window's events were skipped, or are missing. */
-  boolean hasUnseen() {
-    return eventsUnopened > 0 || reasons.contains(TotalsRules.MISSING_INPUT);
+  public boolean hasUnseen() {
+    return eventsUnopened > 0 || reasons.contains("missing_input");
   }
 
-  boolean listsEveryGroup() {
+  public boolean listsEveryGroup() {
     for (String measure : unlisted.keySet()) {
       if (unlisted(measure) > 0) {
         return false;
