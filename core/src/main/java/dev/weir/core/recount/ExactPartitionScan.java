@@ -74,6 +74,10 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     sizeLimit = new PartialSizeLimit(bytes);
   }
 
+  public CompletenessCheckedRead.Range range() {
+    return range;
+  }
+
   public CompletenessCheckedRead read() {
     return read;
   }

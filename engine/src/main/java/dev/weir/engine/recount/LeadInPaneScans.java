@@ -7,9 +7,7 @@ import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiConsumer;
 
 /**
@@ -24,7 +22,7 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
   private final long toMs;
   private final BiConsumer<Long, List<Partial>> sink;
 
-  private final Map<Long, Long> starts = new HashMap<>();
+  private final BiConsumer<Long, Long> starts;
   private long unstartedMs;
   private long reachedMs;
 
@@ -33,13 +31,18 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
   private long paneMs;
   private long position;
 
-  /** It passes over what is not in [fromMs, toMs), and gives the sink each partial's pane. */
+  /**
+   * It passes over what is not in [fromMs, toMs), and gives the sink each partial's pane. It gives
+   * {@code starts} the offset at which each pane begins, even an empty one.
+   */
   LeadInPaneScans(
       BatchScanner.Setup scanning,
       int partition,
       long fromMs,
       long toMs,
-      BiConsumer<Long, List<Partial>> sink) {
+      BiConsumer<Long, List<Partial>> sink,
+      BiConsumer<Long, Long> starts) {
+    this.starts = starts;
     this.scanning = scanning;
     this.partition = partition;
     this.fromMs = fromMs;
@@ -74,14 +77,9 @@ final class LeadInPaneScans implements CompletenessCheckedRead.Receiver {
     finishPane();
   }
 
-  /** Once it has finished, the offset at which each pane begins, even an empty one. */
-  Map<Long, Long> starts() {
-    return starts;
-  }
-
   private void startPanesTo(long timeMs, long offset) {
     while (unstartedMs <= timeMs && unstartedMs < toMs) {
-      starts.put(unstartedMs, offset);
+      starts.accept(unstartedMs, offset);
       unstartedMs += scanning.compiled().job().windowLengthMs();
     }
   }

@@ -11,7 +11,6 @@ import dev.weir.core.job.WindowArithmetic;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Stragglers;
-import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.RecountResultBuilder;
 import dev.weir.core.recount.UnrecountableReason;
@@ -22,6 +21,8 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
+import dev.weir.engine.scan.RangeScan;
+import dev.weir.engine.scan.RangeScanner;
 import dev.weir.query.Decoders;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.common.errors.InterruptException;
@@ -181,58 +183,49 @@ final class LeadInRecount {
     if (!known.lostWindows().isEmpty()) {
       return Optional.of(UnrecountableReason.INPUT_LOST);
     }
-    List<CompletenessCheckedRead.Range> ranges =
-        IntStream.range(0, known.input().partitions())
-            .mapToObj(
-                p ->
-                    new CompletenessCheckedRead.Range(
-                        p, firstMs, endMs, lengthMs, w -> known.of(w, p)))
-            .toList();
+    Supplier<RangeScan> scans = () -> RangeScan.ofAllPartitions(known, firstMs, endMs, lengthMs);
     invalidEvents = 0;
-    Optional<UnrecountableReason> found = read(ranges, compiled, this::keep);
+    Optional<UnrecountableReason> found = read(scans.get(), compiled, this::keep);
     if (notesStragglers && found.isEmpty() && !version.byArrival()) {
       starts.forEach(
           (paneMs, offsets) -> stragglers.put(paneMs, known.stragglers(paneMs, offsets).before()));
     }
     return LeadIn.mayDisagree(own, job, query.name())
-        ? found.or(() -> requireAgreement(ranges, own))
+        ? found.or(() -> requireAgreement(scans.get(), own))
         : found;
   }
 
   /** Reads them again under the version that held then, which must find the same events invalid. */
-  private Optional<UnrecountableReason> requireAgreement(
-      List<CompletenessCheckedRead.Range> ranges, Job own) {
+  private Optional<UnrecountableReason> requireAgreement(RangeScan scan, Job own) {
     long found = invalidEvents;
     invalidEvents = 0;
-    return read(ranges, RecountResultBuilder.compiled(own, own.queries()), (paneMs, unused) -> {})
+    return read(scan, RecountResultBuilder.compiled(own, own.queries()), (paneMs, unused) -> {})
         .or(
             () ->
                 Optional.of(UnrecountableReason.NO_DECISION).filter(why -> invalidEvents != found));
   }
 
   private Optional<UnrecountableReason> read(
-      List<CompletenessCheckedRead.Range> ranges,
-      CompiledJob under,
-      BiConsumer<Long, List<Partial>> sink) {
+      RangeScan scan, CompiledJob under, BiConsumer<Long, List<Partial>> sink) {
     JobManifest first = history.first();
     var scanning =
         new BatchScanner.Setup(
             under, Decoders.of(under.job()), first.seed(), first.shards(), this::noteInvalid);
-    try (var input = new RecountInputReader(context.source(), job, PATIENCE_MS)) {
-      for (CompletenessCheckedRead.Range range : ranges) {
-        var scans = new LeadInPaneScans(scanning, range.partition(), fromMs, toMs, sink);
-        var read = new CompletenessCheckedRead(range, scans);
-        input.begin(read);
-        while (!read.isDone() && bytes < mostBytes) {
-          step(input);
-        }
-        if (!read.isDone() || read.obstacle().isPresent()) {
-          return read.obstacle().or(() -> Optional.of(UnrecountableReason.TOO_LARGE));
-        }
-        scans.starts().forEach((paneMs, offset) -> noteStart(paneMs, range.partition(), offset));
+    try (var input = new RangeScanner(context.source(), job, PATIENCE_MS)) {
+      input.begin(
+          scan,
+          range -> {
+            int p = range.partition();
+            return new LeadInPaneScans(
+                scanning, p, fromMs, toMs, sink, (paneMs, offset) -> noteStart(paneMs, p, offset));
+          });
+      while (!input.isDone() && bytes < mostBytes) {
+        step(input);
       }
+      return input.isDone()
+          ? scan.obstacle().map(RangeScan.Obstacle::reason)
+          : Optional.of(UnrecountableReason.TOO_LARGE);
     }
-    return Optional.empty();
   }
 
   private void noteStart(long paneMs, int partition, long offset) {
@@ -247,7 +240,7 @@ final class LeadInRecount {
     invalidEvents += Hashing.komihash5_0().hashLongLongToLong(partition, offset);
   }
 
-  private void step(RecountInputReader input) {
+  private void step(RangeScanner input) {
     if (Thread.currentThread().isInterrupted()) {
       throw new InterruptException("The node is stopping");
     }

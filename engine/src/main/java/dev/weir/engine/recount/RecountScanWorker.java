@@ -14,6 +14,8 @@ import dev.weir.core.sample.Partial;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.scan.RangeScan;
+import dev.weir.engine.scan.RangeScanner;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.query.Decoders;
 import dev.weir.query.binary.SavedSchema;
@@ -58,13 +60,14 @@ final class RecountScanWorker implements WorkerThread.Task {
 
   private JobManifest scannedVersion;
   private BatchScanner.Setup scanning;
-  private RecountInputReader input;
+  private RangeScanner input;
   private Producer<byte[], byte[]> producer;
   private long schemasCheckedMs;
 
   // The task in hand; null if there is none.
   private NodeRecountQueue.Task task;
   private ExactPartitionScan scan;
+  private RangeScan pass;
   private long spanId;
   private final NavigableSet<Integer> lackedSchemas = new TreeSet<>();
   private long schemasSettledMs;
@@ -112,7 +115,7 @@ final class RecountScanWorker implements WorkerThread.Task {
         begin();
       } else if (!lackedSchemas.isEmpty() && begunMs < schemasSettledMs) {
         awaitSchemas();
-      } else if (!scan.read().isDone()) {
+      } else if (!input.isDone()) {
         input.step();
       } else {
         report();
@@ -152,7 +155,7 @@ final class RecountScanWorker implements WorkerThread.Task {
     }
     if (input == null) {
       producer = context.kafka().producer(RecountPublisher.PRODUCER);
-      input = new RecountInputReader(context.source(), job, PATIENCE_MS);
+      input = new RangeScanner(context.source(), job, PATIENCE_MS);
     }
     lackedSchemas.clear();
     begunMs = context.clock().nowMs();
@@ -164,7 +167,8 @@ final class RecountScanWorker implements WorkerThread.Task {
     spanId = random.nextLong();
     scan = new ExactPartitionScan(scanning, task, spanId, scanBytes, this::send);
     scan.limitPartialsTo(context.largestPartialBytes());
-    input.begin(scan.read());
+    pass = RangeScan.of(List.of(scan.range()));
+    input.begin(pass, range -> scan);
   }
 
   private void noteInvalid(String why) {
@@ -187,7 +191,7 @@ final class RecountScanWorker implements WorkerThread.Task {
   }
 
   private void report() {
-    Optional<UnrecountableReason> obstacle = scan.obstacle();
+    Optional<UnrecountableReason> obstacle = pass.obstacle().map(RangeScan.Obstacle::reason);
     for (SchemaMiss miss : SchemaMiss.of(task.windowMs(), lackedSchemas)) {
       byte[] key = RecountPublisher.key(miss.key());
       unacknowledged.add(

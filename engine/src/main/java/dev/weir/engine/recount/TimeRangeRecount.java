@@ -13,6 +13,7 @@ import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.InputSettingsWatcher;
 import dev.weir.engine.InputSource;
@@ -24,6 +25,8 @@ import dev.weir.engine.LogClock;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputInspection;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.engine.scan.RangeScan;
+import dev.weir.engine.scan.RangeScanner;
 import dev.weir.engine.transaction.ForgottenTransactions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
@@ -37,9 +40,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.KafkaException;
@@ -99,7 +99,6 @@ public final class TimeRangeRecount {
   private final Query query;
   private final long fromMs;
   private final long toMs;
-  private final AtomicInteger nextPartition = new AtomicInteger();
   private ExactTotals.Classifier classifier = ExactTotals.Classifier.ALL_ALIKE;
   private long patienceMs;
   private boolean closesEventTime;
@@ -243,7 +242,6 @@ public final class TimeRangeRecount {
 
   private ExactTotals addUp(
       Run run, JobTopicRangeReader reader, InputSource source, LogClock clock) {
-    nextPartition.set(0);
     PublishedOffsetRanges known = reader.extents(history, run.fromMs(), run.toMs());
     if (!manifest.byArrival() && !known.has(history.windowBefore(run.fromMs()))) {
       reader.lastDecisions(history, known::addEarlier); // The run begins while no node ran.
@@ -253,12 +251,7 @@ public final class TimeRangeRecount {
     refuse(known.lostWindows(), UnrecountableReason.INPUT_LOST);
     gaps.doubts().stream().reduce(InputDoubt::through).ifPresent(this::refuse);
     noteResultsWithoutDecisions(run, reader, known);
-    ExactTotals totals =
-        IntStream.range(0, Math.min(MOST_THREADS, known.input().partitions()))
-            .parallel()
-            .mapToObj(thread -> readPartitions(run, known, source))
-            .reduce(ExactTotals::absorb)
-            .orElseThrow();
+    ExactTotals totals = read(run, known, source);
     unfound.values().removeIf(events -> events <= 0);
     refuse(unfound.keySet().stream().sorted().toList(), UnrecountableReason.INPUT_LOST);
     if (!reader.input(job, manifest).id().equals(known.input().id())) {
@@ -300,46 +293,43 @@ public final class TimeRangeRecount {
     return new ExactTotals(new CompiledJob(readingJob), query, Decoders.of(readingJob), classifier);
   }
 
-  /** Reads partitions until none is left. */
-  private ExactTotals readPartitions(Run run, PublishedOffsetRanges known, InputSource source) {
-    ExactTotals totals = newTotals();
-    int partitions = known.input().partitions();
-    try (var input = new RecountInputReader(source, job, PATIENCE_MS)) {
-      for (int p = nextPartition.getAndIncrement();
-          p < partitions;
-          p = nextPartition.getAndIncrement()) {
-        int partition = p;
-        var range =
-            new CompletenessCheckedRead.Range(
-                p, run.fromMs(), run.toMs(), job.windowLengthMs(), w -> known.of(w, partition));
-        CompletenessCheckedRead read = new CompletenessCheckedRead(range, addingTo(totals));
-        read.beginsNoSoonerThan(known.olderThanRun(p));
-        input.begin(read);
-        while (!read.isDone()) {
-          input.step();
-        }
-        if (read.obstacle().isPresent()) {
-          nextPartition.set(partitions); // The other threads need not begin any more.
-          refuse(
-              List.of(Math.min(read.windowMs(), run.toMs() - job.windowLengthMs())),
-              read.obstacle().get());
-        }
-        readTo.put(p, read.position());
-      }
-    }
-    return totals;
+  private ExactTotals read(Run run, PublishedOffsetRanges known, InputSource source) {
+    var scan = RangeScan.ofAllPartitions(known, run.fromMs(), run.toMs(), job.windowLengthMs());
+    List<Adder> adders =
+        scan.runInParallel(
+            MOST_THREADS, () -> new RangeScanner(source, job, PATIENCE_MS), Adder::new);
+    scan.obstacle().ifPresent(found -> refuse(List.of(found.windowMs()), found.reason()));
+    return adders.stream().map(adder -> adder.totals).reduce(ExactTotals::absorb).orElseThrow();
   }
 
-  /** For one partition, in which a pane begins with the first stamp that reaches it. */
-  private CompletenessCheckedRead.Receiver addingTo(ExactTotals totals) {
-    AtomicLong reachedMs = new AtomicLong();
-    return (windowMs, batch) -> {
-      long atMs = reachedMs.accumulateAndGet(Math.max(windowMs, batch.timestampMs()), Math::max);
+  /** One thread's totals. In each partition, a pane begins with the first stamp that reaches it. */
+  private final class Adder implements RangeScan.Sink, CompletenessCheckedRead.Receiver {
+
+    private final ExactTotals totals = newTotals();
+    private int partition;
+    private long reachedMs;
+
+    @Override
+    public CompletenessCheckedRead.Receiver receiverOf(CompletenessCheckedRead.Range range) {
+      partition = range.partition();
+      reachedMs = 0;
+      return this;
+    }
+
+    @Override
+    public void take(long windowMs, EventBatch batch) {
+      reachedMs = Math.max(reachedMs, Math.max(windowMs, batch.timestampMs()));
       totals.add(
-          paneMs == job.windowLengthMs() ? windowMs : WindowArithmetic.floor(atMs, paneMs), batch);
+          paneMs == job.windowLengthMs() ? windowMs : WindowArithmetic.floor(reachedMs, paneMs),
+          batch);
       unfound.computeIfPresent(
           windowMs, (w, left) -> left - batch.nextOffset() + batch.baseOffset());
-    };
+    }
+
+    @Override
+    public void finish(long from, long to) {
+      readTo.put(partition, to);
+    }
   }
 
   private boolean isBeforeCuts(long windowMs) {

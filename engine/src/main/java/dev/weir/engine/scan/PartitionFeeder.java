@@ -1,4 +1,4 @@
-package dev.weir.engine.recount;
+package dev.weir.engine.scan;
 
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.fetch.InputLog.Fetched;
@@ -26,7 +26,7 @@ import org.apache.kafka.common.errors.TimeoutException;
  * Feeds a {@link CompletenessCheckedRead} from the input topic, in steps of a millisecond or two of
  * CPU, so that its caller can stop at any moment. One thread owns an instance.
  */
-final class RecountInputReader implements AutoCloseable {
+final class PartitionFeeder implements AutoCloseable {
 
   private static final int EVENTS_AT_A_TIME = 2000;
 
@@ -50,7 +50,7 @@ final class RecountInputReader implements AutoCloseable {
   private long stuckNs;
 
   /** It gives up on a read when it has tried for {@code patienceMs} without getting anywhere. */
-  RecountInputReader(InputSource source, Job job, long patienceMs) {
+  PartitionFeeder(InputSource source, Job job, long patienceMs) {
     input = source.connect();
     input.giveWay();
     log = input.log();

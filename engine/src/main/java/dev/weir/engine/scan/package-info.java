@@ -1,0 +1,6 @@
+/**
+ * The one way to read a past range of the input with proof that it is whole. A {@link
+ * dev.weir.engine.scan.RangeScan} says what to read, and each thread's {@link
+ * dev.weir.engine.scan.RangeScanner} gives its share of that to a sink.
+ */
+package dev.weir.engine.scan;
