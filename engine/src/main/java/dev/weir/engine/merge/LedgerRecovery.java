@@ -4,11 +4,10 @@ import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.engine.transaction.Ledger.CopyFinder;
 import dev.weir.kafka.JobVersionHeader;
-import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.PartitionTail;
-import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.TopicNames;
 import java.time.Instant;
 import java.util.Arrays;
@@ -38,8 +37,6 @@ final class LedgerRecovery {
   private static final int FORMAT_WITH_HEADER = 3;
 
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRecovery.class);
-
-  private record WindowRecord(String query, long windowStart) {}
 
   private final Function<IsolationLevel, Consumer<byte[], byte[]>> consumers;
   private final JobManifest version;
@@ -139,16 +136,8 @@ final class LedgerRecovery {
     if (Arrays.equals(record.key(), TopicNames.resultKey())) {
       return MergeDecision.parse(value).map(MergeDecision::windowMs);
     }
-    if (value == null || !RecordKind.WINDOW.isOf(value)) {
-      return Optional.empty();
-    }
-    return JsonRecords.parse(value, WindowRecord.class)
-        .filter(window -> isPlainQuery(window.query()))
-        .map(WindowRecord::windowStart);
-  }
-
-  private boolean isPlainQuery(String name) {
-    return job.queries().stream()
-        .anyMatch(query -> query.name().equals(name) && query.composition().isEmpty());
+    return ShardWindowRecord.parse(value)
+        .filter(window -> window.isOfPlainQuery(job))
+        .map(ShardWindowRecord::startMs);
   }
 }
