@@ -65,6 +65,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 ## Recounts
 
 - [Recounts](recounts.md)
+- [One reader of results, and one scan of past input](one-reader-one-scan.md)
 - [How does a bill know that its input is whole?](whole-input.md)
 - [When too many bounds have missed](self-audit.md)
 

@@ -9,7 +9,6 @@ import dev.weir.core.sample.Partial;
 import dev.weir.core.sample.PartialSizeLimit;
 import dev.weir.core.sample.SampleAllocation;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Decodes every event that one partition holds for a window, into partials for its recount. */
@@ -23,7 +22,6 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   private static final long MOST_ROW_BYTES = 2 << 20;
 
   private final CompletenessCheckedRead.Range range;
-  private final CompletenessCheckedRead read;
   private final long spanId;
   private final BatchScanner.Setup setup;
   private final SampleAllocation allocation;
@@ -42,7 +40,7 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   private boolean spanOpens = true;
 
   /**
-   * Begins a scan, which the host feeds through its {@link #read}.
+   * Begins a scan, to which the host gives a read of its {@link #range}.
    *
    * @param spanId is the source of all its partials, to tell them from those of other attempts
    * @param heapBytes what its strata may take
@@ -60,7 +58,6 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     range =
         new CompletenessCheckedRead.Range(
             task.partition(), fromMs, fromMs + lengthMs, lengthMs, w -> task.known());
-    read = new CompletenessCheckedRead(range, this);
     this.spanId = spanId;
     this.sink = sink;
     long fitting = heapBytes / 3 / BatchScanner.heapBytesOfStratum(setup.compiled());
@@ -76,15 +73,6 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
 
   public CompletenessCheckedRead.Range range() {
     return range;
-  }
-
-  public CompletenessCheckedRead read() {
-    return read;
-  }
-
-  /** Why the window cannot be recounted, once the read is done. */
-  public Optional<UnrecountableReason> obstacle() {
-    return read.obstacle();
   }
 
   @Override

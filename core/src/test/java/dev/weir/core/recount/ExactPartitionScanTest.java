@@ -30,9 +30,9 @@ class ExactPartitionScanTest {
 
   @Test
   void aBlockOnEitherSideProvesBothEnds() {
-    ExactPartitionScan scan = located(10, 0, true);
+    CompletenessCheckedRead scan = located(10, 0, true);
     take(scan, block(5, 10, BEFORE), block(10, 20, INSIDE), marker(20, INSIDE));
-    assertThat(scan.read().isDone()).isFalse();
+    assertThat(scan.isDone()).isFalse();
     take(scan, block(21, 30, AFTER - 1), block(30, 40, AFTER));
 
     assertExact(scan, Toy.sum(10, 20) + Toy.sum(21, 30));
@@ -40,37 +40,37 @@ class ExactPartitionScanTest {
 
   @Test
   void aSecondProofOfTheEndSendsNothingMore() {
-    ExactPartitionScan scan = located(0, 0, true);
+    CompletenessCheckedRead scan = located(0, 0, true);
     take(scan, block(0, 5, AFTER));
-    scan.read().provenEnd();
+    scan.provenEnd();
 
     assertThat(partials).hasSize(1);
   }
 
   @Test
   void anIdlePartitionClosesOnlyOnProof() {
-    ExactPartitionScan scan = located(0, 0, true);
+    CompletenessCheckedRead scan = located(0, 0, true);
     take(scan, block(0, 10, INSIDE));
-    assertThat(scan.read().isDone()).isFalse();
-    scan.read().provenEnd();
+    assertThat(scan.isDone()).isFalse();
+    scan.provenEnd();
 
     assertExact(scan, Toy.sum(0, 10));
   }
 
   @Test
   void whatLiveReadersProvedNeedsNoBlockOutsideTheWindow() {
-    ExactPartitionScan scan = scan(new PartitionWindowOffsets(10, 20, true));
-    scan.read().located(10, 10, true);
+    CompletenessCheckedRead scan = scan(new PartitionWindowOffsets(10, 20, true));
+    scan.located(10, 10, true);
     take(scan, block(10, 20, INSIDE));
-    assertThat(scan.read().isAtKnownEnd()).isTrue();
-    scan.read().provenEnd();
+    assertThat(scan.isAtKnownEnd()).isTrue();
+    scan.provenEnd();
 
     assertExact(scan, Toy.sum(10, 20));
   }
 
   @Test
   void whatLiveReadersProvedIsNotSpoiltByUnsoundBlocksOutsideTheWindow() {
-    ExactPartitionScan scan = known(10, 20, true);
+    CompletenessCheckedRead scan = known(10, 20, true);
     take(scan, new Unsound(block(5, 10, BEFORE)), block(10, 20, INSIDE));
     take(scan, new Unsound(block(20, 30, AFTER)));
 
@@ -79,17 +79,17 @@ class ExactPartitionScanTest {
 
   @Test
   void aWindowThatIsKnownToBeEmptyNeedsNoReadingEvenIfAllElseHasExpired() {
-    ExactPartitionScan scan = scan(new PartitionWindowOffsets(10, 10, true));
-    scan.read().located(50, 50, true);
+    CompletenessCheckedRead scan = scan(new PartitionWindowOffsets(10, 10, true));
+    scan.located(50, 50, true);
 
-    assertThat(scan.read().isDone()).isTrue();
+    assertThat(scan.isDone()).isTrue();
     assertThat(scan.obstacle()).isEmpty();
     assertThat(PartialSelection.of(partials).isFinished(1)).isTrue();
   }
 
   @Test
   void stragglersAreCountedInTheirOwnWindow() {
-    ExactPartitionScan scan = known(10, 20, true);
+    CompletenessCheckedRead scan = known(10, 20, true);
     take(scan, block(5, 10, BEFORE), block(10, 20, INSIDE), block(20, 25, INSIDE));
     take(scan, block(25, 30, AFTER));
 
@@ -98,8 +98,8 @@ class ExactPartitionScanTest {
 
   @Test
   void theWindowAfterStragglersIsRecountedWithoutThem() {
-    ExactPartitionScan scan = scan(new PartitionWindowOffsets(10, 10, false));
-    scan.read().located(15, 0, true);
+    CompletenessCheckedRead scan = scan(new PartitionWindowOffsets(10, 10, false));
+    scan.located(15, 0, true);
 
     take(scan, block(10, 15, BEFORE), block(15, 20, INSIDE), block(20, 21, AFTER));
 
@@ -126,7 +126,7 @@ class ExactPartitionScanTest {
     assertLost(cutAt(10, boundaryMs -> boundaryMs == window(1)), log);
     assertLost(cutAt(10, boundaryMs -> boundaryMs == window(2)), log[0]);
     partials.clear();
-    ExactPartitionScan scan = cutAt(10, boundaryMs -> true);
+    CompletenessCheckedRead scan = cutAt(10, boundaryMs -> true);
 
     take(scan, log);
 
@@ -140,18 +140,18 @@ class ExactPartitionScanTest {
     assertThat(atDeletedCut(20, 20, 20).obstacle()).isEmpty();
   }
 
-  private ExactPartitionScan atDeletedCut(long cut, long resultFrom, long resultTo) {
-    ExactPartitionScan scan = scan(new PartitionWindowOffsets(resultFrom, resultTo, true));
-    scan.read().locatedExactly(cut);
-    scan.read().cannotGoOn(UnrecountableReason.INPUT_DELETED);
+  private CompletenessCheckedRead atDeletedCut(long cut, long resultFrom, long resultTo) {
+    CompletenessCheckedRead scan = scan(new PartitionWindowOffsets(resultFrom, resultTo, true));
+    scan.locatedExactly(cut);
+    scan.cannotGoOn(UnrecountableReason.INPUT_DELETED);
     return scan;
   }
 
   /** One of a window that results put at offsets 15 to 25. */
-  private ExactPartitionScan cutAt(long offset, LongPredicate overrules) {
-    ExactPartitionScan scan = scan(new PartitionWindowOffsets(15, 25, false));
-    scan.read().locatedExactly(offset);
-    scan.read().letOverrule(overrules);
+  private CompletenessCheckedRead cutAt(long offset, LongPredicate overrules) {
+    CompletenessCheckedRead scan = scan(new PartitionWindowOffsets(15, 25, false));
+    scan.locatedExactly(offset);
+    scan.letOverrule(overrules);
     return scan;
   }
 
@@ -165,17 +165,17 @@ class ExactPartitionScanTest {
   void aLogThatIsShorterThanReadersSawItHasLostInput() {
     assertLost(known(10, 30, true), EARLIER, block(10, 20, INSIDE), block(20, 40, AFTER));
     assertLost(known(10, 30, false), EARLIER, block(10, 20, INSIDE), block(20, 40, AFTER));
-    ExactPartitionScan idle = known(10, 30, true);
+    CompletenessCheckedRead idle = known(10, 30, true);
     take(idle, EARLIER, block(10, 20, INSIDE));
-    idle.read().provenEnd();
+    idle.provenEnd();
     assertLost(idle);
   }
 
   @Test
   void aWindowThatBeginsBeforeItsKnownStartIsInAnotherLog() {
     assertLost(known(10, 30, true), block(5, 30, INSIDE));
-    ExactPartitionScan early = scan(new PartitionWindowOffsets(10, 30, true));
-    early.read().located(5, 0, true);
+    CompletenessCheckedRead early = scan(new PartitionWindowOffsets(10, 30, true));
+    early.located(5, 0, true);
     assertLost(early, block(0, 5, BEFORE), block(5, 30, INSIDE));
   }
 
@@ -194,7 +194,7 @@ class ExactPartitionScanTest {
 
   @Test
   void anOldRecordStampedInTheFutureMisleadsTheSearchButNotTheScan() {
-    ExactPartitionScan scan = located(0, 0, true);
+    CompletenessCheckedRead scan = located(0, 0, true);
     take(scan, new Unsound(block(0, 1, AFTER)), block(1, 10, BEFORE));
     take(scan, block(10, 20, INSIDE), block(20, 21, AFTER));
 
@@ -233,39 +233,41 @@ class ExactPartitionScanTest {
     }
   }
 
-  private ExactPartitionScan scan(PartitionWindowOffsets known) {
+  private CompletenessCheckedRead scan(PartitionWindowOffsets known) {
     var task = new NodeRecountQueue.Task(1, window(1), 0, known);
-    return new ExactPartitionScan(
-        Toy.scanning(Toy.COMPILED), task, 7, Long.MAX_VALUE, partials::addAll);
+    var scan =
+        new ExactPartitionScan(
+            Toy.scanning(Toy.COMPILED), task, 7, Long.MAX_VALUE, partials::addAll);
+    return new CompletenessCheckedRead(scan.range(), scan);
   }
 
   /** One whose search found the start that live readers did. */
-  private ExactPartitionScan known(long from, long to, boolean closed) {
-    ExactPartitionScan scan = scan(new PartitionWindowOffsets(from, to, closed));
-    scan.read().located(from, 0, true);
+  private CompletenessCheckedRead known(long from, long to, boolean closed) {
+    CompletenessCheckedRead scan = scan(new PartitionWindowOffsets(from, to, closed));
+    scan.located(from, 0, true);
     return scan;
   }
 
-  private ExactPartitionScan located(long offset, long logStart, boolean originalTopic) {
-    ExactPartitionScan scan = scan(PartitionWindowOffsets.UNKNOWN);
-    scan.read().located(offset, logStart, originalTopic);
+  private CompletenessCheckedRead located(long offset, long logStart, boolean originalTopic) {
+    CompletenessCheckedRead scan = scan(PartitionWindowOffsets.UNKNOWN);
+    scan.located(offset, logStart, originalTopic);
     return scan;
   }
 
-  private static void take(ExactPartitionScan scan, EventBatch... blocks) {
+  private static void take(CompletenessCheckedRead scan, EventBatch... blocks) {
     for (EventBatch block : blocks) {
-      assertThat(scan.read().isDone()).isFalse();
-      scan.read().take(block);
+      assertThat(scan.isDone()).isFalse();
+      scan.take(block);
     }
   }
 
-  private static void assertLost(ExactPartitionScan scan, EventBatch... blocks) {
+  private static void assertLost(CompletenessCheckedRead scan, EventBatch... blocks) {
     take(scan, blocks);
     assertThat(scan.obstacle()).contains(UnrecountableReason.INPUT_LOST);
   }
 
-  private void assertExact(ExactPartitionScan scan, double sum) {
-    assertThat(scan.read().isDone()).isTrue();
+  private void assertExact(CompletenessCheckedRead scan, double sum) {
+    assertThat(scan.isDone()).isTrue();
     assertThat(scan.obstacle()).isEmpty();
     assertThat(PartialSelection.of(partials).isFinished(1)).isTrue();
     Result.Answer answer =

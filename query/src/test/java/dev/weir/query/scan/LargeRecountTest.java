@@ -8,6 +8,7 @@ import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.merge.Result;
+import dev.weir.core.recount.CompletenessCheckedRead;
 import dev.weir.core.recount.ExactPartitionScan;
 import dev.weir.core.recount.NodeRecountQueue;
 import dev.weir.core.recount.RecountAssembler;
@@ -130,13 +131,14 @@ class LargeRecountTest {
     var task = new NodeRecountQueue.Task(1, 0, 0, PartitionWindowOffsets.UNKNOWN);
     var scan = new ExactPartitionScan(setup, task, 0, 4 << 20, sent -> {});
     var block = new SaleBlock(0, ads);
-    scan.read().locatedExactly(0);
+    var read = new CompletenessCheckedRead(scan.range(), scan);
+    read.locatedExactly(0);
     long beforeBytes = liveBytes();
 
-    scan.read().take(block);
+    read.take(block);
 
     assertThat(liveBytes() - beforeBytes).isLessThan(30 << 20);
-    scan.read().provenEnd();
+    read.provenEnd();
   }
 
   private static long liveBytes() {
@@ -202,9 +204,10 @@ class LargeRecountTest {
         new ExactPartitionScan(
             setup, task, 0, heapBytes, sent -> partials.add(sent.get(0).toBytes()));
     scan.limitPartialsTo(largestPartialBytes);
-    scan.read().locatedExactly(0);
-    scan.read().take(new SaleBlock(0, ads));
-    scan.read().provenEnd();
+    var read = new CompletenessCheckedRead(scan.range(), scan);
+    read.locatedExactly(0);
+    read.take(new SaleBlock(0, ads));
+    read.provenEnd();
   }
 
   private boolean handOver(Consumer<Partial> receiver) {
