@@ -2,8 +2,16 @@
 
 **How it showed.** One partition had no local record left, and no event in the billed range. At 1 s for each remote read the bill failed after 71 s. At 0.3 s it was right.
 
-**Cause.** A search by time that finds nothing may have failed, so `WindowStartLocator` bisects the log to be sure. Each step was a remote read.
+**A wrong guess.** A search by time that finds nothing may have failed, so `WindowStartLocator` bisects the log, and each step was a remote read. It now reads the last batch first, which
+settles a quiet partition at once. At 0.3 s a read the bill then took 10 s, but at 1 s it still failed, after 63 s.
 
-**Fix.** The first step now reads the last batch. If that is older than the window, the search is over. Otherwise it has cost one more read.
+**Cause.** A broker waits only `remote.fetch.max.wait.ms`, 0.5 s by default, for a remote read, and then answers with nothing. So not even one fetch could succeed, and a read
+always began one record before its range.
 
-**Tests.** `WindowStartLocatorTest`, against a stub broker.
+**Fix.** If results show the range to be empty in that partition, a read that is stuck for 2 s moves to the offset that they recorded. Stragglers after it are still found.
+
+**Not chosen.** Trusting the empty search needs no result, but one deleted record with a stamp in the future would make it false.
+
+**What is left.** Events in so slow a tier, or a quiet partition with no results, still cannot be billed. The refusal names the setting.
+
+**Tests.** `WindowStartLocatorTest` and `ExactPartitionScanTest.onlyAWindowThatResultsShowToBeEmpty…`.

@@ -134,6 +134,16 @@ public final class CompletenessCheckedRead {
     }
   }
 
+  /**
+   * Moves to the start of a range that results show to be empty, so that no earlier record need be
+   * read. It gives false for any other range, or once the start is reached.
+   */
+  public boolean skipToStartIfEmpty() {
+    boolean skips = isKnownToBeEmpty() && !hasStarted() && position < knownStart;
+    position = skips ? knownStart : position;
+    return skips;
+  }
+
   private boolean isKnownToBeEmpty() {
     return knownLast.closed() && knownLast.to() == knownStart;
   }

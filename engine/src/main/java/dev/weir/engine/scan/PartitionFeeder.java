@@ -33,6 +33,9 @@ final class PartitionFeeder implements AutoCloseable {
   /** A few very long events can take as long as many ordinary ones. */
   private static final long LONGEST_STEP_NS = 50_000_000;
 
+  /** A quiet partition's last record may be in a remote tier that is too slow for any fetch. */
+  private static final long EARLIER_RECORD_PATIENCE_NS = 2_000_000_000;
+
   private static final long RETRY_MS = 50;
 
   private final InputConnection input;
@@ -92,9 +95,12 @@ final class PartitionFeeder implements AutoCloseable {
     }
     input.exchange(RETRY_MS);
     stuckNs += System.nanoTime() - beganNs;
-    if (stuckNs / 1_000_000 > patienceMs) {
+    if (stuckNs > EARLIER_RECORD_PATIENCE_NS && read.skipToStartIfEmpty()) {
+      uncheckedStart = Optional.empty();
+      lastEpoch = EventBatch.UNKNOWN_EPOCH;
+    } else if (stuckNs / 1_000_000 > patienceMs) {
       throw new TimeoutException(
-          "Partition %d of %s cannot be read on from offset %d. Is a broker down, or a transaction open?"
+          "Partition %d of %s cannot be read on from offset %d. Is a broker down, or a transaction open? On a tiered topic, raise the brokers' remote.fetch.max.wait.ms."
               .formatted(read.range().partition(), topic, read.position()));
     }
   }
