@@ -51,7 +51,12 @@ Ends that an earlier build saved have no time of watching, and raise no doubt. T
 - **Readers can find a new leader before the watcher does,** and a result could then be exact a moment before its time fell into doubt. That was found by reading. A partition that does not answer
   is now judged by the best change of leader that could still come. If even that would not be clean, results are flagged at once.
 - **`weir verify` first excused a refusal for doubt if any result of the run was flagged.** It now wants one of the doubt's own time. The check of promises runs `weir accept`, and objects
-  to a doubt unless a broker and every node were in trouble then.
+  to a doubt unless a broker and every node were in trouble then. Its first version objected to a true doubt of 1.8 s, for a second election that came after a power cut and before the nodes' first look.
+
+## Runs
+
+Both cases above now end flagged or refused, and a node that runs through a restore exits. In the check of promises, `restarts` had no doubt, and `power-commits` had one of 24 s for an outage
+of 27 s; neither broke a promise. `power-input` broke P3 and P39, [as before](bug-power-cut-input.md). Each ran once, on crowded cores.
 
 ## Cost
 
