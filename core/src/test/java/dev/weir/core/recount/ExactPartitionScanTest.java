@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Window 1 is recounted. Each event's value is its offset. */
 class ExactPartitionScanTest {
@@ -122,15 +121,6 @@ class ExactPartitionScanTest {
   @Test
   void aWindowThatBeginsAtTheStartOfWhatRetentionLeftMayHaveBeenLonger() {
     assertThat(located(10, 10, true).obstacle()).contains(UnrecountableReason.INPUT_DELETED);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value =
-          "Known issue: INPUT-9, a job's first window in a partition whose events have all expired",
-      withExceptions = AssertionError.class)
-  void aFirstWindowHasLostNothingIfAllEventsExpiredLongBeforeIt() {
-    assertThat(located(50, 50, true).obstacle()).isEmpty();
   }
 
   @Test

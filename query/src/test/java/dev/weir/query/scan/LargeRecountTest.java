@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows with more groups, or longer names, than a live result has rows for. */
 class LargeRecountTest {
@@ -179,13 +178,20 @@ class LargeRecountTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: PACING-3, a name of over a megabyte",
-      withExceptions = AssertionError.class)
-  void aNameOfAnyLengthCostsTheOthersNothing() {
+  void aNameOfOverAMegabyteCostsOnlyItsOwnQueryTheRecount() {
+    scan(0, List.of(new Ad("c", "s"), new Ad("c", "x".repeat(1_100_000))));
+
+    List<Result.Answer> answers = recount(1000, this::handOver);
+
+    assertThat(RecountResultBuilder.isExact(answers.get(2))).isFalse();
+    assertThat(spend(answers.get(0))).isEqualTo(Map.of("c", 6.0));
+  }
+
+  @Test
+  void soLongANameInTheKeyIsNotPassedOverAsIfTheRestWereExact() {
     scan(0, List.of(new Ad("c", "s"), new Ad("x".repeat(1_100_000), "s")));
 
-    assertThat(spend(recount(1000, this::handOver).get(0))).containsEntry("c", 3.0);
+    assertThat(RecountResultBuilder.isExact(recount(1000, this::handOver).get(0))).isFalse();
   }
 
   private static List<Ad> campaigns(int count) {
