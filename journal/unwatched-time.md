@@ -38,7 +38,7 @@ A result in doubt has no known end, and so no upper bound, but is not marked as 
 which add up in any order. A bill and `weir accept` look for themselves, and need no node.
 
 One process of Kafka 3.9 comes back from a crash in its old epochs. Its controller must still elect itself, so that election's epoch stands in (`LoneBrokerBoots`). New events can then hide the loss
-even of events that were seen, so on an unflushed input the doubt begins 70 s earlier.
+even of events that were seen, so on an unflushed input the doubt begins 70 s earlier. Three processes of 3.9 that were killed together, twice, came back with new epochs in every partition.
 
 Ends that an earlier build saved have no time of watching, and raise no doubt. That build gave its word for the log, and an upgrade must give the same bills.
 

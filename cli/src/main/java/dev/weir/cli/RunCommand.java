@@ -105,7 +105,6 @@ final class RunCommand implements Callable<Integer> {
             jobText(),
             job != null,
             name(),
-            dataDir,
             EnumSet.copyOf(roles),
             cpus,
             exact,

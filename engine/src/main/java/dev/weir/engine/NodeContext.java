@@ -9,7 +9,6 @@ import dev.weir.kafka.follow.FollowFrom;
 import dev.weir.kafka.follow.RecordSink;
 import dev.weir.kafka.follow.TopicFollower;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -23,7 +22,6 @@ import org.apache.kafka.common.TopicPartition;
  * What the threads of one node share, for one version of the job. Each part is safe for any thread.
  *
  * @param node a name that is unique to the process
- * @param folder its own, which may be empty at every start
  * @param largestPartialBytes what the job's topics accepted when the node started
  * @param producer for small control messages; it retries for ever
  * @param bulkProducer the same for partials, sampling records and dead letters. It has connections
@@ -32,7 +30,6 @@ import org.apache.kafka.common.TopicPartition;
  */
 public record NodeContext(
     String node,
-    Path folder,
     CompiledJob compiled,
     JobManifest manifest,
     JobHistoryFollower history,
@@ -59,7 +56,6 @@ public record NodeContext(
   public NodeContext withProducer(Producer<byte[], byte[]> other) {
     return new NodeContext(
         node,
-        folder,
         compiled,
         manifest,
         history,
@@ -84,7 +80,6 @@ public record NodeContext(
       JobManifest version, Producer<byte[], byte[]> control, Producer<byte[], byte[]> bulk) {
     return new NodeContext(
         node,
-        folder,
         new CompiledJob(history.get().job(version)),
         version,
         history,

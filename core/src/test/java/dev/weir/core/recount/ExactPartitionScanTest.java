@@ -97,12 +97,12 @@ class ExactPartitionScanTest {
 
   @Test
   void onlyAWindowThatResultsShowToBeEmptyIsReadWithoutTheRecordBeforeIt() {
-    assertThat(scan(new PartitionWindowOffsets(10, 20, true)).read().skipToStartIfEmpty()).isFalse();
-    assertThat(scan(new PartitionWindowOffsets(10, 10, false)).read().skipToStartIfEmpty()).isFalse();
-    ExactPartitionScan scan = scan(new PartitionWindowOffsets(10, 10, true));
+    assertThat(scan(new PartitionWindowOffsets(10, 20, true)).skipToStartIfEmpty()).isFalse();
+    assertThat(scan(new PartitionWindowOffsets(10, 10, false)).skipToStartIfEmpty()).isFalse();
+    CompletenessCheckedRead scan = scan(new PartitionWindowOffsets(10, 10, true));
 
-    assertThat(scan.read().skipToStartIfEmpty()).isTrue();
-    assertThat(scan.read().position()).isEqualTo(10);
+    assertThat(scan.skipToStartIfEmpty()).isTrue();
+    assertThat(scan.position()).isEqualTo(10);
     take(scan, block(10, 15, INSIDE), block(15, 20, AFTER));
 
     assertExact(scan, Toy.sum(10, 15));

@@ -24,7 +24,6 @@ import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.ProbeClient;
 import io.micrometer.core.instrument.MeterRegistry;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -56,7 +55,6 @@ public final class Node implements AutoCloseable {
    * @param jobFile the job to begin, or to change the running one to
    * @param mayChangeJob false if the file is only a default, which leaves a running job as it is
    * @param name unique to the process
-   * @param folder its own, which may be empty at every start
    * @param cpus the CPU that the whole process may use, or infinity for all that it is granted
    * @param exact never shed: be late instead
    * @param startMs where a new job begins; empty for when this process started
@@ -67,7 +65,6 @@ public final class Node implements AutoCloseable {
       String jobFile,
       boolean mayChangeJob,
       String name,
-      Path folder,
       Set<Role> roles,
       double cpus,
       boolean exact,
@@ -196,7 +193,6 @@ public final class Node implements AutoCloseable {
     TopicNames topics = new TopicNames(job.namespace(), latest.jobVersion());
     return new NodeContext(
         options.name(),
-        options.folder(),
         new CompiledJob(job),
         latest,
         history,

@@ -98,8 +98,8 @@ class PartitionCountWatcherTest {
     var manifest = new JobManifest(FILE, 0, 1, SHARDS, TOPIC_ID.toString());
     var input = new InputSettingsWatcher(null, admin, TOPIC, manifest, clock);
     return new NodeContext(
-        "node", null, COMPILED, manifest, null, false, null, 0, null, null, admin, null, null,
-        clock, input, null, null, null, null);
+        "node", COMPILED, manifest, null, false, null, 0, null, null, admin, null, null, clock,
+        input, null, null, null, null);
   }
 
   private <T> T fake(Class<T> type) {
