@@ -27,6 +27,9 @@ A tombstone was an invalid event, so ten events and four deletes with their key 
 
 Jobs of formats 1 to 3 have one rule that reads every field, and write the same bytes as before.
 
+Review found three more places where one query reached another. A changed query's earlier panes were given up if any query found other events invalid. A Protobuf field
+of an undefined type voided the whole event. And joins of two tables with the same keys shared one probe, so adding one could restart the other's totals. Each now goes by the query alone.
+
 **What is not independent.** All queries share one sample and one set of strata. Under sampling, another query can change which events are drawn, and so an estimate and its
 width, but not what it estimates.
 

@@ -126,7 +126,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
     }
     String problem = ofMembers;
     for (int field = first; field < values.length; field++) {
-      if (failures[field] != null && isNeeded(field, into)) {
+      if (failures[field] != null && bad.isRead(field) && isNeeded(field, into)) {
         bad.mark(field, into);
         if (problem == null) {
           failed = field;

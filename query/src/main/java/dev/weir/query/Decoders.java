@@ -48,8 +48,13 @@ public final class Decoders {
         : new KeyOverridingDecoder(job, placing);
   }
 
+  /** One that computes no field, and lets no key override a value. */
+  static Decoder ofMembers(Job job) {
+    return (isJson(job) ? JSON : BINARY).decoder(job);
+  }
+
   private static Decoder ofFields(Job job) {
-    Decoder members = (isJson(job) ? JSON : BINARY).decoder(job);
+    Decoder members = ofMembers(job);
     if (!computes(job)) {
       return members;
     }

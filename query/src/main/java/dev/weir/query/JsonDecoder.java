@@ -49,7 +49,10 @@ public final class JsonDecoder implements Decoder {
 
     List<FieldReader> keyParts =
         job.keyFields().stream().filter(stratumFields::contains).map(values::reader).toList();
-    keys = job.keySeparator().map(separator -> new KeyReader(keyParts, separator)).orElse(null);
+    keys =
+        job.keySeparator()
+            .map(separator -> new KeyReader(keyParts, separator, job.rules()))
+            .orElse(null);
     validator =
         new ValidatingJsonScanner(fields.stream().map(field -> field.path().get(0)).toList());
     sizeSearch = searchFor(IntStream.of(summed));

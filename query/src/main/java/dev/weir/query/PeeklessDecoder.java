@@ -29,7 +29,10 @@ final class PeeklessDecoder implements Decoder {
     stratumInputs = job.stratumInputs().stream().mapToInt(Integer::intValue).toArray();
     List<FieldReader> parts =
         job.keyFields().stream().map(i -> new FieldReader(i, job.fields().get(i))).toList();
-    keys = job.keySeparator().map(separator -> new KeyReader(parts, separator)).orElse(null);
+    keys =
+        job.keySeparator()
+            .map(separator -> new KeyReader(parts, separator, job.rules()))
+            .orElse(null);
   }
 
   /** A key gives the stratum, so an event with no size to find needs no look at all. */

@@ -269,22 +269,33 @@ class ExpressionFailureTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-25, a TRY_CAST of some operands is refused",
-      withExceptions = AssertionError.class)
   void aRequiredIntegerCanBeTriedAsAnInt() {
     assertThatCode(() -> job("COUNT(TRY_CAST(zero AS INT))", "TRUE", ""))
         .doesNotThrowAnyException();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-25, DATE_FORMAT of a TIME fails on every event",
-      withExceptions = AssertionError.class)
   void aTimeOfDayCanBeFormatted() {
     String hour = "DATE_FORMAT(CAST(TO_TIMESTAMP_LTZ(zero, 0) AS TIME), 'HH')";
 
     assertThat(decode(job("COUNT(" + hour + ")", "TRUE", ""))).isNull();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SPLIT_INDEX(word, 47, 0)                                          | is text
+          CAST(word AS TIME(3))                                             | whole seconds
+          CEIL(CAST(word AS DATE) TO DAY)                                   | dialects differ
+          HOUR(CAST(TO_TIMESTAMP(word) AS TIMESTAMP WITH LOCAL TIME ZONE))  | in UTC
+          """)
+  void whatWouldDifferFromFlinkIsRefusedUnlessItIsStored(String expression, String why) {
+    String file = file("COUNT(" + expression + ")", "TRUE", "");
+
+    assertThatCode(() -> JobFile.parse(file)).hasMessageContaining(why);
+    assertThatCode(() -> JobFile.parse(file, JobFileRules.ofFormat(3))).doesNotThrowAnyException();
   }
 
   @Test

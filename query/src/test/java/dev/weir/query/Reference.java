@@ -67,7 +67,9 @@ final class Reference {
     } catch (CharacterCodingException e) {
       return Optional.empty();
     }
-    if (parts.length != job.strata().size()) {
+    boolean isSerialized =
+        new String(bytes, UTF_8).matches("(?s)\".*\"|[\\x00-\\x1f].+|([{\\[]\"|Struct\\{).*");
+    if (parts.length != job.strata().size() || isSerialized) {
       return Optional.empty();
     }
     List<String> values = new ArrayList<>();

@@ -9,7 +9,6 @@ import dev.weir.core.job.QueryMeaning;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Totals and bills run across a change of the job if the query's meaning is the same. */
 class RespeltQueryTest {
@@ -89,9 +88,6 @@ class RespeltQueryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-23, a join goes by the first table that has the same keys",
-      withExceptions = AssertionError.class)
   void aJoinOfAnotherTableWithTheSameKeysChangesNothing() {
     String own = COUNT + " JOIN cities ON g = id";
 

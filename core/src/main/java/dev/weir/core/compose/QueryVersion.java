@@ -3,13 +3,16 @@ package dev.weir.core.compose;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.Condition;
+import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.Validity;
 import dev.weir.core.job.WindowSpec;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A query as one version of its job has it. A plain query counts as composed of single panes. */
@@ -48,9 +51,15 @@ record QueryVersion(Job job, Query query) {
         QueryMeaning.of(job, query.stated()).groups(), QueryMeaning.clockOf(job, composition()));
   }
 
-  /** Whether both jobs take the same events to be valid. */
+  /** Whether both take the same events to be valid. */
   boolean readsTheSameAs(QueryVersion other) {
-    return job.members().equals(other.job.members()) && job.encoding().equals(other.job.encoding());
+    return membersRead().equals(other.membersRead())
+        && job.encoding().equals(other.job.encoding())
+        && job.rules().isBeforeFormat4() == other.job.rules().isBeforeFormat4();
+  }
+
+  private Set<Field> membersRead() {
+    return new Validity(job).membersReadBy(query);
   }
 
   /** Its own aggregate that means the same as one of another version's. */

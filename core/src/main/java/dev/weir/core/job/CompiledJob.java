@@ -237,6 +237,16 @@ public final class CompiledJob {
     return job;
   }
 
+  /**
+   * Whether bounds have room for events that lack a usable schema. A recount, which keeps longer
+   * names, takes them for junk: otherwise one junk record would keep a window inexact for ever.
+   */
+  public boolean allowsForUnreadable() {
+    return job.encoding().registry().isPresent()
+        && !job.rules().isBeforeFormat4()
+        && longestLabelBytes == LONGEST_LABEL_BYTES;
+  }
+
   public Validity validity() {
     return validity;
   }

@@ -25,6 +25,11 @@ public interface Decoder {
   /** How long a schema may take to reach the registry, or the replica of it that Weir asks. */
   long SCHEMA_LAG_MS = 30_000;
 
+  /** Whether an event with this reason may be a good one, for all that Weir can tell. */
+  static boolean isUnreadable(String reason) {
+    return reason.startsWith(NO_SCHEMA) || reason.contains(UNREADABLE_SCHEMA);
+  }
+
   /** The record in hand, for a decoder that needs more of it than its value. */
   interface KafkaRecord {
     /** What Kafka gives for a record that has no timestamp. */

@@ -4,6 +4,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -89,6 +91,14 @@ public final class Validity {
         .filter(one -> theirs.stream().map(rules::get).allMatch(rules.get(one)::takesEveryEventOf))
         .findFirst()
         .orElse(loosestRule());
+  }
+
+  /** The fields of events themselves that a query reads, directly or through computed ones. */
+  public Set<Field> membersReadBy(Query query) {
+    return rules.get(ruleOf(query)).needed.keySet().stream()
+        .map(job.fields()::get)
+        .filter(field -> field.computation().isEmpty())
+        .collect(Collectors.toSet());
   }
 
   /** Whether any query reads a field. */

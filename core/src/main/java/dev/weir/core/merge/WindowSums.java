@@ -360,15 +360,19 @@ public final class WindowSums {
     return coverage.missing();
   }
 
-  /** The most that the missing and the overflowed events can add to a channel of any group. */
+  /**
+   * The most that the missing, unreadable and overflowed events can add to a channel of any group.
+   */
   double worstCase(int channel) {
     double missing =
         missing().isPresent()
             ? missing().getAsLong() * compiled.cap(channel)
             : Double.POSITIVE_INFINITY;
+    double unreadable =
+        counts.invalid().unreadable() * compiled.cap(channel) / unopened().leastKeep();
     double overflowed = overflow.estimator(channel).most() / unopened().leastKeep();
     // It is what other groups really had, and tokens that do not cover those will read it.
-    return missing + PowerOfTen.aboveUnlessZero(overflowed);
+    return missing + unreadable + PowerOfTen.aboveUnlessZero(overflowed);
   }
 
   /** The share of the decoded events that breakdowns have in their sums and samples. */

@@ -24,6 +24,9 @@ public final class BatchScanner {
   /** Is told of each event that is seen to be invalid for some query. */
   public interface Rejects {
     void invalid(int partition, long offset, String reason);
+
+    /** Is shown each batch before it is scanned, to look for faults that change no result. */
+    default void inspect(int partition, EventBatch batch) {}
   }
 
   /** What the scanners of one thread have in common. */
@@ -43,6 +46,7 @@ public final class BatchScanner {
 
   private final int terms;
   private final Decoder decoder;
+  private final Rejects rejects;
   private final StratumTable strata;
   private final BreakdownRowSampler rows;
   private final EventSampler sampler;
@@ -70,6 +74,7 @@ public final class BatchScanner {
   public BatchScanner(Setup setup) {
     CompiledJob compiled = setup.compiled();
     terms = compiled.terms().size();
+    rejects = setup.rejects();
     decoder = setup.decoder();
     ThresholdCache gates = new ThresholdCache(compiled.channels());
     strata = new StratumTable(compiled, decoder, setup.shards(), gates);
@@ -190,6 +195,7 @@ public final class BatchScanner {
     if (batch.events() == 0) {
       return batch;
     }
+    rejects.inspect(partition, batch);
     EventBatch.Events events = batch.open();
     if (mayStop) {
       events.limitTimeTo(LONGEST_READ_MS);

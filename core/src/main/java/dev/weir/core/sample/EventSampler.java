@@ -249,6 +249,7 @@ final class EventSampler {
       if (!event.hasBadFields()) {
         event.clear();
       }
+      invalid.noteIfUnreadable(reason);
       setup.rejects().invalid(partition, at.offset(), reason);
     }
     return reason == null;

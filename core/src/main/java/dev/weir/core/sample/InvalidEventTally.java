@@ -1,6 +1,7 @@
 package dev.weir.core.sample;
 
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.Validity;
@@ -26,6 +27,8 @@ final class InvalidEventTally {
 
   private final Function<Integer, double[]> newSums;
 
+  private long unreadable;
+
   InvalidEventTally(CompiledJob compiled, int shards) {
     this.compiled = compiled;
     validity = compiled.validity();
@@ -41,6 +44,14 @@ final class InvalidEventTally {
     Arrays.fill(seen, 0);
     Arrays.fill(estimates, 0);
     inOpenRanges.clear();
+    unreadable = 0;
+  }
+
+  /** Such an event may be of any group, so only the count of all shards has it. */
+  void noteIfUnreadable(String reason) {
+    if (compiled.allowsForUnreadable() && Decoder.isUnreadable(reason)) {
+      unreadable++;
+    }
   }
 
   /** Takes an event whose decode gave a reason. One that belongs to no group is shard 0's. */
@@ -75,13 +86,13 @@ final class InvalidEventTally {
       int at = shard * rules + validity.ruleOf(query);
       byQuery.put(query.name(), new InvalidEvents.Count(seen[at], estimates[at]));
     }
-    return new InvalidEvents(seenByShard[shard], byQuery);
+    return new InvalidEvents(seenByShard[shard], 0, byQuery);
   }
 
   InvalidEvents ofAllShards() {
     return IntStream.range(0, seenByShard.length)
         .filter(shard -> seenByShard[shard] > 0)
         .mapToObj(this::ofShard)
-        .reduce(InvalidEvents.NONE, InvalidEvents::plus);
+        .reduce(new InvalidEvents(0, unreadable, Map.of()), InvalidEvents::plus);
   }
 }

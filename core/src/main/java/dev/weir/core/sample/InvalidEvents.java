@@ -11,9 +11,10 @@ import java.util.stream.Stream;
  * How many of some events were invalid.
  *
  * @param seen those that were decoded, and were invalid for any query
+ * @param unreadable those of them that lacked a usable schema, and so may be worth anything
  * @param byQuery by name, for the queries whose own count is not just that
  */
-public record InvalidEvents(long seen, Map<String, Count> byQuery) {
+public record InvalidEvents(long seen, long unreadable, Map<String, Count> byQuery) {
   public static final InvalidEvents NONE = new InvalidEvents(0);
 
   /** Before format 4 a record has only {@code seen}. In its place, this says that more follows. */
@@ -37,7 +38,7 @@ public record InvalidEvents(long seen, Map<String, Count> byQuery) {
 
   /** Events that were invalid for every query, with none shed or skipped. */
   public InvalidEvents(long seen) {
-    this(seen, Map.of());
+    this(seen, 0, Map.of());
   }
 
   public Count of(Query query) {
@@ -50,21 +51,21 @@ public record InvalidEvents(long seen, Map<String, Count> byQuery) {
 
   /** As they would be in a job with just this query. */
   public InvalidEvents only(Query query) {
-    return new InvalidEvents(of(query).seen, Map.of(query.name(), of(query)));
+    return new InvalidEvents(of(query).seen, unreadable, Map.of(query.name(), of(query)));
   }
 
   public InvalidEvents plus(InvalidEvents other) {
     Map<String, Count> sums = new TreeMap<>();
     Stream.concat(byQuery.keySet().stream(), other.byQuery.keySet().stream())
         .forEach(query -> sums.put(query, of(query).plus(other.of(query))));
-    return new InvalidEvents(seen + other.seen, sums);
+    return new InvalidEvents(seen + other.seen, unreadable + other.unreadable, sums);
   }
 
   public WireWriter write(WireWriter out) {
-    if (byQuery.isEmpty()) {
+    if (byQuery.isEmpty() && unreadable == 0) {
       return out.number(seen);
     }
-    out.number(IN_FULL).number(seen).number(byQuery.size());
+    out.number(IN_FULL).number(seen).number(unreadable).number(byQuery.size());
     byQuery.forEach((query, count) -> out.text(query).number(count.seen).real(count.estimate));
     return out;
   }
@@ -75,10 +76,11 @@ public record InvalidEvents(long seen, Map<String, Count> byQuery) {
       return new InvalidEvents(first);
     }
     long seen = in.number();
+    long unreadable = in.number();
     Map<String, Count> byQuery = new TreeMap<>();
     for (int left = in.count(); left > 0; left--) {
       byQuery.put(in.text(), new Count(in.number(), in.real()));
     }
-    return new InvalidEvents(seen, byQuery);
+    return new InvalidEvents(seen, unreadable, byQuery);
   }
 }

@@ -2,21 +2,28 @@ package dev.weir.engine.read;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.BatchScanner;
+import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.NodeContext;
 import dev.weir.kafka.BestEffortSender;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.query.KeyCheck;
 import io.micrometer.core.instrument.Counter;
+import java.util.Optional;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * Sends the positions of one reader thread's invalid events to the dead-letter topic, up to a limit
  * each second. The events themselves stay in the input log. A letter may be lost, since the result
- * is flagged regardless.
+ * is flagged regardless. Keys that contradict their values get letters too, from a small sample.
  */
 final class DeadLetterSender implements BatchScanner.Rejects {
 
   private static final int PER_SECOND = 20;
+
+  /** Each second, the keys at the start of so many batches are compared with their values. */
+  private static final int BATCHES_CHECKED = 8;
+
+  private static final int KEYS_CHECKED_IN_A_BATCH = 64;
 
   private record Letter(String topic, int partition, long offset, String reason, String value) {}
 
@@ -24,13 +31,16 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   private final Decoder decoder;
   private final Counter invalid;
   private final BestEffortSender sender;
+  private final KeyCheck keys;
   private long second;
+  private int batchesChecked;
   private int sent;
 
   /** The decoder is the one that finds the reader thread's invalid events. */
   DeadLetterSender(NodeContext context, Decoder decoder) {
     this.context = context;
     this.decoder = decoder;
+    keys = new KeyCheck(context.compiled().job());
     sender = new BestEffortSender(context.bulkProducer(), "dead-letters");
     invalid =
         Counter.builder("weir.events.invalid")
@@ -41,16 +51,42 @@ final class DeadLetterSender implements BatchScanner.Rejects {
   @Override
   public void invalid(int partition, long offset, String reason) {
     invalid.increment();
-    long now = context.clock().nowMs() / 1000;
-    sent = now == second ? sent : 0;
-    second = now;
+    keepTime();
     if (sent < PER_SECOND) {
       sent++;
-      TopicPartition source = context.partitions().at(partition);
-      Letter letter =
-          new Letter(source.topic(), source.partition(), offset, reason, decoder.illegalValue());
-      sender.offer(
-          new ProducerRecord<>(context.topics().deadLetters(), JsonRecords.writeVersioned(letter)));
+      send(partition, offset, reason, decoder.illegalValue());
     }
+  }
+
+  @Override
+  public void inspect(int partition, EventBatch batch) {
+    keepTime();
+    if (batchesChecked >= BATCHES_CHECKED || context.compiled().job().keySeparator().isEmpty()) {
+      return;
+    }
+    batchesChecked++;
+    EventBatch.Events at = batch.open();
+    at.limitTimeTo(1);
+    for (int left = KEYS_CHECKED_IN_A_BATCH; left > 0 && at.next(); left--) {
+      Optional<KeyCheck.Fault> fault = keys.faultOf(at);
+      if (fault.isPresent()) {
+        send(partition, at.offset(), fault.get().reason(), fault.get().example());
+        return;
+      }
+    }
+  }
+
+  private void keepTime() {
+    long now = context.clock().nowMs() / 1000;
+    if (now != second) {
+      second = now;
+      sent = batchesChecked = 0;
+    }
+  }
+
+  private void send(int partition, long offset, String reason, String value) {
+    Letter letter = new Letter(context.compiled().job().topic(), partition, offset, reason, value);
+    sender.offer(
+        new ProducerRecord<>(context.topics().deadLetters(), JsonRecords.writeVersioned(letter)));
   }
 }

@@ -197,12 +197,23 @@ final class LeadInRecount {
 
   /** Reads them again under the version that held then, which must find the same events invalid. */
   private Optional<UnrecountableReason> requireAgreement(RangeScan scan, Job own) {
+    Optional<UnrecountableReason> unread =
+        job.queries().size() > 1 ? findInvalid(scan, job) : Optional.empty();
     long found = invalidEvents;
-    invalidEvents = 0;
-    return read(scan, RecountResultBuilder.compiled(own, own.queries()), (paneMs, unused) -> {})
+    return unread
+        .or(() -> findInvalid(scan, own))
         .or(
             () ->
                 Optional.of(UnrecountableReason.NO_DECISION).filter(why -> invalidEvents != found));
+  }
+
+  /**
+   * Notes the events that are invalid for the query in one version, whatever they are to others.
+   */
+  private Optional<UnrecountableReason> findInvalid(RangeScan scan, Job version) {
+    invalidEvents = 0;
+    var alone = RecountResultBuilder.compiled(version, List.of(version.query(query.name())));
+    return read(scan, alone, (paneMs, unused) -> {});
   }
 
   private Optional<UnrecountableReason> read(

@@ -4,13 +4,19 @@ import dev.weir.kafka.JsonRecords;
 import java.util.Optional;
 
 /** A record of the dead-letter topic: where an invalid event is, and what is wrong with it. */
-public record DeadLetter(int partition, long offset, String reason) {
+public record DeadLetter(int partition, long offset, String reason, String value) {
 
   private static final int LONGEST_REASON = 300;
+  private static final int LONGEST_VALUE = 1000;
+
+  public DeadLetter(int partition, long offset, String reason) {
+    this(partition, offset, reason, null);
+  }
 
   /** Empty for junk. */
   public static Optional<DeadLetter> parse(byte[] json) {
     return JsonRecords.parseVersioned(json, DeadLetter.class)
-        .filter(letter -> letter.reason != null && letter.reason.length() <= LONGEST_REASON);
+        .filter(letter -> letter.reason != null && letter.reason.length() <= LONGEST_REASON)
+        .filter(letter -> letter.value == null || letter.value.length() <= LONGEST_VALUE);
   }
 }

@@ -12,6 +12,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.health.Trouble.Cause;
 import dev.weir.gateway.health.Trouble.Severity;
+import dev.weir.query.KeyCheck;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -241,15 +242,23 @@ public final class TroubleDetector {
         .forEach(
             entry -> {
               DeadLetter letter = entry.latest();
+              boolean isOfKey = letter.reason().startsWith(KeyCheck.ABOUT_A_KEY);
               add(
                   Cause.BAD_INPUT,
                   Severity.WARNING,
                   fieldIn(letter.reason()),
-                  "A producer has sent malformed events: " + letter.reason(),
-                  "At least %s, the latest %s ago. They add nothing to sums. Other events are not affected."
+                  "A producer has sent "
+                      + (isOfKey ? "wrong keys: " : "malformed events: ")
+                      + letter.reason(),
+                  "At least %s, the latest %s ago. %s"
                       .formatted(
                           whole((double) entry.count()),
-                          duration(Math.max(0, nowMs - entry.lastMs()))),
+                          duration(Math.max(0, nowMs - entry.lastMs())),
+                          isOfKey
+                              ? "Its key is "
+                                  + letter.value()
+                                  + ". Mend the keys, or take `key` out of the job."
+                              : "They add nothing to the sums of the queries that cannot read them. Other events are not affected."),
                   ("Tell the producer's owner. See the latest, and its key, with: %s --topic %s"
                           + " --partition %d --offset %d --max-messages 1 --formatter-property print.key=true")
                       .formatted(

@@ -116,6 +116,40 @@ class OtherTopicsIT {
     }
   }
 
+  @Test
+  void tombstonesCountForNothingAndASerializedKeyGetsALetterAndNoGroup() throws Exception {
+    String job =
+        """
+        topic: impressions
+        key: g
+        fields: {g: {type: text}}
+        queries:
+          counts:
+            deadline: 2s
+            sql: SELECT g, COUNT(*) AS n FROM impressions GROUP BY TUMBLE(INTERVAL '10' SECOND), g
+        """;
+    try (Site site = new Site(folder, "60s", job);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      producer.send(new ProducerRecord<>(site.input(), "a", null)).get();
+      producer.send(new ProducerRecord<>(site.input(), "Struct{g=a}", "{\"g\":\"a\"}")).get();
+      site.startNode("--exact", "--start=earliest");
+      site.awaitWindows(all -> all.stream().mapToLong(WindowSummary::events).sum() == 2);
+
+      assertThat(site.results(site.topics().results()))
+          .filteredOn(RawResultRecord::isRow)
+          .map(
+              row ->
+                  row.json().at("/group/g").asText()
+                      + row.json().at("/measures/n/high")
+                      + row.reasons())
+          .containsExactly("a1[]");
+      await()
+          .atMost(Site.PATIENCE)
+          .until(() -> deadLetters(site).toString().contains("Struct{g=a}"));
+    }
+  }
+
   private static List<String> deadLetters(Site site) {
     List<String> letters = new ArrayList<>();
     try (CommittedRecordReader<String> feed =

@@ -280,6 +280,11 @@ class ProtobufTest {
           message Second {
             map<string, string> tags = 9;
             message Inner { optional Shop shop = 1; optional int64 cents = 2; }
+          }
+          message Third {
+            map<string, string> tags = 9;
+            message Fee { optional int32 cents = 1; }
+            message Tip { optional int32 other = 1; optional int32 cents = 2; }
           }""",
           "my/shop.proto");
       Events events =
@@ -289,6 +294,10 @@ class ProtobufTest {
 
       assertThat(events.read(framed(1, bytes("00" + "0805")))).isEqualTo("5 null");
       assertThat(events.read(framed(1, bytes("040200" + "0a043a026e6f1006")))).isEqualTo("6 no");
+      assertThat(events.read(framed(1, bytes("040202" + "1006"))))
+          .as("counting the map")
+          .isEqualTo("6 null");
+      assertThat(events.read(framed(1, bytes("040402" + "0806")))).contains("it is Tip or Fee");
       assertThat(events.read(framed(1, bytes("00")))).isEqualTo("malformed Protobuf");
       assertThat(events.read(framed(1, bytes("0208")))).isEqualTo("no such message in the schema");
     }

@@ -3,6 +3,10 @@ package dev.weir.query.binary;
 import static dev.weir.query.binary.FieldPathNode.UNWANTED;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.weir.query.format.FieldPaths;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -10,11 +14,14 @@ import java.math.BigInteger;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaParseException;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
 
@@ -28,6 +35,12 @@ final class AvroReader implements RecordReader {
 
   /** As for JSON. A union is a level too. */
   private static final int DEEPEST = 1000;
+
+  /** The library's work on a chain of records grows with its square, and a reader waits for it. */
+  private static final int MOST_RECORDS = 1000;
+
+  private static final JsonMapper JSON =
+      JsonMapper.builder().enable(JsonReadFeature.ALLOW_JAVA_COMMENTS).build();
 
   private static final int LONGEST_DECIMAL = 64;
 
@@ -57,16 +70,37 @@ final class AvroReader implements RecordReader {
   }
 
   /** Parses a schema, after those that it refers to. */
-  static Schema parse(Iterable<String> references, String text) {
+  static Schema parse(Collection<String> references, String text) {
     Schema.Parser parser =
         new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     try {
+      requireFewRecords(references, text);
       references.forEach(parser::parse);
       return parser.parse(text);
     } catch (StackOverflowError e) {
       // The library follows a chain of names that are used before they are defined by recursion.
       throw new AvroRuntimeException("its types refer to each other in too long a chain");
     }
+  }
+
+  private static void requireFewRecords(Collection<String> references, String text) {
+    long records =
+        Stream.concat(references.stream(), Stream.of(text)).mapToLong(AvroReader::recordsIn).sum();
+    if (records > MOST_RECORDS) {
+      throw new AvroRuntimeException("it defines over " + MOST_RECORDS + " records");
+    }
+  }
+
+  private static long recordsIn(String schema) {
+    long records = 0;
+    try (JsonParser tokens = JSON.createParser(schema)) {
+      for (JsonToken token; (token = tokens.nextToken()) != null; ) {
+        records += token == JsonToken.FIELD_NAME && tokens.currentName().equals("fields") ? 1 : 0;
+      }
+    } catch (IOException e) {
+      throw new SchemaParseException(e);
+    }
+    return records;
   }
 
   /** The types that the member at a path may have. There are none if there is no such member. */

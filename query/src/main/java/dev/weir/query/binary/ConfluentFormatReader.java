@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -63,12 +64,11 @@ final class ConfluentFormatReader implements RecordReader {
       if (byId.size() >= MOST_SCHEMAS) {
         byId.clear();
       }
-      List<RecordReader> readers =
-          Stream.concat(schema.stream(), registry.copiesOf(id).stream())
-              .distinct()
-              .map(each -> readerOf(id, each))
-              .toList();
-      reader = readers.size() == 1 ? readers.get(0) : new ReusedIdReader(id, readers, top);
+      var all = Stream.concat(schema.stream(), registry.copiesOf(id).stream()).distinct().toList();
+      reader =
+          SchemaRegistry.Registered.areAlike(all)
+              ? readerOf(id, schema.get())
+              : unreadable(id, "the registry has given its id to two schemas");
       byId.put(id, reader);
     }
     return reader.read(buffer, start + HEADER_BYTES, length - HEADER_BYTES, into);
@@ -87,12 +87,12 @@ final class ConfluentFormatReader implements RecordReader {
       return (buffer, start, length, into) ->
           readMessage(file, scanner, buffer, start, length, into);
     } catch (RuntimeException e) {
-      return refusing(
-          "schema "
-              + id
-              + Decoder.UNREADABLE_SCHEMA
-              + InvalidEventMessages.value("" + e.getMessage()));
+      return unreadable(id, InvalidEventMessages.value("" + e.getMessage()));
     }
+  }
+
+  private static RecordReader unreadable(int id, String why) {
+    return refusing("schema " + id + Decoder.UNREADABLE_SCHEMA + why);
   }
 
   private static RecordReader refusing(String reason) {
@@ -100,8 +100,8 @@ final class ConfluentFormatReader implements RecordReader {
   }
 
   /**
-   * A list of indexes says which of the file's messages follows. An empty one means the first. They
-   * count the messages that the text declares, which come before those made for maps.
+   * A list of indexes says which of the file's messages follows. An empty one means the first. Some
+   * clients count the types that are made for maps among nested messages, and some do not.
    */
   private String readMessage(
       FileDescriptor file,
@@ -111,19 +111,51 @@ final class ConfluentFormatReader implements RecordReader {
       int length,
       Object[] into) {
     CodedInputStream in = CodedInputStream.newInstance(buffer, start, length);
-    Descriptor type;
+    List<Descriptor> types;
     try {
       int indexes = in.readSInt32();
-      List<Descriptor> outermost = file.getMessageTypes();
-      type = outermost.get(indexes == 0 ? 0 : in.readSInt32());
-      for (int i = 1; i < indexes; i++) {
-        type = type.getNestedTypes().get(in.readSInt32());
+      types = List.of(file.getMessageTypes().get(indexes == 0 ? 0 : in.readSInt32()));
+      if (indexes > 1) {
+        types = nestedTypes(types.get(0), in, indexes - 1);
       }
     } catch (IOException | IndexOutOfBoundsException e) {
-      return "no such message in the schema";
+      types = List.of();
+    }
+    if (types.size() != 1) {
+      return types.isEmpty()
+          ? "no such message in the schema"
+          : "the message"
+              + Decoder.UNREADABLE_SCHEMA
+              + "it is %s or %s, as clients differ on counting maps. Declare maps last"
+                  .formatted(types.get(0).getName(), types.get(1).getName());
     }
     int passed = in.getTotalBytesRead();
-    return new ProtobufReader(type, top, scanner)
+    return new ProtobufReader(types.get(0), top, scanner)
         .read(buffer, start + passed, length - passed, into);
+  }
+
+  /** The messages that some further indexes name, by either way of counting. */
+  private static List<Descriptor> nestedTypes(
+      Descriptor outermost, CodedInputStream in, int indexes) throws IOException {
+    Descriptor withoutMaps = outermost;
+    Descriptor withMaps = outermost;
+    for (int i = 0; i < indexes; i++) {
+      int index = in.readSInt32();
+      withoutMaps = nestedType(withoutMaps, index, false);
+      withMaps = nestedType(withMaps, index, true);
+    }
+    return Stream.of(withoutMaps, withMaps).filter(Objects::nonNull).distinct().toList();
+  }
+
+  /** Null if there is none that an event could be. */
+  private static Descriptor nestedType(Descriptor outer, int index, boolean countsMaps) {
+    return outer == null || index < 0
+        ? null
+        : outer.getNestedTypes().stream()
+            .filter(type -> countsMaps || !type.getOptions().getMapEntry())
+            .skip(index)
+            .findFirst()
+            .filter(type -> !type.getOptions().getMapEntry())
+            .orElse(null);
   }
 }

@@ -32,9 +32,6 @@ final class FieldPathNode {
   /** By timestamp field. */
   private final Map<Integer, ZoneId> zones = new HashMap<>();
 
-  /** Only the top of a tree lists them. */
-  private final List<Integer> requiredFields = new ArrayList<>();
-
   private boolean entersCollections;
 
   static FieldPathNode treeOf(List<Field> members) {
@@ -51,18 +48,11 @@ final class FieldPathNode {
         member = next;
       }
       member.fields.add(index);
-      if (!field.optional()) {
-        top.requiredFields.add(index);
-      }
       if (field.type() == Field.Type.TIMESTAMP) {
         member.zones.put(index, field.reading().zone());
       }
     }
     return top;
-  }
-
-  boolean lacksRequiredField(Object[] values) {
-    return requiredFields.stream().anyMatch(field -> values[field] == null);
   }
 
   FieldPathNode at(String name) {
@@ -72,6 +62,11 @@ final class FieldPathNode {
   /** Whether some path goes on if this member is an array or a map. */
   boolean entersCollections() {
     return entersCollections;
+  }
+
+  /** Whether the paths that go on from here are read as before format 4. */
+  boolean isStrict() {
+    return !entersCollections;
   }
 
   /** The node of an item, if this member is an array. */

@@ -164,7 +164,7 @@ final class ProtoFileParser {
     }
   }
 
-  /** The types of maps and groups go last, since an event's indexes do not count them. */
+  /** The types of groups go last, since an event's indexes do not count them. */
   private void readMessage(DescriptorProto.Builder type) {
     if (++depth > ProtoTokens.DEEPEST) {
       throw in.mistake("types are nested over " + ProtoTokens.DEEPEST + " deep");
@@ -216,7 +216,7 @@ final class ProtoFileParser {
     FieldDescriptorProto.Builder field = owner.addFieldBuilder().setLabel(Label.LABEL_OPTIONAL);
     if (typeName.equals("map") && in.accept("<")) {
       DescriptorProto.Builder entry = readMapEntry();
-      implied.add(entry.setName("_entry_" + in.peek()));
+      owner.addNestedType(entry.setName("_entry_" + in.peek()));
       field.setLabel(Label.LABEL_REPEATED).setTypeName(entry.getName());
     } else {
       setType(field, typeName);

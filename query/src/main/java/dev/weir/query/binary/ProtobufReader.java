@@ -20,6 +20,7 @@ final class ProtobufReader implements RecordReader {
   private static final Unusable MESSAGE = new Unusable("a message");
   private static final Unusable REPEATED = new Unusable("a repeated field");
   private static final Unusable MAP = new Unusable("a map, into which no path can lead");
+  private static final Unusable UNDEFINED = new Unusable("of a type that no file defines");
   private static final Unusable BYTES = new Unusable("bytes");
 
   private final Descriptor type;
@@ -87,6 +88,10 @@ final class ProtobufReader implements RecordReader {
     for (var wanted : parent.inner.entrySet()) {
       FieldDescriptor field = message.type().findFieldByName(wanted.getKey());
       if (field != null && isOfUnknownType(field)) {
+        if (!parent.isStrict()) {
+          wanted.getValue().setFromHereOn(UNDEFINED, into);
+          continue;
+        }
         return "the type of "
             + field.getFullName()
             + Decoder.UNREADABLE_SCHEMA

@@ -49,6 +49,11 @@ public final class SavedSchema {
     return SchemaCache.at(address).saved(id).isPresent();
   }
 
+  /** Whether the copies that have been restored show that an id has stood for two schemas. */
+  public static boolean isReused(String address, int id) {
+    return !Registered.areAlike(SchemaCache.at(address).copiesOf(id));
+  }
+
   /** If a registry stays silent, this process takes its schemas with no copy for unreadable. */
   public static void giveUpIfSilent(String address) {
     SchemaCache.at(address).giveUpIfSilent();

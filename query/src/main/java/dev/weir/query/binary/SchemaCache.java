@@ -181,7 +181,7 @@ final class SchemaCache {
 
   /**
    * Asks again about the next few ids that have a schema, since a registry that was restored may
-   * have given one to another. Such a schema becomes {@link #unsaved}, and events are read by both.
+   * have given one to another. Such a schema becomes {@link #unsaved}, and its events unreadable.
    */
   void checkAgain() {
     for (int id : nextFew(known.keySet(), lastCheckedId)) {

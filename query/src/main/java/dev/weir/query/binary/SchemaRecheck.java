@@ -26,6 +26,9 @@ public final class SchemaRecheck {
   /** Questions that have not been put yet, and that later readings can therefore share. */
   private final Map<Integer, CompletableFuture<Void>> queued = new ConcurrentHashMap<>();
 
+  /** By id, the latest wait for its answer. A question that has outlived that is dropped. */
+  private final Map<Integer, CompletableFuture<Void>> waits = new ConcurrentHashMap<>();
+
   SchemaRecheck(SchemaCache schemas) {
     this.schemas = schemas;
   }
@@ -41,25 +44,34 @@ public final class SchemaRecheck {
    * @param editions as a decoder noted them
    */
   public CompletableFuture<Boolean> findsChange(Map<Integer, Integer> editions, long patienceMs) {
+    CompletableFuture<Void> wait = new CompletableFuture<>();
     CompletableFuture<?>[] answers =
         editions.keySet().stream()
             .sorted(Comparator.reverseOrder())
             .limit(MOST_IDS)
-            .map(id -> queued.computeIfAbsent(id, this::askSoon))
+            .map(id -> answer(id, wait))
             .toArray(CompletableFuture<?>[]::new);
-    return CompletableFuture.allOf(answers)
-        .completeOnTimeout(null, patienceMs, TimeUnit.MILLISECONDS)
+    var unused =
+        CompletableFuture.allOf(answers).whenComplete((done, failure) -> wait.complete(null));
+    return wait.completeOnTimeout(null, patienceMs, TimeUnit.MILLISECONDS)
         .handle(
             (done, failure) ->
                 editions.entrySet().stream()
                     .anyMatch(read -> schemas.hasChangedSince(read.getKey(), read.getValue())));
   }
 
+  private CompletableFuture<Void> answer(int id, CompletableFuture<Void> wait) {
+    waits.put(id, wait);
+    return queued.computeIfAbsent(id, this::askSoon);
+  }
+
   private CompletableFuture<Void> askSoon(int id) {
     return CompletableFuture.runAsync(
         () -> {
           queued.remove(id);
-          schemas.refresh(id);
+          if (!waits.get(id).isDone()) {
+            schemas.refresh(id);
+          }
         },
         askers);
   }

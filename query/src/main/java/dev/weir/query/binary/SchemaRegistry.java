@@ -10,8 +10,10 @@ import java.net.HttpURLConnection;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.Base64;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -20,7 +22,24 @@ import java.util.Set;
 final class SchemaRegistry {
 
   /** A schema, and by name those that it refers to, each after those that it needs in turn. */
-  record Registered(String kind, String text, Map<String, String> references) {}
+  record Registered(String kind, String text, Map<String, String> references) {
+
+    /** Whether they differ only in layout, comments and the like, as they may after a migration. */
+    static boolean areAlike(Collection<Registered> schemas) {
+      return schemas.size() < 2
+          || schemas.stream().map(Registered::meaning).distinct().count() == 1;
+    }
+
+    private Object meaning() {
+      try {
+        return kind.equals("AVRO")
+            ? AvroReader.parse(references.values(), text)
+            : List.of(ProtoSchemaParser.parse(references, text).toProto(), references);
+      } catch (RuntimeException unreadable) {
+        return this;
+      }
+    }
+  }
 
   private static final ObjectMapper JSON = new ObjectMapper();
 

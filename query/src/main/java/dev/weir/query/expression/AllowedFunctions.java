@@ -10,8 +10,11 @@ import dev.weir.query.message.SpellingSuggestions;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
+import org.apache.calcite.avatica.util.TimeUnitRange;
 import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.schema.impl.ScalarFunctionImpl;
 import org.apache.calcite.sql.SqlBasicFunction;
 import org.apache.calcite.sql.SqlCall;
@@ -31,6 +34,7 @@ import org.apache.calcite.sql.type.SqlReturnTypeInference;
 import org.apache.calcite.sql.type.SqlTypeFamily;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeTransforms;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.sql.util.SqlOperatorTables;
 import org.apache.calcite.sql.validate.SqlUserDefinedFunction;
@@ -179,6 +183,33 @@ final class AllowedFunctions {
       }
       call.getOperands().forEach(AllowedFunctions::checkResolved);
     }
+  }
+
+  /** Refuses what would silently give another value than in Flink, or fail on every event. */
+  static void checkDialect(RexNode expression) {
+    if (!(expression instanceof RexCall call)) {
+      return;
+    }
+    List<RexNode> operands = call.getOperands();
+    SqlTypeName type = call.getType().getSqlTypeName();
+    boolean isCast = call.isA(Set.of(SqlKind.CAST, SqlKind.SAFE_CAST));
+    if (call.getOperator().getName().equals("SPLIT_INDEX")
+        && SqlTypeUtil.isNumeric(RexUtil.removeCast(operands.get(1)).getType())) {
+      throw new ExpressionException("the separator of SPLIT_INDEX is text. Write '/', and not 47.");
+    } else if (isCast
+        && type == SqlTypeName.TIME
+        && call.getType().getPrecision() > 0
+        && operands.get(0).getType().getSqlTypeName() != SqlTypeName.TIME) {
+      throw new ExpressionException("a TIME has whole seconds. Write TIME, or use a TIMESTAMP.");
+    } else if (isCast && type == SqlTypeName.TIMESTAMP_WITH_LOCAL_TIME_ZONE) {
+      throw new ExpressionException("all times are in UTC. Cast to TIMESTAMP.");
+    } else if (call.isA(SqlKind.CEIL)
+        && type == SqlTypeName.DATE
+        && ((RexLiteral) operands.get(1)).getValueAs(TimeUnitRange.class) == TimeUnitRange.DAY) {
+      throw new ExpressionException(
+          "dialects differ on CEIL of a DATE to DAY. Use the date itself, or add INTERVAL '1' DAY.");
+    }
+    operands.forEach(AllowedFunctions::checkDialect);
   }
 
   private static void checkCall(SqlCall call) {

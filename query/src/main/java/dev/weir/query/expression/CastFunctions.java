@@ -110,6 +110,12 @@ public final class CastFunctions {
     return Double.toString(number);
   }
 
+  /** A time of day on 1 January 1970. Calcite would ask for today's date. */
+  @Strict
+  public static long onFirstDay(int dayMs) {
+    return dayMs;
+  }
+
   /** A date that is rounded to hours, or to anything finer. */
   @Strict
   public static int sameDate(int epochDay) {

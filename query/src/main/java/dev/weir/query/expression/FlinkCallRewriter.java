@@ -64,20 +64,26 @@ final class FlinkCallRewriter extends RexShuttle {
       boolean needsGuards =
           original.getOperands().stream().skip(1).anyMatch(FlinkCallRewriter::mayFail);
       return guards && needsGuards ? shortCircuited(call) : call;
+    } else if (!rules.isBeforeFormat4() && countsMonths(call)) {
+      RexNode[] times = operands.stream().map(this::withoutDate).toArray(RexNode[]::new);
+      return own(call.getType(), ScalarFunctionImplementations.class, "monthsAfter", times);
     } else if (SqlTypeUtil.isInterval(call.getType()) && mixesDateAndTime(operands)) {
       return call.clone(call.getType(), operands.stream().map(this::withoutDate).toList());
     }
     return switch (call.getOperator().getName()) {
+      case "CHAR_LENGTH", "CHARACTER_LENGTH" -> byCodePoints(call, "length");
+      case "LEFT" -> byCodePoints(call, "left");
+      case "RIGHT" -> byCodePoints(call, "right");
       case "LIKE", "ILIKE" -> like(call);
       case "SUBSTRING", "SUBSTR" ->
-          text(
+          counting(
               call,
               "substring",
               operands.get(0),
               operands.get(1),
               operandOr(call, 2, Long.MAX_VALUE));
       case "POSITION" ->
-          text(
+          counting(
               call,
               "position",
               operands.get(0),
@@ -87,7 +93,7 @@ final class FlinkCallRewriter extends RexShuttle {
       case "REPLACE" -> text(call, "replace", operands.toArray(RexNode[]::new));
       case "UPPER" -> text(call, "upper", operands.get(0));
       case "LOWER" -> text(call, "lower", operands.get(0));
-      case "TRIM" -> operands.get(1) instanceof RexLiteral ? call : trim(call);
+      case "TRIM" -> suitsCalcitesTrim(operands.get(1)) ? call : trim(call);
       case "LOG10" ->
           own(
               call.getType(),
@@ -162,10 +168,39 @@ final class FlinkCallRewriter extends RexShuttle {
         && literal.getTypeName() == SqlTypeName.CHAR;
   }
 
+  private RexNode byCodePoints(RexCall call, String method) {
+    return rules.isBeforeFormat4()
+        ? call
+        : counting(call, method, call.getOperands().toArray(RexNode[]::new));
+  }
+
+  /** A call that counts characters, which were UTF-16 units before format 4. */
+  private RexNode counting(RexCall replaced, String method, RexNode... operands) {
+    Class<?> owner = rules.isBeforeFormat4() ? TextFunctions.class : CodePointFunctions.class;
+    return own(replaced.getType(), owner, method, operands);
+  }
+
+  /** It is quick for a constant, but would take half of an emoji. */
+  private boolean suitsCalcitesTrim(RexNode characters) {
+    return characters instanceof RexLiteral
+        && (rules.isBeforeFormat4()
+            || !isTextLiteral(characters)
+            || RexLiteral.stringValue(characters).codePoints().allMatch(Character::isBmpCodePoint));
+  }
+
+  private static boolean countsMonths(RexCall call) {
+    return SqlTypeName.YEAR_INTERVAL_TYPES.contains(call.getType().getSqlTypeName())
+        && call.getOperands().size() == 2
+        && call.getOperator().getName().equals("-")
+        && call.getOperands().stream()
+            .map(RexNode::getType)
+            .allMatch(type -> SqlTypeUtil.isDate(type) || SqlTypeUtil.isTimestamp(type));
+  }
+
   private RexNode trim(RexCall call) {
     List<RexNode> operands = call.getOperands();
     var ends = ((RexLiteral) operands.get(0)).getValueAs(SqlTrimFunction.Flag.class);
-    return text(
+    return counting(
         call,
         "trim",
         builder.makeLiteral(ends.getLeft() > 0),
@@ -237,13 +272,20 @@ final class FlinkCallRewriter extends RexShuttle {
             case BOOLEAN -> "booleanText";
             case DATE -> "dateText";
             // A CAST that failed would take events out of stored jobs' bills.
-            case TIME -> cast.isA(SqlKind.SAFE_CAST) ? "timeText" : null;
+            case TIME ->
+                cast.isA(SqlKind.SAFE_CAST) || !rules.isBeforeFormat4() ? "timeText" : null;
             case TIMESTAMP -> "timestampText";
             default -> null;
           };
       return respelling == null
           ? operand
           : own(typeLike(operand, SqlTypeName.VARCHAR), CastFunctions.class, respelling, operand);
+    }
+    if (from.getSqlTypeName() == SqlTypeName.TIME
+        && to.getSqlTypeName() == SqlTypeName.TIMESTAMP
+        && !rules.isBeforeFormat4()) {
+      return own(
+          typeLike(operand, SqlTypeName.TIMESTAMP), CastFunctions.class, "onFirstDay", operand);
     }
     if (from.getSqlTypeName() == SqlTypeName.TIMESTAMP && SqlTypeUtil.isCharacter(to)) {
       String fraction = from.getPrecision() > 0 ? "." + "S".repeat(from.getPrecision()) : "";

@@ -72,7 +72,10 @@ final class IntegerWidener {
     RelDataType type = call.getType();
     String name = call.getOperator().getName();
     // Janino often cannot compile a TRY_CAST that narrows, so none is made to.
-    if (call.isA(SqlKind.SAFE_CAST) && isNarrow(call) && isNarrow(call.getOperands().get(0))) {
+    if (call.isA(SqlKind.SAFE_CAST)
+        && isNarrow(call)
+        && (isNarrow(call.getOperands().get(0))
+            || call.getOperands().get(0).getType().getSqlTypeName() == SqlTypeName.BIGINT)) {
       RexNode wide = widen(call.getOperands().get(0));
       return isNarrow(wide)
           ? call.clone(type, List.of(wide))

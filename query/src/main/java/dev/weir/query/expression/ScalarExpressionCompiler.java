@@ -43,6 +43,9 @@ public final class ScalarExpressionCompiler {
     try {
       String held = sql;
       RexNode node = translator.translate(held);
+      if (!rules.isBeforeFormat4()) {
+        AllowedFunctions.checkDialect(node);
+      }
       SqlTypeName type = node.getType().getSqlTypeName();
       if (type == SqlTypeName.DATE || type == SqlTypeName.TIME) {
         held = "CAST((" + sql + ") AS VARCHAR)";

@@ -11,6 +11,7 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
+import java.time.temporal.ChronoUnit;
 import java.time.temporal.TemporalAccessor;
 import java.util.List;
 import java.util.Locale;
@@ -92,6 +93,18 @@ public final class ScalarFunctionImplementations {
   public static long roundInteger(long number, int digits) {
     int scale = Math.max(-DIGITS_BEYOND_A_LONG, Math.min(0, digits));
     return BigDecimal.valueOf(number).setScale(scale, RoundingMode.HALF_UP).longValueExact();
+  }
+
+  /** Whole months, of which there is one from 31 January to the last day of February. */
+  @Strict
+  public static int monthsAfter(long laterMs, long earlierMs) {
+    if (laterMs < earlierMs) {
+      return -monthsAfter(/* laterMs= */ earlierMs, /* earlierMs= */ laterMs);
+    }
+    var earlier = Instant.ofEpochMilli(earlierMs).atOffset(ZoneOffset.UTC);
+    var later = Instant.ofEpochMilli(laterMs).atOffset(ZoneOffset.UTC);
+    int months = Math.toIntExact(ChronoUnit.MONTHS.between(earlier, later));
+    return earlier.plusMonths(months + 1L).isAfter(later) ? months : months + 1;
   }
 
   /** A time in UTC, in one of the JDK's formats. */

@@ -49,6 +49,10 @@ public final class BadFields {
     return isRead[field];
   }
 
+  public boolean isRead(int field) {
+    return isRead[field];
+  }
+
   /** Before format 4 nothing is marked, and so the whole event is of no use. */
   public void mark(int field, Event event) {
     if (isByQuery) {

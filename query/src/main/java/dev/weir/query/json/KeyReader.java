@@ -1,22 +1,30 @@
 package dev.weir.query.json;
 
 import dev.weir.core.job.Event;
+import dev.weir.core.job.JobFileRules;
 import java.util.List;
 
 /** Splits a record's key into its fields. One thread owns an instance. */
 public final class KeyReader {
 
+  private static final ByteLiteral[] SERIALIZED_STARTS = {
+    new ByteLiteral("{\""), new ByteLiteral("[\""), new ByteLiteral("Struct{")
+  };
+
   private final FieldReader[] parts;
   private final char separator;
+  private final boolean refusesSerialized;
 
-  public KeyReader(List<FieldReader> parts, char separator) {
+  public KeyReader(List<FieldReader> parts, char separator, JobFileRules rules) {
+    refusesSerialized = !rules.isBeforeFormat4();
     this.parts = parts.toArray(FieldReader[]::new);
     this.separator = separator;
   }
 
   /** Returns false, with the fields unspecified, unless every part is there and legal. */
   public boolean read(byte[] buffer, int start, int end, Event into) {
-    if (!Utf8.isValid(buffer, start, end)) {
+    if (!Utf8.isValid(buffer, start, end)
+        || (refusesSerialized && isSerialized(buffer, start, end))) {
       return false;
     }
     int at = start;
@@ -28,6 +36,23 @@ public final class KeyReader {
       at = stop + 1;
     }
     return at > end;
+  }
+
+  /**
+   * Whether a key is not bare text, but JSON, one of Kafka Connect's structs, or binary. It would
+   * otherwise name a group of its own.
+   */
+  public static boolean isSerialized(byte[] buffer, int start, int end) {
+    if (end - start < 2) {
+      return false;
+    }
+    for (ByteLiteral opening : SERIALIZED_STARTS) {
+      if (opening.isAt(buffer, start, end)) {
+        return true;
+      }
+    }
+    byte first = buffer[start];
+    return (first >= 0 && first < ' ') || (first == '"' && buffer[end - 1] == '"');
   }
 
   private int nextSeparator(byte[] buffer, int start, int end) {

@@ -89,10 +89,11 @@ record LookupJoin(LookupTable table, String alias, int rowField, boolean outer) 
     for (Expression part : ConditionTranslator.conjuncts(condition(join, table)).toList()) {
       unbound.addKeyPart(part, scope, columns, inputs);
     }
-    LookupJoinProbe formula =
-        LookupJoinProbe.index(table, columns, inputs, scope.schema().fields());
     List<String> key = columns.stream().map(table.columnNames()::get).sorted().toList();
     String name = "the row of " + table.name() + " by " + String.join(" and ", key);
+    String ofProbe = scope.schema().rules().isBeforeFormat4() ? "" : name;
+    LookupJoinProbe formula =
+        LookupJoinProbe.index(ofProbe, table, columns, inputs, scope.schema().fields());
     Field row = Field.integer(name, 0, table.rows().size()).asOptional();
     int rowField =
         scope.schema().add(row.computedBy(new FieldComputation(formula, Condition.ALWAYS)));

@@ -13,10 +13,12 @@ import java.util.function.IntFunction;
  * The number of the lookup table's row that an event matches, or null. It is the one hash probe of
  * a join: each {@link LookupColumnFormula} is then found by that number.
  *
+ * @param name tells it from the probe of another table with the same keys; empty before format 4
  * @param inputs the event's fields that make the key
  * @param rowByKey a key of one field is its value, and a key of several is the list of them
  */
-record LookupJoinProbe(List<Integer> inputs, Map<Object, Long> rowByKey) implements FieldFormula {
+record LookupJoinProbe(String name, List<Integer> inputs, Map<Object, Long> rowByKey)
+    implements FieldFormula {
 
   /**
    * Indexes a table by some of its columns, each of which is to equal one of the event's fields.
@@ -24,7 +26,11 @@ record LookupJoinProbe(List<Integer> inputs, Map<Object, Long> rowByKey) impleme
    * @throws SqlException if two rows have the same key
    */
   static LookupJoinProbe index(
-      LookupTable table, List<Integer> columns, List<Integer> inputs, List<Field> fields) {
+      String name,
+      LookupTable table,
+      List<Integer> columns,
+      List<Integer> inputs,
+      List<Field> fields) {
     Map<Object, Long> rowByKey = new HashMap<>();
     for (int number = 0; number < table.rows().size(); number++) {
       List<Object> row = table.rows().get(number);
@@ -44,7 +50,7 @@ record LookupJoinProbe(List<Integer> inputs, Map<Object, Long> rowByKey) impleme
             "Remove one, or join on more columns.");
       }
     }
-    return new LookupJoinProbe(List.copyOf(inputs), rowByKey);
+    return new LookupJoinProbe(name, List.copyOf(inputs), rowByKey);
   }
 
   /** A cell as the event's field would hold it, or null if that field can have no such value. */
@@ -71,7 +77,7 @@ record LookupJoinProbe(List<Integer> inputs, Map<Object, Long> rowByKey) impleme
 
   @Override
   public FieldFormula withoutRows() {
-    return new LookupJoinProbe(inputs, Map.of());
+    return new LookupJoinProbe(name, inputs, Map.of());
   }
 
   @Override

@@ -3,18 +3,15 @@ package dev.weir.query.binary;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.sun.management.ThreadMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.StringJoiner;
 import java.util.concurrent.FutureTask;
 import org.apache.avro.AvroRuntimeException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AvroReaderTest {
 
-  private static final int TYPES = 4000;
+  private static final int TYPES = 999;
 
   /** The stack is small, so that it overflows however the JIT has compiled the library. */
   @Test
@@ -43,21 +40,15 @@ class AvroReaderTest {
     assertThat(AvroReader.parse(List.of(), text.replace('\'', '"')).getField("x")).isNotNull();
   }
 
-  /** Allocation stands for work, since it does not depend on how busy the machine is. */
   @Test
-  @ExpectedToFail(
-      value = "Known issue: QUERY-21, the work of parsing a chain of records grows with its square",
-      withExceptions = AssertionError.class)
-  void theWorkOfParsingAChainOfRecordsIsInProportionToItsLength() {
-    bytesAllocatedToParseAChainOf(50); // Loads the library's classes.
-    long forShort = bytesAllocatedToParseAChainOf(50);
-    long forTenTimesAsLong = bytesAllocatedToParseAChainOf(500);
-
-    assertThat(forTenTimesAsLong).isLessThan(20 * forShort);
+  void aChainOfRecordsThatWouldTakeMinutesToParseIsRefused() {
+    assertThat(AvroReader.parse(List.of(), chainOf(500)).getFields()).hasSize(1);
+    assertThatThrownBy(() -> AvroReader.parse(List.of(), chainOf(5000)))
+        .hasMessageContaining("over 1000 records");
   }
 
   /** Each record has a field of the one before. */
-  private static long bytesAllocatedToParseAChainOf(int records) {
+  private static String chainOf(int records) {
     StringJoiner union =
         new StringJoiner(",", "{'type':'record','name':'E','fields':[{'name':'u','type':[", "]}]}");
     for (int i = 0; i < records; i++) {
@@ -65,10 +56,6 @@ class AvroReaderTest {
           "{'type':'record','name':'R%d','fields':[{'name':'x','type':'%s'}]}"
               .formatted(i, i == 0 ? "long" : "R" + (i - 1)));
     }
-    String text = union.toString().replace('\'', '"');
-    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-    long before = threads.getCurrentThreadAllocatedBytes();
-    AvroReader.parse(List.of(), text);
-    return threads.getCurrentThreadAllocatedBytes() - before;
+    return union.toString().replace('\'', '"');
   }
 }

@@ -15,10 +15,12 @@ final class SaleBlock implements EventBatch, EventBatch.Events {
   /** Where each key and each value starts, and where the last ends. */
   private final int[] starts;
 
+  private final List<? extends Written> sales;
   private int index;
 
   SaleBlock(long baseOffset, List<? extends Written> sales) {
     this.baseOffset = baseOffset;
+    this.sales = sales;
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     starts = new int[2 * sales.size() + 1];
     for (int i = 0; i < sales.size(); i++) {
@@ -89,5 +91,10 @@ final class SaleBlock implements EventBatch, EventBatch.Events {
   @Override
   public int valueLength() {
     return starts[2 * index + 2] - valueStart();
+  }
+
+  @Override
+  public boolean isTombstone() {
+    return sales.get(index).isTombstone();
   }
 }

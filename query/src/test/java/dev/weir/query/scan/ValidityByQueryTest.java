@@ -12,6 +12,7 @@ import dev.weir.core.merge.Result;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
+import dev.weir.query.KeyCheck;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,7 +103,12 @@ class ValidityByQueryTest {
 
     @Override
     public byte[] value() {
-      return new Text(json).value();
+      return isTombstone() ? new byte[0] : new Text(json).value();
+    }
+
+    @Override
+    public boolean isTombstone() {
+      return json == null;
     }
   }
 
@@ -224,6 +230,74 @@ class ValidityByQueryTest {
 
     assertThat(answer.rows).containsOnlyKeys(List.of(List.of(""), Collections.singletonList(null)));
     assertThat(answer.reasons).isEmpty();
+  }
+
+  @Test
+  void aTombstoneCountsForNothingAndFlagsNothingUnlessTheJobIsAStoredOne() {
+    List<Written> events =
+        List.of(new Keyed("a|1", "{'g':'a','r':1,'cost':10}"), new Keyed("a|1", null));
+
+    assertIsOneSoundGroup(job(List.of(SPEND), true, false, JobFileRules.CURRENT), events, 10, 1);
+    assertThat(
+            bill(job(List.of(SPEND), true, false, JobFileRules.STORED_FORMAT_3), SPEND, events)
+                .invalid)
+        .isOne();
+  }
+
+  @Test
+  void aSerializedKeyNamesNoGroupOfItsOwnAndIsReported() {
+    Job job = jobWithKeyG();
+    List<Written> events =
+        Stream.of("a", "\"a\"", "{\"g\":\"a\"}", "Struct{g=a}", "\0\0\0\0\t\2a")
+            .<Written>map(key -> new Keyed(key, "{'g':'a','cost':10}"))
+            .toList();
+
+    assertIsOneSoundGroup(job, events, 50, 5);
+    assertThat(keyFaults(job, events))
+        .hasSize(4)
+        .allMatch(fault -> fault.reason().contains("serialized"));
+  }
+
+  @Test
+  void aKeyThatContradictsItsValueIsReportedWithAnExample() {
+    List<Written> events =
+        List.of(
+            new Keyed("shop-a", "{'g':'a','cost':10}"),
+            new Keyed("a", "{'cost':1}"),
+            new Keyed("", "{'g':'a'}"));
+
+    assertThat(keyFaults(jobWithKeyG(), events))
+        .containsExactly(
+            new KeyCheck.Fault(
+                "the key contradicts the value's g, and overrides it", "shop-a, with g = a"));
+  }
+
+  private static Job jobWithKeyG() {
+    return JobFile.parse(
+        "{topic: t, key: g, fields: {g: {type: text}, cost: {type: integer, min: 0}}, queries: {%s: {sql: \"%s\"}}}"
+            .formatted(nameOf(SPEND), SPEND));
+  }
+
+  private static List<KeyCheck.Fault> keyFaults(Job job, List<Written> events) {
+    List<KeyCheck.Fault> faults = new ArrayList<>();
+    KeyCheck keys = new KeyCheck(job);
+    for (var at = new SaleBlock(0, events).open(); at.next(); ) {
+      keys.faultOf(at).ifPresent(faults::add);
+    }
+    return faults;
+  }
+
+  private static void assertIsOneSoundGroup(Job job, List<Written> events, int spend, int count) {
+    assertThat(answer(job, SPEND, results(job, events, Budget.EXACT, new Random(1))))
+        .isEqualTo(
+            new Answer(
+                Map.of(List.of("a"), List.of(Bound.exact(spend), Bound.exact(count))),
+                Set.of(),
+                0,
+                0));
+    assertThat(bill(job, SPEND, events).rows.get(List.of("a")))
+        .map(BigDecimal::intValueExact)
+        .containsExactly(spend, count);
   }
 
   private static Written event(Random random, double oddShare) {

@@ -6,4 +6,8 @@ interface Written {
   byte[] key();
 
   byte[] value();
+
+  default boolean isTombstone() {
+    return false;
+  }
 }

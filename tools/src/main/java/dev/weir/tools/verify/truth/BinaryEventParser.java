@@ -18,10 +18,12 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.avro.Conversions;
 import org.apache.avro.Schema;
 import org.apache.avro.data.TimeConversions;
@@ -148,10 +150,33 @@ final class BinaryEventParser {
   private static Descriptor indexed(FileDescriptor file, BinaryDecoder in) throws IOException {
     int count = in.readInt();
     Descriptor type = file.getMessageTypes().get(count == 0 ? 0 : in.readInt());
+    List<Integer> indexes = new ArrayList<>();
     while (--count > 0) {
-      type = type.getNestedTypes().get(in.readInt());
+      indexes.add(in.readInt());
     }
-    return type;
+    List<Descriptor> named =
+        Stream.of(false, true)
+            .flatMap(maps -> nested(type, indexes, maps).stream())
+            .distinct()
+            .toList();
+    if (named.size() != 1) {
+      throw new IOException("the indexes name no one message");
+    }
+    return named.get(0);
+  }
+
+  private static Optional<Descriptor> nested(
+      Descriptor outermost, List<Integer> indexes, boolean countsMaps) {
+    Descriptor type = outermost;
+    for (int index : indexes) {
+      List<Descriptor> counted = new ArrayList<>(type.getNestedTypes());
+      counted.removeIf(each -> !countsMaps && each.getOptions().getMapEntry());
+      if (index < 0 || index >= counted.size()) {
+        return Optional.empty();
+      }
+      type = counted.get(index);
+    }
+    return Optional.of(type).filter(found -> !found.getOptions().getMapEntry());
   }
 
   private Descriptor named(FileDescriptor file) {

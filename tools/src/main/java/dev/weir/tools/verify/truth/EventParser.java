@@ -161,7 +161,9 @@ public final class EventParser {
   /** The fields that a key gives, or null if it is not well formed. */
   private Object[] readKey(byte[] key) {
     String text = decode(key);
-    if (text == null || job.keySeparator().isEmpty()) {
+    if (text == null
+        || job.keySeparator().isEmpty()
+        || (!job.rules().isBeforeFormat4() && isSerialized(text))) {
       return null;
     }
     String separator = job.keySeparator().get().toString();
@@ -180,6 +182,15 @@ public final class EventParser {
       start = end + 1;
     }
     return start > text.length() ? fields : null;
+  }
+
+  private static boolean isSerialized(String key) {
+    return key.length() > 1
+        && (key.charAt(0) < ' '
+            || (key.startsWith("\"") && key.endsWith("\""))
+            || key.startsWith("{\"")
+            || key.startsWith("[\"")
+            || key.startsWith("Struct{"));
   }
 
   private static Object keyPart(Field field, String part) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
+import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.DescriptorValidationException;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import com.squareup.wire.schema.CoreLoader;
@@ -58,6 +59,9 @@ final class JobSchemas {
   }
 
   private Optional<Object> fetch(int id) {
+    if (SavedSchema.isReused(encoding.registry().orElseThrow(), id)) {
+      return Optional.empty();
+    }
     String kind = encoding.kind().name();
     var saved = SavedSchema.restored(encoding.registry().orElseThrow(), id, kind);
     JsonNode found;
@@ -130,12 +134,23 @@ final class JobSchemas {
   private static FileDescriptor parseProto(Map<String, String> texts) {
     Loader files = new Texts(texts);
     try {
-      return describe(
-          new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN))),
-          MAIN);
+      FileDescriptor file =
+          describe(
+              new Linker(files, new ErrorCollector(), true, true).link(List.of(files.load(MAIN))),
+              MAIN);
+      // Wire forgets where a map stood among nested messages, which an event's indexes may count.
+      return file.getMessageTypes().stream().anyMatch(JobSchemas::nestsBesideAMap)
+          ? ProtoSchemaParser.parse(texts, texts.get(MAIN))
+          : file;
     } catch (IOException | DescriptorValidationException | RuntimeException beyondWire) {
       return ProtoSchemaParser.parse(texts, texts.get(MAIN));
     }
+  }
+
+  private static boolean nestsBesideAMap(Descriptor type) {
+    List<Descriptor> nested = type.getNestedTypes();
+    return nested.stream().map(each -> each.getOptions().getMapEntry()).distinct().count() > 1
+        || nested.stream().anyMatch(JobSchemas::nestsBesideAMap);
   }
 
   private static FileDescriptor describe(com.squareup.wire.schema.Schema linked, String path)
