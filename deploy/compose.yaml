@@ -30,7 +30,7 @@ services:
     deploy:
       replicas: 2
       resources:
-        limits: {cpus: "1", memory: 1536M}
+        limits: {cpus: "1", memory: 2G}
 
   # Made inside a volume, since a private file of the host's could not be read by the image's user.
   make-secret:

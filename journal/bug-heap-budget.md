@@ -29,8 +29,14 @@ The heap starts at 384 MiB as before and grows only with what is live. In a cont
 
 A reader and merger in a container of 1.5 GiB loses nothing with a plain job, and half with a composed one.
 
-**What is left.** Composers' limits must be the same on every node, for replay. Under about 1.8 GiB, or 1.4 GiB with no gateway, their worst case would
+**What that left.** Composers' limits must be the same on every node, for replay. Under about 1.8 GiB, or 1.4 GiB with no gateway, their worst case would
 leave the other uses almost nothing, and ordinary windows would be flagged. So those keep 512 MiB, and the sum can still pass the heap. The
 sizes are counted and not measured, and small totals that run side by side and the files of many versions come out of the eighth that is set aside.
+
+**Later: a heap that is too small is refused.** The Kubernetes manifests gave 1.2 GiB of heap, so the shipped default was among those. A merger's least heap
+used to be a rule of its own, five fourths of what composers take. It is now the smallest heap at which this budget adds up, both at a node's start and
+in `weir apply`. The manifests give 2 GiB of memory. The price is that a small composed job no longer runs in 1 GiB. A warning would have kept that, but a flood
+ends every heir in turn, and at the worst time. The old rule remains only for finishing an earlier version's windows, so that going back to a plain job
+still brings small nodes back. A `--history-mb` above the default is not counted, since `weir apply` cannot see it.
 
 **Tests.** `HeapBudgetTest`.

@@ -41,8 +41,8 @@ spec:
           ports:
             - {name: monitoring, containerPort: 9404}
           resources:
-            requests: {cpu: "2", memory: 1536Mi}
-            limits: {cpu: "2", memory: 1536Mi}
+            requests: {cpu: "2", memory: 2Gi}
+            limits: {cpu: "2", memory: 2Gi}
           startupProbe:
             httpGet: {path: /healthz, port: monitoring}
             periodSeconds: 2

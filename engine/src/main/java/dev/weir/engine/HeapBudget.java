@@ -1,5 +1,6 @@
 package dev.weir.engine;
 
+import java.util.stream.LongStream;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.job.Job;
 import java.util.EnumSet;
@@ -27,8 +28,8 @@ public record HeapBudget(
   private static final long UNSHARED_BYTES = 3L << 29;
 
   /**
-   * Composers leave the other uses this much, even if they then could not be full themselves. With
-   * less, ordinary windows would be flagged to keep room that only a flood of groups takes.
+   * Composers must leave the other uses this much. With less, ordinary windows would be flagged to
+   * keep room that only a flood of groups takes.
    */
   private static final long LEAST_BESIDE_COMPOSERS_BYTES = 512 << 20;
 
@@ -39,6 +40,18 @@ public record HeapBudget(
   public static HeapBudget of(
       boolean reads, boolean merges, boolean serves, OptionalLong historyBytes) {
     return new HeapBudget(Runtime.getRuntime().maxMemory(), reads, merges, serves, historyBytes);
+  }
+
+  /** The smallest heap in which all the tables of a node that merges can be full at once. */
+  public static long leastOfMerger(Job job, boolean serves) {
+    return LongStream.iterate(0, bytes -> bytes + (16 << 20))
+        .filter(bytes -> new HeapBudget(bytes, true, true, serves, OptionalLong.empty()).fits(job))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private boolean fits(Job job) {
+    return totalBytes(job) <= usableBytes();
   }
 
   private static long composersBytes(Job job) {

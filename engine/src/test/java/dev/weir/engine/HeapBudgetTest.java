@@ -55,12 +55,23 @@ class HeapBudgetTest {
     assertThat(budget.totalBytes(job(PLAIN, "all"))).isBetween(2000 * MIB, budget.usableBytes());
   }
 
+  @ParameterizedTest
+  @CsvSource({"all,true", "all,false", "off,true", "off,false"})
+  void soCanEveryMergerThatMayStartAComposedJob(String recounts, boolean serves) {
+    Job job = job(COMPOSED, recounts);
+    for (long heap = HeapBudget.leastOfMerger(job, serves); heap < 8000 * MIB; heap += 7 * MIB) {
+      var budget = new HeapBudget(heap, true, true, serves, OptionalLong.empty());
+
+      assertThat(budget.totalBytes(job)).isLessThanOrEqualTo(budget.usableBytes());
+    }
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-13, full composers do not fit a small heap beside the rest",
-      withExceptions = AssertionError.class)
-  void soCanANodeOfAComposedJobWithAGibibyte() {
-    aNodeWithEveryRoleCanHoldAllItsSharesAtOnce(1011, true);
+  void aComposedJobNeedsOverAGibibyteAndFitsTheContainersThatAreShipped() {
+    assertThat(HeapBudget.leastOfMerger(job(COMPOSED, "all"), false))
+        .isBetween(1300 * MIB, 1400 * MIB);
+    assertThat(HeapBudget.leastOfMerger(job(COMPOSED, "all"), true))
+        .isBetween(1700 * MIB, 1843 * MIB);
   }
 
   private static HeapBudget ofEveryRole(long heapMib, OptionalLong historyBytes) {

@@ -60,7 +60,7 @@ public final class ComposerThreads implements AutoCloseable {
     }
     boolean recounts = composing.stream().anyMatch(job -> job.recounts() != Job.Recounts.OFF);
     long heapBytes = Runtime.getRuntime().maxMemory();
-    requireHeap(history.job(history.latest()), "this node", heapBytes);
+    requireHeap(history.job(history.latest()), "this node", heapBytes, context.heap().serves());
     if (heapBytes < neededBytes(recounts)) {
       // It must still run, or going back to a version that it can run would not bring it back.
       recounts = false;
@@ -97,8 +97,8 @@ public final class ComposerThreads implements AutoCloseable {
    * Refuses a merger's heap that is too small for a job. Keeping fewer groups is not an option,
    * since every node and every replay must keep the same ones.
    */
-  public static void requireHeap(Job job, String node, long heapBytes) {
-    long neededBytes = neededBytes(job.recounts() != Job.Recounts.OFF);
+  public static void requireHeap(Job job, String node, long heapBytes, boolean serves) {
+    long neededBytes = HeapBudget.leastOfMerger(job, serves);
     if (job.composes() && heapBytes < neededBytes) {
       throw new SetupException(
           ("A merger of a job with composed windows needs a heap of at least %d MiB, and %s"
@@ -107,7 +107,7 @@ public final class ComposerThreads implements AutoCloseable {
     }
   }
 
-  /** A fifth of the heap is left for the rest of the node. */
+  /** What it takes just to finish the windows of earlier versions. */
   private static long neededBytes(boolean recounts) {
     return HeapBudget.composersBytes(recounts) * 5 / 4;
   }

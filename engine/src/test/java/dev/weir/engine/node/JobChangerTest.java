@@ -47,8 +47,8 @@ class JobChangerTest {
 
     JobChanger.requireAbleNodes(node("merger", 512), JobFile.parse(JobFile.defaultText()));
     JobChanger.requireAbleNodes(node("reader", 512), hopping);
-    JobChanger.requireAbleNodes(node("merger", 1024), hopping);
-    assertThatThrownBy(() -> JobChanger.requireAbleNodes(node("merger", 512), hopping))
-        .hasMessageContaining("small has 512 MiB");
+    JobChanger.requireAbleNodes(node("merger", 1500), hopping);
+    assertThatThrownBy(() -> JobChanger.requireAbleNodes(node("merger", 1200), hopping))
+        .hasMessageContaining("small has 1200 MiB");
   }
 }

@@ -227,12 +227,12 @@ class ComposedWindowsIT {
   void aNodeWhoseHeapCannotHoldItsComposersSaysSoAndExits() throws Exception {
     try (Site site = new Site(folder, "30s", JOB)) {
       site.createInput(2, "LogAppendTime");
-      site.limitHeap("256m");
+      site.limitHeap("1500m");
 
       ChildProcess node = site.startNode();
 
       assertThat(node.awaitExit(Site.PATIENCE)).isNotZero();
-      assertThat(node.output()).contains("needs a heap of at least 800 MiB");
+      assertThat(node.output()).containsPattern("needs a heap of at least 1[78]\\d\\d MiB");
     }
   }
 
