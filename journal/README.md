@@ -51,6 +51,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Taking over before the cutoff](takeover.md)
 - [One copy of failover and fetching, for Kafka and the simulator](state-machines.md)
 - [One fenced writer, and one ledger](one-fenced-writer.md)
+- [Giving the composer its shard's coordinator](composers-coordinator.md)
 - [Rescue by sampling](rescue.md)
 - [How early must a commit be asked for?](late-margin.md)
 - [A node takes work only once it is warm](warm-up.md)

@@ -109,6 +109,13 @@ groups:
         annotations:
           summary: A topic has a setting that the job cannot work with. Run weir doctor.
 
+      - alert: WeirPartitionsMisplaced
+        expr: max by (job) (weir_partitions_misplaced) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: A split between brokers could hold results up. A node's log says which partitions to move.
+
       - alert: WeirClockWentBack
         expr: increase(weir_events_stragglers_total[10m]) > 0
         labels: {severity: page}

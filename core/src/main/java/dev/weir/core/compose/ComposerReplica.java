@@ -1,5 +1,6 @@
 package dev.weir.core.compose;
 
+import java.util.OptionalLong;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.WireReader;
@@ -154,6 +155,15 @@ public final class ComposerReplica {
     long claimTookMs = claimBeganMs < 0 ? 0 : log.nowMs() - claimBeganMs;
     claimBeganMs = -1;
     waitingSinceMs = log.nowMs() + Math.min(LONGEST_CLAIM_MS, claimTookMs);
+  }
+
+  /** A time in the pane whose windows it would write next; empty until it has read the ledger. */
+  public OptionalLong unpublishedPaneMs() {
+    if (composer == null) {
+      return OptionalLong.empty();
+    }
+    return OptionalLong.of(
+        inHand.isEmpty() ? Math.max(publishedToMs, composer.nextPaneMs()) : inHandClosedMs - 1);
   }
 
   /** False while all is published and the job's latest version has no composed query. */

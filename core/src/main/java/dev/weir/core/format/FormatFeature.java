@@ -20,6 +20,9 @@ public enum FormatFeature {
   /** A shard's transactional ids have the same coordinator in every version. */
   ONE_COORDINATOR(3),
 
+  /** Composed results are written under an id that has the coordinator of shard 0. */
+  COMPOSER_BESIDE_SHARD(4),
+
   /** Each record of the composers' ledger and snapshots names the job. */
   COMPOSERS_JOB_ID(4);
 

@@ -1,5 +1,6 @@
 package dev.weir.engine.compose;
 
+import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.TopicNames;
 import org.apache.kafka.common.TopicPartition;
 
@@ -35,7 +36,7 @@ record ComposerTopics(TopicNames names, int shards, boolean ofRecounts) {
     return TopicNames.composedKey(ofRecounts);
   }
 
-  String transactionalId() {
-    return names.composerTransactionalId(ofRecounts);
+  String transactionalId(int format) {
+    return TransactionalId.nameOfComposers(names, format, ofRecounts);
   }
 }

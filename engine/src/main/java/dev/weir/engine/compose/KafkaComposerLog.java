@@ -66,11 +66,14 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   private final ComposerConsumer consumer;
   private final Ledger<ComposerLedger> ledger;
   private final Optional<Admin> ownAdmin;
-  private final TransactionalId id;
   private final RecountsTopicWatch outputWatch;
-  private final FencedWriter writer;
-  private final ReceiptWriter receipts;
   private final WritePatience patience = new WritePatience(this::nowMs);
+
+  // They follow the format of the windows that are to be written next.
+  private String idName;
+  private TransactionalId id;
+  private FencedWriter writer;
+  private ReceiptWriter receipts;
 
   private long heardMs;
   private boolean isLedgerChecked;
@@ -88,19 +91,46 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
     consumer = ComposerConsumer.open(context.kafka(), topics, context.history());
     ledger = consumer.ledger();
     ownAdmin = context.ownAdminIfFar();
+    openWriter(topics.transactionalId(context.history().get().first().format()));
+    outputWatch = new RecountsTopicWatch(context, topics);
+    heardMs = nowMs();
+  }
+
+  private void openWriter(String name) {
+    idName = name;
     Admin admin = ownAdmin.orElse(context.admin());
     id =
         new TransactionalId(
             context.kafka(),
             admin,
-            topics.transactionalId(),
+            name,
             List.of(topics.ledger(), topics.decisions(), topics.output(), topics.snapshots()));
     writer =
         new FencedWriter(
             context.kafka(), id, () -> WriterTimeouts.OF_RESULTS.times(patience.factor()));
     receipts = new ReceiptWriter(context.kafka(), writer, topics.output(), this::nowMs);
-    outputWatch = new RecountsTopicWatch(context, topics);
-    heardMs = nowMs();
+  }
+
+  /**
+   * Takes the id under which a pane's windows are written, and gives up any claim under another.
+   * Two ids do not fence each other, and need not: each window has only one, and no replica passes
+   * a window until it has seen that published.
+   */
+  void writeFor(long paneMs) {
+    String name = topics.transactionalId(context.history().get().at(paneMs).format());
+    if (!name.equals(idName)) {
+      TransactionalId earlier = id;
+      closeWriter();
+      openWriter(name);
+      id.succeed(earlier);
+      earlier.endLastTransactionSoon();
+    }
+  }
+
+  private void closeWriter() {
+    receipts.settleBeforeStopping();
+    resign();
+    writer.close();
   }
 
   @Override
@@ -377,9 +407,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
 
   @Override
   public void close() {
-    receipts.settleBeforeStopping();
-    resign();
-    writer.close();
+    closeWriter();
     ownAdmin.ifPresent(admin -> admin.close(Duration.ZERO));
     consumer.close();
   }

@@ -2,6 +2,7 @@ package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import java.util.stream.IntStream;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
@@ -51,7 +52,11 @@ final class TopicReplicaPlacement {
   boolean followsLedger(TopicSpec spec) {
     return List.of(
             topics.partials(), topics.plan(), topics.results(), topics.decisions(), topics.panes())
-        .contains(spec.name());
+        .contains(spec.name()) || followsShardZero(spec);
+  }
+
+  private boolean followsShardZero(TopicSpec spec) {
+    return List.of(topics.composerLedger(), topics.composerSnapshots()).contains(spec.name());
   }
 
   /** Each partition's replicas; empty if Kafka may choose. */
@@ -63,6 +68,9 @@ final class TopicReplicaPlacement {
       partitionsOf(topics.results()).forEach(each -> homes.put(each.partition(), replicasOf(each)));
     } else if (spec.name().equals(topics.ledger())) {
       homes.putAll(coordinatorReplicas(spec.partitions()));
+    } else if (followsShardZero(spec)) {
+      List<Integer> home = replicasOf(partitionsOf(topics.ledger()).get(0));
+      IntStream.range(0, spec.partitions()).forEach(each -> homes.put(each, home));
     } else if (followsLedger(spec)) {
       partitionsOf(topics.ledger()).forEach(each -> homes.put(each.partition(), replicasOf(each)));
     }

@@ -45,7 +45,10 @@ public final class ForgottenTransactions {
     }
     writers.add(TransactionalId.nameOfLateMarkers(topics, shard));
     if (shard == 0) {
-      writers.add(topics.composerTransactionalId(false));
+      history.versions().stream()
+          .map(version -> TransactionalId.nameOfComposers(topics, version.format(), false))
+          .distinct()
+          .forEach(writers::add);
       writers.add(topics.composerTransactionalId(true));
     }
     try {

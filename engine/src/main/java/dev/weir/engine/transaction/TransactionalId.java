@@ -166,6 +166,19 @@ public final class TransactionalId implements FencedWriter.Id {
         : name;
   }
 
+  /** The composer of results writes to shard 0's partitions, so it needs their coordinator. */
+  public static String nameOfComposers(TopicNames topics, int format, boolean ofRecounts) {
+    String name = topics.composerTransactionalId(ofRecounts);
+    return !ofRecounts && FormatFeature.COMPOSER_BESIDE_SHARD.isIn(format)
+        ? withHashOf(topics.ofVersion(1).transactionalId(0), name + ".")
+        : name;
+  }
+
+  /** Makes it also mend what a power cut has left open of an id whose work it has taken on. */
+  public void succeed(TransactionalId earlier) {
+    predecessors = List.of(earlier);
+  }
+
   /** The id of those who mark a shard's late results, beside the coordinator of its mergers. */
   public static TransactionalId ofLateMarkers(
       KafkaSettings kafka, Admin admin, TopicNames topics, int shard) {

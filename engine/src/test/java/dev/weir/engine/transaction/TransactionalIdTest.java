@@ -29,6 +29,15 @@ class TransactionalIdTest {
   }
 
   @Test
+  void theComposerHasTheTransactionCoordinatorOfTheShardThatItWritesTo() {
+    assertThat(TransactionalId.nameOfComposers(new TopicNames("weir", 7), 4, false))
+        .startsWith("weir.composer")
+        .hasSameHashCodeAs("weir.merger-0");
+    assertThat(TransactionalId.nameOfComposers(new TopicNames("weir", 7), 3, false))
+        .isEqualTo("weir.composer");
+  }
+
+  @Test
   void aVersionThatAnOlderBuildCanRunKeepsThatBuildsIds() {
     assertThat(TransactionalId.nameOfMergers(new TopicNames("weir", 7), 2, 3))
         .isEqualTo("weir.v7.merger-3");

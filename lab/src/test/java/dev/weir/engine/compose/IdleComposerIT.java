@@ -2,6 +2,7 @@ package dev.weir.engine.compose;
 
 import static org.awaitility.Awaitility.await;
 
+import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.engine.HeapBudget;
 import dev.weir.engine.InputSettingsWatcher;
@@ -38,7 +39,7 @@ class IdleComposerIT {
 
   @Test
   void aStandbyAbortsTheReceiptThatADeadLeaderLeftOpen() {
-    String id = topics.composerTransactionalId(false);
+    String id = TransactionalId.nameOfComposers(topics, JobManifest.FORMAT, false);
     try (Admin admin = kafka.admin();
         var leader =
             kafka.producer(Map.of("transactional.id", id, "transaction.timeout.ms", 600_000))) {

@@ -3,6 +3,11 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
+import java.util.Optional;
+import java.util.Collections;
+import java.util.ArrayList;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
@@ -24,11 +29,24 @@ class PlacementIT {
 
   private static final TopicNames TOPICS = new TopicNames("weir");
 
+  private static final String JOB =
+      """
+      topic: impressions
+      shards: 8
+      fields:
+        region: {type: text}
+      queries:
+        busy:
+          sql: >
+            SELECT region, COUNT(*) AS n FROM impressions
+            GROUP BY TUMBLE(INTERVAL '10' SECOND), region HAVING COUNT(*) > 0
+      """;
+
   @TempDir private Path folder;
 
   @Test
-  void aJobByArrivalKeepsEachShardTogetherAndReportsATopicWithTooFewReplicas() throws Exception {
-    Path job = Files.writeString(folder.resolve("job.yaml"), JobFile.defaultText() + "\nshards: 8");
+  void aJobByArrivalKeepsEachShardTogetherAndReportsReplicasThatAreTooFewOrMoved() throws Exception {
+    Path job = Files.writeString(folder.resolve("job.yaml"), JOB);
     try (LocalKafka kafka = LocalKafka.in(folder).brokers(3).heap("400m").start();
         Admin admin = kafka.settings().admin()) {
       var input = new NewTopic("impressions", 1, (short) 3);
@@ -53,10 +71,23 @@ class PlacementIT {
         await()
             .atMost(Site.PATIENCE)
             .until(() -> node.output().contains("weir.recounts has only 1 of the 3 replicas"));
-      }
 
-      for (String topic : List.of(TOPICS.results(), TOPICS.decisions(), TOPICS.partials())) {
-        assertThat(replicas(admin, topic)).isEqualTo(replicas(admin, TOPICS.ledger()));
+        var homes = replicas(admin, TOPICS.ledger());
+        for (String topic : List.of(TOPICS.results(), TOPICS.decisions(), TOPICS.partials())) {
+          assertThat(replicas(admin, topic)).isEqualTo(homes);
+        }
+        for (String topic : List.of(TOPICS.composerLedger(), TOPICS.composerSnapshots())) {
+          assertThat(replicas(admin, topic).get(0)).isEqualTo(homes.get(0));
+        }
+
+        List<Integer> moved = new ArrayList<>(homes.get(5));
+        Collections.reverse(moved);
+        var move = Optional.of(new NewPartitionReassignment(moved));
+        var partition = new TopicPartition(TOPICS.results(), 5);
+        admin.alterPartitionReassignments(Map.of(partition, move)).all().get();
+        await()
+            .atMost(Site.PATIENCE)
+            .until(() -> node.output().contains("{weir.results-5=" + homes.get(5) + "}"));
       }
     }
   }

@@ -1,0 +1,26 @@
+# Giving the composer its shard's coordinator (KNOWN-20)
+
+**Problem.** Composed windows go to shard 0's results, which are [placed beside that shard's coordinator](bug-topics-made-by-others.md). The composer's id
+hashed to another broker, and its ledger and snapshots were wherever Kafka put them. A split between any two of those held composed windows up.
+
+**Choice.** From format 4 the id ends in letters that give it the hash code of shard 0's, and both topics are created on that shard's replicas. The hard part is
+the upgrade, since one composer serves every version, and two ids do not fence each other. The options were weighed on paper:
+
+| Option | |
+|---|---|
+| The new id only for jobs that begin in format 4 | Safe, but a running job could never get it |
+| Change id when a node hears of the new format | Nodes hear at different times, and two leaders could then both commit one window |
+| Hold both ids | Every takeover waits for two coordinators, and the split still stalls it |
+| **Each window has one id, that of its version's format** | Chosen |
+
+All who write a window fence each other, and nobody passes a window before seeing it published. So nothing rests on timing. A replica that reaches the boundary
+resigns and claims under the new id, a pane ahead of its next result. It also ends whatever a dead leader left open under the old one. A composer starts with
+the id of the job's first version, so a commit that a power cut tore just before the boundary is still completed. That costs an upgraded job one more check at each start.
+
+**Moved partitions.** It was proposed to report them in `weir_topics_unfit`. But that alert pages, and the docs allow a rebalancer to move any topic. On such a cluster it
+would fire for ever, and hide a setting that matters. So they have a gauge and a ticket of their own, and the log gives the replicas to assign.
+An upgraded job's `composer-ledger` is reported in this way too, and gains nothing until it is moved.
+
+**Not shown.** No split or freeze was run after this. The holds of 20 s in 3 of 22 freezes may have had the same cause, or another.
+
+**Tests.** `TransactionalIdTest`, `PlacementIT`, and `StoredJobsIT`, which raises the format of a running composed job.
