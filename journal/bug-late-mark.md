@@ -46,6 +46,8 @@ each commit of an unmarked result is followed by one aborted transaction.
 
 - A result is marked though it was readable, if both mergers fail in the moment after its commit, or if it became readable
   within a receipt's time of the deadline. No witness is left in the first case, and the second is within the stated margin.
+- So is one whose receipt waits for CPU (PUBLISH-20). That is now listed as a limit. A receipt could carry the time at which its writer saw the result, but
+  gateways and markers must decide at the deadline, before such a receipt has come, and may not change their answer.
 - A publisher that dies while its receipt is open blocks the partition until its successor claims. Beside a composer [that takes half a second](bug-slow-or-dead-composer.md), and elsewhere it may take until the next close.
 - Older builds write neither deadlines nor receipts. Their results are judged as before, and their gateways ignore marks.
 

@@ -14,4 +14,7 @@ go on, the standby composer waits as it does for a window that is late anyway. T
 **Cost.** About fifteen more heartbeats from each of two replicas at each close. A pause of the leader of over 0.4 s now causes a takeover for longer after a close. If only the composer's thread or
 connection is stuck, on a node that lives, it is replaced after 2 s and that window is late, where the standby might have been in time. With a deadline of over 3.7 s the standby still claims by the clock.
 
-**Tests.** `ComposerReplicaTest.aStandbyDoesNotMake…` and `aStandbyStillTakesOver…`, and four in `MergerReplicaTest`, from `aLeaderBesideAComposer…` on.
+That (COMPOSE-20) is now listed as a limit. Heartbeats from the composer's own thread were weighed. But a slow composer and a stuck one are both blocked in the same call to Kafka,
+so both would fall silent, and the first bug would be back.
+
+**Tests.** `ComposerReplicaTest.aStandbyDoesNotMake…` and `aComposerThatIsStuck…`, and four in `MergerReplicaTest`, from `aLeaderBesideAComposer…` on.
