@@ -53,6 +53,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [One fenced writer, and one ledger](one-fenced-writer.md)
 - [Giving the composer its shard's coordinator](composers-coordinator.md)
 - [Rescue by sampling](rescue.md)
+- [Rescuing a reader that is heard but gets nowhere](stalled-readers.md)
 - [How early must a commit be asked for?](late-margin.md)
 - [A node takes work only once it is warm](warm-up.md)
 - [Starting cold](cold-start.md)

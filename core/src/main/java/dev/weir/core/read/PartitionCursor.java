@@ -164,6 +164,11 @@ public final class PartitionCursor {
     return isLocated() ? Math.max(0, growth.visibleEnd() - position) : 0;
   }
 
+  /** A number that changes when it reads, or hears that there is nothing to read. */
+  public long progressMark() {
+    return position + readToMs + (isLocated() && backlog() == 0 ? growth.heardMs() : 0);
+  }
+
   public double eventsPerSecond() {
     return growth.eventsPerSecond();
   }

@@ -14,7 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Reads all nodes' {@link ReadProgress}, notices partitions whose readers are dead or frozen, and
+ * Reads all nodes' {@link ReadProgress}, notices partitions whose readers are dead, frozen or {@linkplain StallWatch stalled}, and
  * gives them to other nodes. A reader that is only slow sheds, and needs no help. One thread owns
  * an instance.
  *
@@ -38,7 +38,8 @@ public final class RescuePlanner {
 
   private static final long FORGET_AFTER_MS = 60_000;
 
-  private record Heard(ReadProgress progress, long round, long atMs) {}
+  /** A node's last report, and its checkpoints, with those that it has lately ceased to list. */
+  private record Heard(ReadProgress progress, Map<Integer, Checkpoint> saved, long round, long atMs) {}
 
   /** A node that may be asked, and how many partitions it has been given. */
   private record Candidate(ReadProgress progress, int tasks) {
@@ -75,7 +76,12 @@ public final class RescuePlanner {
       roundEndMs = loggedMs - loggedMs % times.roundMs() + times.roundMs();
       nodes.values().removeIf(heard -> Math.abs(loggedMs - heard.atMs()) > FORGET_AFTER_MS);
     }
-    nodes.put(progress.node(), new Heard(progress, round, loggedMs));
+    Heard before = nodes.get(progress.node());
+    Map<Integer, Checkpoint> saved = before == null ? new HashMap<>() : before.saved();
+    long window = times.window(loggedMs);
+    saved.values().removeIf(at -> at.windowMs() < window);
+    saved.putAll(progress.checkpoints());
+    nodes.put(progress.node(), new Heard(progress, saved, round, loggedMs));
     return startsRound ? plan(loggedMs) : Optional.empty();
   }
 
@@ -115,9 +121,7 @@ public final class RescuePlanner {
       furthest.put(partition, Checkpoint.startOf(window));
     }
     for (Heard heard : nodes.values()) {
-      heard
-          .progress()
-          .checkpoints()
+      heard.saved()
           .forEach(
               (partition, at) -> {
                 Checkpoint best = furthest.getOrDefault(partition, Checkpoint.startOf(window));

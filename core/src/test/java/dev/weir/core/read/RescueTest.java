@@ -4,6 +4,7 @@ import static dev.weir.core.Toy.block;
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.Toy;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.Bound;
@@ -50,6 +51,21 @@ class RescueTest {
 
     report(THIRD, NEXT_WINDOW);
     assertWhole();
+  }
+
+  @Test
+  void aCursorStandsStillOnlyIfItMayReadAndIsNotKnownToBeAtTheEnd() {
+    assertThat(markAfterSeeingEnd(0, 100)).isNotEqualTo(markAfterSeeingEnd(0, 200));
+    assertThat(markAfterSeeingEnd(10, 300)).isEqualTo(markAfterSeeingEnd(20, 400));
+
+    owner.beginAt(window(1));
+    assertThat(markAfterSeeingEnd(20, 500)).isNotEqualTo(markAfterSeeingEnd(20, 600));
+  }
+
+  private Map<Integer, Long> markAfterSeeingEnd(long end, long atMs) {
+    own.sawEnd(end, window(0) + atMs);
+    owner.schedule(window(0) + atMs);
+    return StallWatch.marksOf(owner, window(0) + atMs);
   }
 
   @Test

@@ -78,13 +78,27 @@ class RescuePlannerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: KNOWN-30, nobody helps a new owner that is heard and reads nothing",
-      withExceptions = AssertionError.class)
   void aNewOwnerThatHasNotBegunByTheCloseIsHelped() {
-    rounds(-400, 1300, node("new", Checkpoint.startOf(window(0)), 0), node("done", FINISHED, 1));
+    Checkpoint start = Checkpoint.startOf(window(0));
+    standStillFrom(-2000, node("new", start, 0));
 
-    assertThat(plans).isNotEmpty();
+    assertThat(last().madeMs()).isEqualTo(CLOSE_MS);
+    assertThat(last().tasksOf("other")).isEqualTo(Map.of(0, start));
+  }
+
+  @Test
+  void aStalledPartitionIsRescuedFromItsLastCheckpoint() {
+    standStillFrom(-5000, node("stalled", READING, 0));
+
+    assertThat(last().tasksOf("other")).isEqualTo(Map.of(0, READING));
+  }
+
+  private void standStillFrom(long fromMs, ReadProgress node) {
+    var stalls = new StallWatch();
+    for (long ms = fromMs; ms < 1300; ms += 100) {
+      ReadProgress sent = stalls.withoutStalled(node, Map.of(), CLOSE_MS + ms);
+      rounds(ms, ms + 100, sent, node("other", READING, 1));
+    }
   }
 
   @Test

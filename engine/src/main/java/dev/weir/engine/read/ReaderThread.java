@@ -11,7 +11,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.PartitionCursor;
 import dev.weir.core.read.Reader;
-import dev.weir.core.rescue.ReaderThreadSilence;
+import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.engine.InputConnection;
 import dev.weir.engine.LogClock;
@@ -74,8 +74,7 @@ final class ReaderThread implements WorkerThread.Task {
 
   private volatile Reader.Stats stats;
   private volatile Map<Integer, Double> demand = Map.of();
-  private final AtomicLong ticks = new AtomicLong();
-  private final ReaderThreadSilence silence = new ReaderThreadSilence();
+  private volatile Map<Integer, Long> marks = Map.of();
   private long tickedMs;
 
   ReaderThread(NodeContext context, Shared shared) {
@@ -154,9 +153,9 @@ final class ReaderThread implements WorkerThread.Task {
     return demand;
   }
 
-  /** For the thread that reports the node's progress, once for each report. */
-  boolean isSilent() {
-    return silence.isSilent(ticks.get(), clock.nowMs());
+  /** See {@link StallWatch#marksOf}. */
+  Map<Integer, Long> marks() {
+    return marks;
   }
 
   Reader.Stats stats() {
@@ -234,7 +233,7 @@ final class ReaderThread implements WorkerThread.Task {
   private void tick() {
     double busyShare = meter.lap(shared.readerThreads().getAsInt());
     tickedMs = clock.nowMs();
-    ticks.incrementAndGet();
+    marks = StallWatch.marksOf(reader, tickedMs);
     LatestSamplePlans plans = shared.plans().get();
     reader.follow(plans, plans.settledBeforeMs());
     reader.endAt(endMs.getAsLong());

@@ -1,5 +1,6 @@
 package dev.weir.engine.read;
 
+import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.ThreadBalancer;
 import dev.weir.core.job.CompiledJob;
@@ -56,6 +57,7 @@ public final class ReaderThreads implements AutoCloseable {
   private Map<Integer, Checkpoint> rescuing = Map.of();
   private long rescues;
 
+  private final StallWatch stalls = new StallWatch();
   private final ThreadBalancer balance = new ThreadBalancer();
   private final Map<Integer, Object> moving = new HashMap<>();
   private final Map<Integer, Checkpoint> handedOver = new HashMap<>();
@@ -128,10 +130,10 @@ public final class ReaderThreads implements AutoCloseable {
     if (readerThreads.isEmpty()) {
       addReaderThread();
     }
-    List<ReaderThread> silent = readerThreads.stream().filter(ReaderThread::isSilent).toList();
-    Map<Integer, Checkpoint> beingRead = new HashMap<>(saved);
-    beingRead.keySet().removeIf(p -> silent.stream().anyMatch(one -> one == readerThreadOf.get(p)));
-    return new ReadProgress(context.node(), silent.isEmpty() ? rescueCpus() : 0, beingRead);
+    Map<Integer, Long> marks = new HashMap<>();
+    readerThreads.forEach(each -> marks.putAll(each.marks()));
+    var all = new ReadProgress(context.node(), rescueCpus(), saved());
+    return stalls.withoutStalled(all, marks, context.clock().nowMs());
   }
 
   /** The last saved checkpoint of each of its partitions. */
@@ -157,7 +159,7 @@ public final class ReaderThreads implements AutoCloseable {
     rescuing = own;
     rescues += fresh;
     if (fresh > 0) {
-      LOG.info("Rescuing partitions {}, whose readers are silent", own.keySet());
+      LOG.info("Rescuing partitions {}, whose readers are silent or stalled", own.keySet());
     }
     List<ReaderThread> used = inUse();
     own.keySet().forEach(p -> rescuerOf.putIfAbsent(p, rescuerOf.size()));

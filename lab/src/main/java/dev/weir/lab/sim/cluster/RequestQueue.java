@@ -46,7 +46,8 @@ final class RequestQueue {
   /** The broker answers the requests that reach it in this step, from the log as it now is. */
   void serve() {
     long nowMs = cluster.nowMs();
-    while (!unanswered.isEmpty() && node.hears() && broker.isUp(nowMs)) {
+    boolean isAnswered = node.hears() && broker.isUp(nowMs) && nowMs >= node.inputSilentUntilMs;
+    while (!unanswered.isEmpty() && isAnswered) {
       double reachedMs = unanswered.peek().sentMs() + responses.latencyMs() + node.delayMs() / 2.0;
       if (reachedMs >= nowMs + SimulatedCluster.STEP_MS) {
         return;

@@ -44,6 +44,9 @@ final class SimulatedNode {
   /** Until then what it sends arrives, but no answer comes back. */
   long deafUntilMs;
 
+  /** Until then its requests for input get no answer, though all its other requests do. */
+  long inputSilentUntilMs;
+
   /** What a fault adds to each round trip. Under TCP, loss is more delay. */
   long delayMs;
 

@@ -1,5 +1,6 @@
 package dev.weir.lab.sim.cluster;
 
+import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.rescue.ProgressReportTimer;
 import dev.weir.core.rescue.ReadProgress;
@@ -15,6 +16,7 @@ final class SimulatedRescuer {
   private final RescueTopic topic;
   private final RescueSchedule times;
   private final ProgressReportTimer reporter;
+  private final StallWatch stalls = new StallWatch();
   private RescuePlanner planner;
   private int reportsRead;
   private RescuePlan followed = RescuePlan.NONE;
@@ -46,8 +48,9 @@ final class SimulatedRescuer {
   private void report(long nowMs) {
     if (nowMs >= reporter.nextMs(nowMs, node.plans().settledBeforeMs())) {
       reporter.reported(nowMs);
-      var progress =
-          new ReadProgress(node.name(), node.machine().cores(), node.readerThread().saved());
+      var all = new ReadProgress(node.name(), node.machine().cores(), node.readerThread().saved());
+      var marks = StallWatch.marksOf(node.readerThread().reader(), nowMs);
+      var progress = stalls.withoutStalled(all, marks, nowMs);
       write(progress.toBytes(), () -> topic.append(progress));
     }
   }

@@ -1,0 +1,35 @@
+package dev.weir.core.rescue;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.read.Checkpoint;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+class StallWatchTest {
+  private static final Checkpoint AT = Checkpoint.startOf(0);
+  private static final ReadProgress BOTH = new ReadProgress("a", 1, Map.of(0, AT, 1, AT));
+
+  private final StallWatch stalls = new StallWatch();
+
+  @Test
+  void aPartitionThatStandsStillForTwoSecondsIsLeftOutUntilItMoves() {
+    for (long nowMs = 0; nowMs < 2000; nowMs += 100) {
+      assertThat(report(7, nowMs)).isEqualTo(BOTH);
+    }
+
+    assertThat(report(7, 2000)).isEqualTo(new ReadProgress("a", 0, Map.of(1, AT)));
+    assertThat(report(8, 2100)).isEqualTo(BOTH);
+  }
+
+  @Test
+  void aPauseOfTheWholeNodeIsNoStall() {
+    report(7, 0);
+
+    assertThat(report(7, 60_000)).isEqualTo(BOTH);
+  }
+
+  private ReadProgress report(long markOfFirst, long nowMs) {
+    return stalls.withoutStalled(BOTH, Map.of(0, markOfFirst, 1, nowMs), nowMs);
+  }
+}
