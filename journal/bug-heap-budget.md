@@ -35,7 +35,8 @@ sizes are counted and not measured, and small totals that run side by side and t
 
 **Later: a heap that is too small is refused.** The Kubernetes manifests gave 1.2 GiB of heap, so the shipped default was among those. A merger's least heap
 used to be a rule of its own, five fourths of what composers take. It is now the smallest heap at which this budget adds up, both at a node's start and
-in `weir apply`. The manifests give 2 GiB of memory. The price is that a small composed job no longer runs in 1 GiB. A warning would have kept that, but a flood
+in `weir apply`. That is 1,376 MiB, or 1,968 with a gateway, so the 1.8 GiB above was too low.
+The manifests give 2 GiB of memory. The price is that a small composed job no longer runs in 1 GiB. A warning would have kept that, but a flood
 ends every heir in turn, and at the worst time. The old rule remains only for finishing an earlier version's windows, so that going back to a plain job
 still brings small nodes back. A `--history-mb` above the default is not counted, since `weir apply` cannot see it.
 

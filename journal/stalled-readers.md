@@ -21,4 +21,5 @@ overlapping all that it had reported. The planner now keeps such a checkpoint un
 **When a broker is the cause,** a rescuer can do no better. A node that has stalled anywhere offers no CPU, so nodes that all wait for one broker do not read each other's
 partitions. The price is that they would not rescue a node that died in the same seconds. A stall that begins in a window's last second or so is noticed too late, and is flagged as before.
 
-**Tests.** `StalledReaderTest` silences one simulated node's input 3.5, 5 and 8 s before a close. Also `StallWatchTest`, `RescuePlannerTest` and `RescueTest`.
+**Tests.** `StalledReaderTest` silences one simulated node's input 3.5, 5 and 8 s before a close. All three windows miss input with the rule turned off, and none with it.
+Also `StallWatchTest`, `RescuePlannerTest` and `RescueTest`.

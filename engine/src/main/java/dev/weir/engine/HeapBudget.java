@@ -1,11 +1,11 @@
 package dev.weir.engine;
 
-import java.util.stream.LongStream;
 import dev.weir.core.compose.Composer;
 import dev.weir.core.job.Job;
 import java.util.EnumSet;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.LongStream;
 
 /**
  * Divides a node's heap so that all its tables can be full at once.

@@ -8,7 +8,6 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class HeapBudgetTest {
 
@@ -71,7 +70,7 @@ class HeapBudgetTest {
     assertThat(HeapBudget.leastOfMerger(job(COMPOSED, "all"), false))
         .isBetween(1300 * MIB, 1400 * MIB);
     assertThat(HeapBudget.leastOfMerger(job(COMPOSED, "all"), true))
-        .isBetween(1700 * MIB, 1843 * MIB);
+        .isBetween(1900 * MIB, 2000 * MIB);
   }
 
   private static HeapBudget ofEveryRole(long heapMib, OptionalLong historyBytes) {

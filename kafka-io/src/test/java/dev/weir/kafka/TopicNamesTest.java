@@ -1,10 +1,8 @@
 package dev.weir.kafka;
 
-import static dev.weir.kafka.log.KafkaInternalRules.transactionLogPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TopicNamesTest {
 

@@ -1,6 +1,5 @@
 package dev.weir.core.compose;
 
-import java.util.OptionalLong;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.WireReader;
@@ -8,6 +7,7 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * Runs a {@link Composer}, and publishes each of its windows exactly once. Every replica adds every

@@ -14,9 +14,9 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * Reads all nodes' {@link ReadProgress}, notices partitions whose readers are dead, frozen or {@linkplain StallWatch stalled}, and
- * gives them to other nodes. A reader that is only slow sheds, and needs no help. One thread owns
- * an instance.
+ * Reads all nodes' {@link ReadProgress}, notices partitions whose readers are dead, frozen or
+ * {@linkplain StallWatch stalled}, and gives them to other nodes. A reader that is only slow sheds,
+ * and needs no help. One thread owns an instance.
  *
  * <p>It has no clock: time is what the log stamped on the reports. So two planners that read the
  * same reports make the same plans, and either may die. A node's silence is counted in rounds in
@@ -39,7 +39,8 @@ public final class RescuePlanner {
   private static final long FORGET_AFTER_MS = 60_000;
 
   /** A node's last report, and its checkpoints, with those that it has lately ceased to list. */
-  private record Heard(ReadProgress progress, Map<Integer, Checkpoint> saved, long round, long atMs) {}
+  private record Heard(
+      ReadProgress progress, Map<Integer, Checkpoint> saved, long round, long atMs) {}
 
   /** A node that may be asked, and how many partitions it has been given. */
   private record Candidate(ReadProgress progress, int tasks) {
@@ -121,7 +122,8 @@ public final class RescuePlanner {
       furthest.put(partition, Checkpoint.startOf(window));
     }
     for (Heard heard : nodes.values()) {
-      heard.saved()
+      heard
+          .saved()
           .forEach(
               (partition, at) -> {
                 Checkpoint best = furthest.getOrDefault(partition, Checkpoint.startOf(window));

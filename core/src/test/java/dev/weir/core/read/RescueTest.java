@@ -4,7 +4,6 @@ import static dev.weir.core.Toy.block;
 import static dev.weir.core.Toy.window;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.Toy;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.estimate.Bound;
@@ -13,6 +12,7 @@ import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
 import dev.weir.core.merge.WindowSums;
+import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;

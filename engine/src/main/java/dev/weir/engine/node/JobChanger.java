@@ -229,7 +229,10 @@ public final class JobChanger {
   static void requireAbleNodes(Collection<NodeStatus> nodes, Job job) {
     nodes.stream()
         .filter(node -> node.roles().contains("merger") && node.heapBytes() > 0)
-        .forEach(node -> ComposerThreads.requireHeap(job, node.node(), node.heapBytes(), node.roles().contains("gateway")));
+        .forEach(
+            node ->
+                ComposerThreads.requireHeap(
+                    job, node.node(), node.heapBytes(), node.roles().contains("gateway")));
     List<String> old =
         nodes.stream()
             .filter(status -> status.format() < JobManifest.FORMAT)

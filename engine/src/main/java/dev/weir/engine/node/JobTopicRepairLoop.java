@@ -2,7 +2,6 @@ package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
-import dev.weir.engine.transaction.MisplacedPartitions;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
@@ -34,7 +33,6 @@ final class JobTopicRepairLoop {
   private final NodeContext context;
   private final JobTopicMaintainer ownTopics;
   private final JobTopicWatcher watcher;
-  private final MisplacedPartitions misplaced;
   private volatile String fault = "";
   private long nextLookMs;
 
@@ -43,7 +41,6 @@ final class JobTopicRepairLoop {
     this.ownTopics = ownTopics;
     watcher =
         new JobTopicWatcher(context.kafka(), context.admin(), context.topics(), context.history());
-    misplaced = new MisplacedPartitions(context.admin(), context.topics(), context.meters());
     Gauge.builder("weir.topics.unfit", () -> fault.isEmpty() && context.input().isFit() ? 0 : 1)
         .description("1 while the input or one of the job's topics has a setting that must change")
         .register(context.meters());
@@ -61,7 +58,6 @@ final class JobTopicRepairLoop {
       keepHistory();
     }
     ownTopics.jobRetentionMs().ifPresent(this::renewHistory);
-    misplaced.check(context.history().get());
   }
 
   /**

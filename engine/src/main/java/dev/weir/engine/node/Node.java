@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import dev.weir.engine.transaction.MisplacedPartitions;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.engine.HeapBudget;
@@ -148,6 +149,8 @@ public final class Node implements AutoCloseable {
       work(context, options, bootstrap.sessionTimeoutMs(), request);
       var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics());
       checks.every(JobTopicWatcher.EVERY_MS, "Checking the job's topics", repairs::check);
+      var misplaced = new MisplacedPartitions(admin, topics, meters);
+      checks.every(JobTopicWatcher.EVERY_MS, "Checking where the job's partitions are", () -> misplaced.check(context.history().get()));
     } else {
       var watcher = new JobTopicWatcher(kafka, admin, topics, history);
       checks.every(

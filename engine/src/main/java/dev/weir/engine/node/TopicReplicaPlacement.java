@@ -2,7 +2,6 @@ package dev.weir.engine.node;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
-import java.util.stream.IntStream;
 import dev.weir.engine.WorkerThread;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.TopicSpec;
@@ -10,6 +9,7 @@ import dev.weir.kafka.log.KafkaInternalRules;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.ApiException;
@@ -51,8 +51,13 @@ final class TopicReplicaPlacement {
    */
   boolean followsLedger(TopicSpec spec) {
     return List.of(
-            topics.partials(), topics.plan(), topics.results(), topics.decisions(), topics.panes())
-        .contains(spec.name()) || followsShardZero(spec);
+                topics.partials(),
+                topics.plan(),
+                topics.results(),
+                topics.decisions(),
+                topics.panes())
+            .contains(spec.name())
+        || followsShardZero(spec);
   }
 
   private boolean followsShardZero(TopicSpec spec) {

@@ -1,6 +1,5 @@
 package dev.weir.engine.read;
 
-import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.control.ThreadBalancer;
 import dev.weir.core.job.CompiledJob;
@@ -8,6 +7,7 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.read.Reader;
 import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
+import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.sample.BatchScanner;
 import dev.weir.engine.HeapShare;
 import dev.weir.engine.NodeContext;

@@ -2,6 +2,7 @@ package dev.weir.engine.transaction;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.TopicNames;
@@ -54,6 +55,8 @@ public final class MisplacedPartitions {
       homes = found;
     } catch (AuthorizationException asOnHostedClusters) {
       isHidden = true;
+    } catch (UnknownTopicOrPartitionException notMadeYet) {
+      homes = Map.of();
     }
   }
 
@@ -63,7 +66,8 @@ public final class MisplacedPartitions {
     List<TopicPartition> written =
         written(own, version.shards(), history.outline(version).composes());
     List<String> names =
-        Stream.concat(Stream.of(TopicNames.TRANSACTION_LOG), written.stream().map(TopicPartition::topic))
+        Stream.concat(
+                Stream.of(TopicNames.TRANSACTION_LOG), written.stream().map(TopicPartition::topic))
             .distinct()
             .toList();
     var described = await(admin.describeTopics(names).allTopicNames());

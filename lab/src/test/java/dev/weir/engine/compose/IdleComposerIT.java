@@ -2,7 +2,6 @@ package dev.weir.engine.compose;
 
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.engine.HeapBudget;
 import dev.weir.engine.InputSettingsWatcher;
@@ -12,6 +11,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.LogClock;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.recount.RecountThreads;
+import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;

@@ -232,7 +232,7 @@ class ComposedWindowsIT {
       ChildProcess node = site.startNode();
 
       assertThat(node.awaitExit(Site.PATIENCE)).isNotZero();
-      assertThat(node.output()).containsPattern("needs a heap of at least 1[78]\\d\\d MiB");
+      assertThat(node.output()).contains("needs a heap of at least", "-Xmx2560m");
     }
   }
 

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.kafka.CommitLabel;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
@@ -165,7 +165,12 @@ class OwnTopicsIT {
                 Map.of("transactional.id", site.input(), "transaction.timeout.ms", 600_000))) {
       forgotten.initTransactions();
       forgotten.beginTransaction();
-      forgotten.send(inOneCommitOf(TransactionalId.nameOfComposers(topics, JobManifest.FORMAT, false), topics.results())).get();
+      forgotten
+          .send(
+              inOneCommitOf(
+                  TransactionalId.nameOfComposers(topics, JobManifest.FORMAT, false),
+                  topics.results()))
+          .get();
 
       awaitBothQueriesPast(System.currentTimeMillis());
     }

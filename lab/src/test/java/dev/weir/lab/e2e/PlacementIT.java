@@ -3,24 +3,23 @@ package dev.weir.lab.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.clients.admin.NewPartitionReassignment;
-import java.util.Optional;
-import java.util.Collections;
-import java.util.ArrayList;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
-import dev.weir.query.JobFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewPartitionReassignment;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -45,7 +44,8 @@ class PlacementIT {
   @TempDir private Path folder;
 
   @Test
-  void aJobByArrivalKeepsEachShardTogetherAndReportsReplicasThatAreTooFewOrMoved() throws Exception {
+  void aJobByArrivalKeepsEachShardTogetherAndReportsReplicasThatAreTooFewOrMoved()
+      throws Exception {
     Path job = Files.writeString(folder.resolve("job.yaml"), JOB);
     try (LocalKafka kafka = LocalKafka.in(folder).brokers(3).heap("400m").start();
         Admin admin = kafka.settings().admin()) {

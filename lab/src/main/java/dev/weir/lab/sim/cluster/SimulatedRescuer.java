@@ -1,11 +1,11 @@
 package dev.weir.lab.sim.cluster;
 
-import dev.weir.core.rescue.StallWatch;
 import dev.weir.core.job.RescueSchedule;
 import dev.weir.core.rescue.ProgressReportTimer;
 import dev.weir.core.rescue.ReadProgress;
 import dev.weir.core.rescue.RescuePlan;
 import dev.weir.core.rescue.RescuePlanner;
+import dev.weir.core.rescue.StallWatch;
 import java.util.List;
 
 /** A node's part in rescues: it reports its progress, follows plans, and may make them. */

@@ -2,8 +2,6 @@ package dev.weir.lab.sim.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.weir.lab.sim.model.PackedBatchGenerator;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.tools.traffic.BaseLoad;
@@ -12,8 +10,8 @@ import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.util.Collections;
 import java.util.Set;
-import java.util.SplittableRandom;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of three nodes gets no input across a close, though it goes on reporting. */
 class StalledReaderTest {
