@@ -21,6 +21,12 @@ the id of the job's first version, so a commit that a power cut tore just before
 would fire for ever, and hide a setting that matters. So they have a gauge and a ticket of their own, and the log gives the replicas to assign.
 An upgraded job's `composer-ledger` is reported in this way too, and gains nothing until it is moved.
 
-**Not shown.** No split or freeze was run after this. The holds of 20 s in 3 of 22 freezes may have had the same cause, or another.
+**On real processes,** with windows of 5 s, once each:
+
+- Three brokers, with the link between the results' leader and another cut for 35 s. In the last 20 s of that, 0 of 4 composed windows came before this change, and 4 of 4 after.
+- A job of `a85f4f5d` was rolled forward, back and forward, and its format raised. Then the leader was killed, and then the last node, which was replaced. All 26 composed
+  windows came once. The leader had claimed under the new id 0.6 s after the boundary.
+
+**Not shown.** No freeze was run after this. The holds of 20 s in 3 of 22 freezes may have had the same cause, or another.
 
 **Tests.** `TransactionalIdTest`, `PlacementIT`, and `StoredJobsIT`, which raises the format of a running composed job.
