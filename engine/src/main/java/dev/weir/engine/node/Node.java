@@ -1,6 +1,5 @@
 package dev.weir.engine.node;
 
-import dev.weir.engine.transaction.MisplacedPartitions;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
 import dev.weir.engine.HeapBudget;
@@ -21,6 +20,7 @@ import dev.weir.engine.group.GroupMembership;
 import dev.weir.engine.late.LateMarkTask;
 import dev.weir.engine.merge.MergerReplicas;
 import dev.weir.engine.read.InputSourceFactory;
+import dev.weir.engine.transaction.MisplacedPartitions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.ProbeClient;
@@ -150,7 +150,10 @@ public final class Node implements AutoCloseable {
       var repairs = new JobTopicRepairLoop(context, bootstrap.ownTopics());
       checks.every(JobTopicWatcher.EVERY_MS, "Checking the job's topics", repairs::check);
       var misplaced = new MisplacedPartitions(admin, topics, meters);
-      checks.every(JobTopicWatcher.EVERY_MS, "Checking where the job's partitions are", () -> misplaced.check(context.history().get()));
+      checks.every(
+          JobTopicWatcher.EVERY_MS,
+          "Checking where the job's partitions are",
+          () -> misplaced.check(context.history().get()));
     } else {
       var watcher = new JobTopicWatcher(kafka, admin, topics, history);
       checks.every(

@@ -2,7 +2,6 @@ package dev.weir.engine.transaction;
 
 import static dev.weir.kafka.KafkaFutures.await;
 
-import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.TopicNames;
@@ -19,6 +18,7 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
