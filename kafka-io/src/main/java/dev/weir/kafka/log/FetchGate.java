@@ -67,7 +67,11 @@ final class FetchGate {
   /** Neither a frozen broker nor a busy thread holds the others up for longer. */
   private static final long LONGEST_RESERVATION_MS = 500;
 
+  /** A fetch for less only looks at one batch, and says nothing of a backlog. */
+  private static final int LEAST_READ_BYTES = 1024;
+
   private static final long LONGEST_GIVING_WAY_MS = 5000;
+  private static final long BEHIND_LASTS_MS = 500;
   private static final long STILL_WAITING_MS = 30;
   private static final long ABANDONED_MS = 30_000;
   private static final long REPORTED_FOR_MS = 10_000;
@@ -77,6 +81,9 @@ final class FetchGate {
   private final Set<Fetch> waiting = new LinkedHashSet<>();
   private final Set<Fetch> inFlight = new HashSet<>();
   private Delivery delivered = new Delivery(0, 0);
+
+  /** When live reading last got all that it asked for, and so had more to read. */
+  private long behindMs = Long.MIN_VALUE / 2;
 
   /** The most bytes that a fetch may ask for now. If it is empty, ask again soon. */
   synchronized OptionalInt admit(Fetch fetch, long nowMs) {
@@ -124,7 +131,8 @@ final class FetchGate {
     }
     double batchBytes = (double) brokerAt(fetch.broker, nowMs).batchBytes;
     double least = Math.max(batchBytes, Math.min(fetch.wantedBytes, LEAST_SHARE * limit));
-    if (link.isResting(nowMs) || (room < least && !inFlight.isEmpty())) {
+    boolean yields = fetch.givesWay && Double.isFinite(limit) && nowMs - behindMs < BEHIND_LASTS_MS;
+    if (yields || link.isResting(nowMs) || (room < least && !inFlight.isEmpty())) {
       return 0;
     }
     return inFlight.isEmpty() && waiting.size() == 1 ? room : Math.min(room, limit / 2);
@@ -156,6 +164,9 @@ final class FetchGate {
     link.arrived(response, (double) (delivered.bytes() - fetch.before.bytes()) / sinceMs, nowMs);
     Broker broker = brokerAt(fetch.broker, nowMs);
     broker.liveBytes += fetch.givesWay ? 0 : response.bytes();
+    boolean isFull = (double) response.bytes() > 0.9 * fetch.expectedBytes;
+    behindMs =
+        isFull && !fetch.givesWay && fetch.wantedBytes >= LEAST_READ_BYTES ? nowMs : behindMs;
     if (response.bytes() > 0) {
       boolean isOver = response.bytes() > fetch.expectedBytes;
       broker.batchBytes = isOver ? response.bytes() : 0;

@@ -69,6 +69,10 @@ final class SlowLink {
       slowUntilMs = trickled ? nowMs + SLOW_LASTS_MS : slowUntilMs;
       usualMs = (3 * usualMs + response.tookMs()) / 4;
       revise(response, seenPerMs);
+      // A response that waited in the socket looks fast, but only by its own timing.
+      if (Math.min(bytesPerMs, deliveredPerMs) > 2 * SLOW_BYTES_PER_MS) {
+        slowUntilMs = Long.MIN_VALUE;
+      }
     } else if (trickled && showsQueue(response, nowMs)) {
       slowUntilMs = nowMs + SLOW_LASTS_MS;
       usualMs = response.tookMs();
@@ -84,7 +88,6 @@ final class SlowLink {
     }
     double least = response.tookMs() > allowedMs() ? bytesPerMs / 2 : bytesPerMs;
     bytesPerMs = Math.max(least, Math.min(2 * bytesPerMs, seenPerMs));
-    slowUntilMs = bytesPerMs > 2 * SLOW_BYTES_PER_MS ? Long.MIN_VALUE : slowUntilMs;
   }
 
   private long allowedMs() {

@@ -131,6 +131,32 @@ class SlowLinkTest {
   }
 
   @Test
+  void aRecountWaitsWhileLiveReadingIsBehind() {
+    arrive(TRICKLING);
+    Fetch live = new Fetch("broker", FETCH_BYTES, false);
+    int bytes = gate.admit(live, nowMs).orElseThrow();
+    nowMs += 100;
+    gate.arrived(live, new FetchTiming(bytes, 1, 99, 0), nowMs);
+
+    Fetch recount = new Fetch("broker", FETCH_BYTES, true);
+    assertThat(gate.admit(recount, nowMs)).isEmpty();
+    assertThat(gate.admit(recount, nowMs + 500)).isPresent();
+  }
+
+  @Test
+  void responsesThatWaitedInTheSocketDoNotFreeALink() {
+    arrive(new FetchTiming(1_800_000, 1, 1000, 0));
+    for (int i = 0; i < 10; i++) {
+      Fetch fetch = new Fetch("broker", FETCH_BYTES, false);
+      assertThat(gate.admit(fetch, nowMs)).isPresent();
+      nowMs += 100;
+      gate.arrived(fetch, new FetchTiming(180_000, 65, 35, 0), nowMs);
+    }
+
+    assertThat(admit().orElseThrow()).isLessThan(FETCH_BYTES);
+  }
+
+  @Test
   void aLinkThatHasRecoveredIsFreeAgainAfterAFewFetches() {
     arrive(TRICKLING);
     for (int i = 0; i < 8; i++) {
