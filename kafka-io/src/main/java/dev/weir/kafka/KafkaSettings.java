@@ -108,6 +108,11 @@ public final class KafkaSettings {
     return new KafkaSettings(otherBootstrap, fromUser, spares);
   }
 
+  /** The same cluster, with none of the clients that these settings share. */
+  public KafkaSettings unshared() {
+    return at(bootstrap);
+  }
+
   /** The same cluster, for when it answers but too slowly for the usual timeout of a request. */
   public KafkaSettings patient() {
     KafkaSettings patient = new KafkaSettings(bootstrap, fromUser, spares);
@@ -143,7 +148,6 @@ public final class KafkaSettings {
   }
 
   private Admin openAdmin(int requestTimeoutMs) {
-
     try {
       return StockClients.patient(
           Admin.create(

@@ -9,21 +9,25 @@ import dev.weir.core.loss.InputLoss;
 import dev.weir.core.loss.RecordedGaps;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.loss.InputLossDetector.Finding;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.FollowFrom;
+import dev.weir.kafka.follow.Inbox;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicFollower.Lane;
+import dev.weir.kafka.follow.TopicReader;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * The flushed record of how far the input has reached, and of its losses and doubts. One thread
@@ -36,20 +40,14 @@ final class InputEndsTopic implements AutoCloseable {
   /** Only the last record of ends is needed, but it may be junk, or from a node that was behind. */
   private static final int RECENT_RECORDS = 50;
 
-  /** It gives up soon, so that no ends from before a restore are delivered after it. */
-  private static final Map<String, Object> PRODUCER =
-      Map.of(
-          "acks", "all",
-          "linger.ms", 0,
-          "max.block.ms", 3000,
-          "request.timeout.ms", 1500,
-          "delivery.timeout.ms", 3000);
-
   private final KafkaSettings kafka;
   private final TopicPartition ofEnds;
   private final TopicPartition ofFindings;
-  private final Consumer<byte[], byte[]> consumer;
+  private List<Inbox> news = List.of();
+
+  /** It gives up soon, so that no ends from before a restore are delivered after it. */
   private Producer<byte[], byte[]> producer;
+
   private Future<?> saving = CompletableFuture.completedFuture(null);
 
   private final RecordedGaps recorded = new RecordedGaps();
@@ -60,55 +58,40 @@ final class InputEndsTopic implements AutoCloseable {
     this.kafka = kafka;
     ofEnds = new TopicPartition(topics.inputEnds(), 0);
     ofFindings = new TopicPartition(topics.inputEnds(), TopicNames.INPUT_LOSSES);
-    consumer = kafka.consumer(Map.of("isolation.level", "read_uncommitted"));
   }
 
   /** Reads all that is saved, if the topic exists. */
   void catchUp() {
-    if (consumer.partitionsFor(ofEnds.topic(), PATIENCE).size() < 2) {
-      return;
-    }
-    List<TopicPartition> both = List.of(ofEnds, ofFindings);
-    Map<TopicPartition, Long> until = consumer.endOffsets(both, PATIENCE);
-    if (consumer.assignment().isEmpty()) {
-      consumer.assign(both);
-      consumer.seek(ofEnds, Math.max(0, until.get(ofEnds) - RECENT_RECORDS));
-    }
-    readUntil(until);
-    // A finding is saved before the ends that replace its evidence, and must be known with them.
-    readUntil(consumer.endOffsets(List.of(ofFindings), PATIENCE));
-  }
-
-  private void readUntil(Map<TopicPartition, Long> until) {
-    long giveUpNs = System.nanoTime() + PATIENCE.toNanos();
-    while (until.keySet().stream().anyMatch(p -> consumer.position(p, PATIENCE) < until.get(p))) {
-      if (System.nanoTime() - giveUpNs > 0) {
-        throw new TimeoutException("Cannot read " + ofEnds.topic());
+    try (var reader = new TopicReader(kafka, IsolationLevel.READ_UNCOMMITTED, PATIENCE)) {
+      if (reader.partitionsOf(ofEnds.topic()).contains(ofFindings)) {
+        long end = reader.end(ofEnds);
+        reader.readRange(ofEnds, Math.max(0, end - RECENT_RECORDS), end, RecordSink.of(this::take));
+        // A finding is saved before the ends that replace its evidence, and must be known with
+        // them.
+        reader.readRange(ofFindings, 0, reader.end(ofFindings), RecordSink.of(this::take));
       }
-      poll(Duration.ofMillis(20));
     }
   }
 
   /** Takes in what others save, for so long. */
   void follow(Duration time) {
-    if (consumer.assignment().isEmpty()) {
-      WorkerThread.rest(time.toMillis());
-      catchUp();
-      return;
+    if (news.isEmpty()) {
+      var recent = new FollowFrom(OffsetSpec.latest(), RECENT_RECORDS);
+      news =
+          List.of(
+              new Inbox(kafka, Lane.CONTROL, ofEnds, recent),
+              new Inbox(kafka, Lane.CONTROL, ofFindings, FollowFrom.BEGINNING));
     }
-    long endNs = System.nanoTime() + time.toNanos();
-    for (long leftNs = time.toNanos(); leftNs > 0; leftNs = endNs - System.nanoTime()) {
-      poll(Duration.ofNanos(leftNs).plusMillis(1));
-    }
+    WorkerThread.rest(time.toMillis());
+    news.forEach(inbox -> inbox.take(0).forEach(this::take));
   }
 
-  private void poll(Duration timeout) {
-    for (var record : DamagedBatches.pollPast(consumer, timeout)) {
-      if (record.partition() == ofEnds.partition()) {
-        InputEnds.parse(record.value()).ifPresent(this::takeSaved);
-      } else {
-        recorded.take(record.value());
-      }
+  /** A record may come twice. */
+  private void take(ConsumerRecord<byte[], byte[]> record) {
+    if (record.partition() == ofEnds.partition()) {
+      InputEnds.parse(record.value()).ifPresent(this::takeSaved);
+    } else {
+      recorded.take(record.value());
     }
   }
 
@@ -166,7 +149,7 @@ final class InputEndsTopic implements AutoCloseable {
 
   private Future<RecordMetadata> send(TopicPartition to, String key, byte[] value) {
     if (producer == null) {
-      producer = kafka.producer(PRODUCER);
+      producer = kafka.promptProducer();
     }
     return producer.send(
         new ProducerRecord<>(to.topic(), to.partition(), key.getBytes(UTF_8), value));
@@ -174,7 +157,7 @@ final class InputEndsTopic implements AutoCloseable {
 
   @Override
   public void close() {
-    KafkaSettings.closeNow(consumer);
+    news.forEach(Inbox::close);
     if (producer != null) {
       producer.close(Duration.ZERO);
     }

@@ -112,7 +112,7 @@ public final class RestoreWatcher implements WorkerThread.Task {
   private InputDoubt recordDoubt() {
     long nowMs = context.clock().nowMs();
     long wholeMs = nowMs - (System.nanoTime() - checkedNs) / 1_000_000;
-    try (var topic = new InputEndsTopic(context.kafka(), context.topics())) {
+    try (var topic = new InputEndsTopic(context.kafka().unshared(), context.topics())) {
       topic.catchUp();
       for (InputDoubt known : topic.doubts()) {
         if (known.touches(wholeMs, nowMs)) {

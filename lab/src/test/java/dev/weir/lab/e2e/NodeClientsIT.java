@@ -28,7 +28,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class NodeClientsIT {
-  private static final int MOST_CLIENTS = 28;
+  private static final int MOST_CLIENTS = 25;
 
   @TempDir private Path folder;
   private final int port = FreePorts.free();
