@@ -34,6 +34,9 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [The peek: probe for names instead of walking the event](peek.md)
 - [The scan's data: a gate beside each key](scan-layout.md)
 - [A fetch client of Weir's own](fetch-client.md)
+- [Fitting under a fetch quota, and on a slow link](fetch-quotas.md)
+- [Slow connections, and fewer clients](slow-connections.md)
+- [Clusters that cap a topic's settings](capped-topics.md)
 - [Where a node's CPU goes](speed.md)
 - [What a node pays whatever the load](fixed-costs.md)
 - [Closing a window with many groups](closing.md)

@@ -42,3 +42,5 @@ behind 100 ms of round trip and behind 400 KB/s, that made no window under load 
 for up to five minutes.
 
 **Tests.** `BrokerClientTest`, `FetchSizeLimitTest`, `BusyBacklogTest`, and `SharedLinkTest`, where one is expected to fail.
+
+**Since then.** Turns were replaced by [a limit on bytes in flight](fetch-quotas.md).

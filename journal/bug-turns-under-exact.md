@@ -16,3 +16,5 @@ A node that sheds gives up input to be on time. One under `--exact` cannot, so i
 Growing each turn to about 60% of the link was tried and dropped: in one run the node stayed degraded, and three later windows were late where none had been.
 
 **Tests.** `SharedLinkTest`: `aNodeThatShedsNothingHasTheWholeOfASlowLink`, and `turnsUseOverHalfOfALongLink`, which is expected to fail.
+
+**Since then.** Turns were replaced by [a limit on bytes in flight](fetch-quotas.md).

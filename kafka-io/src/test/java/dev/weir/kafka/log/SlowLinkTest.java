@@ -132,7 +132,7 @@ class SlowLinkTest {
 
   @Test
   void aRecountWaitsWhileLiveReadingIsBehind() {
-    arrive(TRICKLING);
+    cross(TRICKLING);
     Fetch live = new Fetch("broker", FETCH_BYTES, false);
     int bytes = gate.admit(live, nowMs).orElseThrow();
     nowMs += 100;
@@ -145,12 +145,9 @@ class SlowLinkTest {
 
   @Test
   void responsesThatWaitedInTheSocketDoNotFreeALink() {
-    arrive(new FetchTiming(1_800_000, 1, 1000, 0));
+    cross(new FetchTiming(1_800_000, 1, 1000, 0));
     for (int i = 0; i < 10; i++) {
-      Fetch fetch = new Fetch("broker", FETCH_BYTES, false);
-      assertThat(gate.admit(fetch, nowMs)).isPresent();
-      nowMs += 100;
-      gate.arrived(fetch, new FetchTiming(180_000, 65, 35, 0), nowMs);
+      cross(new FetchTiming(180_000, 65, 35, 0));
     }
 
     assertThat(admit().orElseThrow()).isLessThan(FETCH_BYTES);
@@ -200,10 +197,19 @@ class SlowLinkTest {
     }
   }
 
+  private void cross(FetchTiming response) {
+    arriveAfter(response.tookMs(), response);
+  }
+
   private void arrive(FetchTiming response) {
+    arriveAfter(0, response);
+  }
+
+  private void arriveAfter(long passedMs, FetchTiming response) {
     gate.answeredIn(roundTripMs);
     Fetch fetch = new Fetch("broker", Integer.MAX_VALUE, false);
     assertThat(gate.admit(fetch, nowMs)).isPresent();
+    nowMs += passedMs;
     gate.arrived(fetch, response, nowMs);
   }
 
