@@ -21,8 +21,8 @@ overlapping all that it had reported. The planner now keeps such a checkpoint un
 **When a broker is the cause,** a rescuer can do no better. A node that has stalled anywhere offers no CPU, so nodes that all wait for one broker do not read each other's
 partitions. The price is that they would not rescue a node that died in the same seconds. A stall that begins in a window's last second or so is noticed too late, and is flagged as before.
 
-**A side effect.** With the rule off, the seven runs of `DisturbanceStudiesIT` miss one goal of width between them (KNOWN-11), and with it they miss none. That goal is met or missed
-by the luck of the seed, so this does not show that it is fixed.
+**A side effect.** With the rule off, the seven runs of `DisturbanceStudiesIT` missed one goal of width between them (KNOWN-11), and with it they missed none. That was no fix:
+of three further seeds, two still miss it. The test now has one of those too.
 
 **Tests.** `StalledReaderTest` silences one simulated node's input 3.5, 5 and 8 s before a close. All three windows miss input with the rule turned off, and none with it.
 Also `StallWatchTest`, `RescuePlannerTest` and `RescueTest`.

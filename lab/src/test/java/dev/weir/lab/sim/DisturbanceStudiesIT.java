@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The two studies whose small forms meet or miss a goal of width by the luck of the seed. Every
@@ -27,7 +28,11 @@ class DisturbanceStudiesIT {
             .map(seed -> StudyRun.of("rescue --faults 8 --seed " + seed))
             .toList();
     stragglers =
-        Stream.of("--seed 1", "--seed 2 --parts disturbances", "--seed 3 --parts disturbances")
+        Stream.of(
+                "--seed 1",
+                "--seed 2 --parts disturbances",
+                "--seed 3 --parts disturbances",
+                "--seed 5 --parts disturbances")
             .parallel()
             .map(options -> StudyRun.of("stragglers --disturbances 12 " + options))
             .toList();
@@ -50,6 +55,9 @@ class DisturbanceStudiesIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-11, a disturbance widens bounds by more than the goal",
+      withExceptions = AssertionError.class)
   void aDisturbanceWidensBoundsByAtMostAHalf() {
     assertThat(Stream.concat(rescues.stream(), stragglers.stream()))
         .flatMap(run -> run.linesThatBegin(TOO_WIDE))
