@@ -48,6 +48,7 @@ Ends that an earlier build saved have no time of watching, and raise no doubt. T
   mended. Every count was then 0, so every broker seemed never to have restarted. The table of rules passed its unit tests, and `Kafka3CrashIT` caught it. `BrokerClientTest` now pins the count.
 - **A node that ran through a restore did not exit.** The write that confirms a shorter topic had no key, which a compacted topic refuses, and the error was logged only for debugging.
   `RestoreIT` caught it. An error that retrying cannot mend is now a warning.
+- **A window with a proved loss waited for an acceptance that could not help it,** since its time was in doubt too. `LostInputIT` caught it. It is now given up at once, as before.
 - **Readers can find a new leader before the watcher does,** and a result could then be exact a moment before its time fell into doubt. That was found by reading. A partition that does not answer
   is now judged by the best change of leader that could still come. If even that would not be clean, results are flagged at once.
 - **`weir verify` first excused a refusal for doubt if any result of the run was flagged.** It now wants one of the doubt's own time. The check of promises runs `weir accept`, and objects

@@ -13,6 +13,12 @@ public record InputGaps(Set<InputLoss> losses, List<InputDoubt> doubts) {
     return losses.stream().anyMatch(loss -> loss.touches(startMs, endMs, false));
   }
 
+  /** Whether a published window's recount must wait. No acceptance can help one that is lost. */
+  public boolean awaitsAcceptance(long startMs, long endMs) {
+    return isInDoubt(startMs, endMs)
+        && losses.stream().noneMatch(loss -> loss.touches(startMs, endMs, true));
+  }
+
   public boolean isInDoubt(long startMs, long endMs) {
     return doubts.stream().anyMatch(doubt -> doubt.touches(startMs, endMs));
   }

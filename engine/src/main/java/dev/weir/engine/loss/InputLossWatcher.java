@@ -74,7 +74,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private volatile boolean hasLooked;
   private volatile long steppedNs = System.nanoTime();
   private volatile InputGaps gaps = InputGaps.NONE;
-  private volatile List<InputDoubt> recordedDoubts = List.of();
+  private volatile InputGaps recorded = InputGaps.NONE;
 
   /** Only a few nodes need save the ends. The others follow those, and stand by as witnesses. */
   public InputLossWatcher(NodeContext context, RestoreWatcher restores, BooleanSupplier savesEnds) {
@@ -112,9 +112,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
     return gaps;
   }
 
-  /** Those that wait for an operator. For any thread. */
-  public List<InputDoubt> recordedDoubts() {
-    return recordedDoubts;
+  /** Only what the topic of ends holds. For any thread. */
+  public InputGaps recorded() {
+    return recorded;
   }
 
   @Override
@@ -235,8 +235,8 @@ public final class InputLossWatcher implements WorkerThread.Task {
   /** Lets other threads see what it knows. */
   private void announce() {
     losses.addAll(topic.losses());
-    recordedDoubts = topic.doubts();
-    List<InputDoubt> doubts = new ArrayList<>(recordedDoubts);
+    recorded = new InputGaps(topic.losses(), topic.doubts());
+    List<InputDoubt> doubts = new ArrayList<>(recorded.doubts());
     doubts.addAll(LeaderChange.widestDoubts(suspected.values()));
     coming.ifPresent(doubts::add);
     gaps = new InputGaps(Set.copyOf(losses), List.copyOf(doubts));

@@ -113,14 +113,14 @@ public final class MergerReplicas implements AutoCloseable {
 
   /** The doubts that wait for an operator, if this node keeps watch. This never blocks. */
   public List<InputDoubt> doubts() {
-    return lossWatcher == null ? List.of() : lossWatcher.recordedDoubts();
+    return lossWatcher == null ? List.of() : lossWatcher.recorded().doubts();
   }
 
-  /** What is lost or in doubt; empty unless this node has a fresh view. This never blocks. */
+  /** The recorded losses, and all doubts; empty unless this node has a fresh view. This never blocks. */
   public Optional<InputGaps> inputGaps() {
     return Optional.ofNullable(lossWatcher)
         .filter(InputLossWatcher::hasLooked)
-        .map(InputLossWatcher::gaps);
+        .map(watcher -> new InputGaps(watcher.recorded().losses(), watcher.gaps().doubts()));
   }
 
   private InputTransactionWatcher transactions() {

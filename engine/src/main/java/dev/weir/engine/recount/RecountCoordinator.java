@@ -199,7 +199,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     return live.get()
         .replicas()
         .inputGaps()
-        .map(gaps -> backlog.next(WINDOWS_IN_HAND, ms -> !gaps.isInDoubt(ms, endOf(ms))))
+        .map(gaps -> backlog.next(WINDOWS_IN_HAND, ms -> !gaps.awaitsAcceptance(ms, endOf(ms))))
         .orElse(List.of());
   }
 

@@ -105,6 +105,7 @@ class LostInputIT {
     send(0, 400);
 
     await().atMost(PATIENCE).until(() -> results.containsKey(windowMs)); // A backlog comes last.
+    WatchedJob.acceptAll(cluster.kafka()); // If only the reader saw them, the recount waits for it.
     await()
         .atMost(PATIENCE)
         .until(() -> recounts.containsKey(windowMs) || isExact(results.get(windowMs)));

@@ -58,6 +58,7 @@ class RestoreIT {
       job.startNode();
       job.send();
       job.awaitWatchPast(job.send() + WINDOW_MS);
+      assertThat(job.awaitRecount(lateMs).path("unrecountable").asText()).isEqualTo("input_lost");
       WatchedJob.acceptAll(job.cluster.kafka());
 
       assertThat(job.refusal(earlyMs)).contains("has lost some of its input");
