@@ -13,5 +13,6 @@ always began one record before its range.
 **Not chosen.** Trusting the empty search needs no result, but one deleted record with a stamp in the future would make it false.
 
 **What is left.** Events in so slow a tier, or a quiet partition with no results, still cannot be billed. The refusal names the setting.
+No client can read them: at 1 s a read, a bare fetch that offered to wait 5 s came back empty after 0.51 s. In the case above the busy partition's events had moved there too, so it is still refused, now for that partition.
 
 **Tests.** `WindowStartLocatorTest` and `ExactPartitionScanTest.onlyAWindowThatResultsShowToBeEmpty…`.

@@ -116,7 +116,10 @@ public final class MergerReplicas implements AutoCloseable {
     return lossWatcher == null ? List.of() : lossWatcher.recorded().doubts();
   }
 
-  /** The recorded losses, and all doubts; empty unless this node has a fresh view. This never blocks. */
+  /**
+   * The recorded losses, and all doubts; empty unless this node has a fresh view. This never
+   * blocks.
+   */
   public Optional<InputGaps> inputGaps() {
     return Optional.ofNullable(lossWatcher)
         .filter(InputLossWatcher::hasLooked)
