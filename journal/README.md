@@ -12,6 +12,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [The variance of skipping, when a partial has many partitions](variance-of-skipping.md)
 - [Strays are remembered by stratum](strays-by-stratum.md)
 - [A normal error needs no phantom](normal-errors.md)
+- [Small groups, when little is skipped](long-tail.md)
+- [Totals by replicate sums](replicate-sums.md)
 - [What unread input costs](unread-input.md)
 - [Heavy tails, aborted offsets and averages](heavy-tails.md)
 - [A breakdown's rows](merger-rows.md)

@@ -74,4 +74,4 @@ In a later run no window was open. The totals are wide because of the windows th
 five sixths of even the normal load, and the burst reached only a third of its rate. One window left 1.3 to 1.5% in doubt, and every bot then held for its five minutes. The three that had gone on
 had 12 to 14% in doubt after the burst, so the run was stopped there. On a quiet machine it might do better. But it makes a bot miss every burst, and stand idle on a node that always skips, so it was not kept.
 
-`PacedCampaignTotalTest` shows the width, and is expected to fail.
+Results now carry that covariance, as [replicate sums](replicate-sums.md).

@@ -89,15 +89,21 @@ public final class BlockVarianceEstimator {
    */
   private final double[] shortening;
 
+  // By block: the replicate to which its residual adds, and with what factor.
+  private final int[] replicateOf;
+  private final double[] replicateFactors;
+
   /** Prefix sums of y over the blocks, for the group that is being estimated. */
   private final double[] worthBefore;
 
   /**
    * Takes a series of at least one block, in order of time.
    *
+   * @param hashes of the blocks, the same in every shard
    * @param usualLength the {@link #meanLength} of the blocks in which a phantom could be
    */
-  public BlockVarianceEstimator(List<Block> inOrder, int firstSlot, double usualLength) {
+  public BlockVarianceEstimator(
+      List<Block> inOrder, long[] hashes, int firstSlot, double usualLength) {
     this.firstSlot = firstSlot;
     blocks = inOrder.size();
     Block all = inOrder.stream().reduce(Block::plus).orElseThrow();
@@ -106,6 +112,10 @@ public final class BlockVarianceEstimator {
     exposure = Math.max(LEAST_EXPOSURE, 1 / StrictMath.log1p(1 / meanOdds));
     odds = inOrder.stream().mapToDouble(b -> b.weightedOdds() / b.skipped()).toArray();
     perOdds = Arrays.stream(odds).map(a -> 1 / a).toArray();
+    replicateOf = Arrays.stream(hashes).mapToInt(Replicates::placeOf).toArray();
+    replicateFactors = new double[blocks];
+    Arrays.setAll(
+        replicateFactors, i -> Replicates.signOf(hashes[i]) * Math.sqrt(odds[i] * (odds[i] + 1)));
     lengths = new double[blocks];
     worthBefore = new double[blocks + 1];
     double squares = 0;
@@ -207,6 +217,7 @@ public final class BlockVarianceEstimator {
         notable = into.leastNotable(exposure);
       }
     }
+    into.addSampled(worthBefore[blocks]);
     into.addLowest(-lowest, exposure);
     double variance = Math.max(direct, pooledWeight * squares);
     if (isThin()) {
@@ -226,6 +237,13 @@ public final class BlockVarianceEstimator {
   private static double fromRate(double worth, double length, double rate, double offsetsRead) {
     double others = 1 - length / offsetsRead;
     return others < 1.0 / FEW_BLOCKS ? worth : (worth - rate * length) / Math.sqrt(others);
+  }
+
+  /** Adds the residuals that an extrapolation left to its {@link Replicates}. */
+  public void replicate(double[] slots, double[] replicates) {
+    for (int i = 0; i < blocks; i++) {
+      replicates[replicateOf[i]] += replicateFactors[i] * slots[firstSlot + i];
+    }
   }
 
   /** The covariance of two extrapolations, from the residuals that they left. */

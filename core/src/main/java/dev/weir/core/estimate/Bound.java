@@ -10,8 +10,10 @@ import dev.weir.core.job.RationalFactor;
  * @param high infinite if no finite upper bound can be promised
  * @param standardError of an extrapolated sum's estimate, as far as its sample shows. Totals need
  *     it, since the rest of an arm does not grow as a variance does. NaN if it is not stated.
+ * @param replicates that error's {@link Replicates}, packed. NaN if they are not stated.
  */
-public record Bound(double estimate, double low, double high, double standardError) {
+public record Bound(
+    double estimate, double low, double high, double standardError, double replicates) {
 
   /** SQL's null: a ratio whose denominator is exactly zero, or a sum of no values. */
   public static final Bound UNDEFINED = new Bound(Double.NaN, Double.NaN, Double.NaN);
@@ -34,8 +36,12 @@ public record Bound(double estimate, double low, double high, double standardErr
     this(estimate, low, high, Double.NaN);
   }
 
-  public Bound withStandardError(double error) {
-    return new Bound(estimate, low, high, error);
+  public Bound(double estimate, double low, double high, double standardError) {
+    this(estimate, low, high, standardError, Double.NaN);
+  }
+
+  public Bound withError(double itsStandardError, double itsReplicates) {
+    return new Bound(estimate, low, high, itsStandardError, itsReplicates);
   }
 
   public static Bound exact(double value) {
@@ -98,7 +104,7 @@ public record Bound(double estimate, double low, double high, double standardErr
     Bound scaled = over(ONE, scale);
     return scaled.isExact() && scaled.high >= LARGEST_EXACT_SUM
         ? new Bound(scaled.estimate, Math.nextDown(scaled.low), Math.nextUp(scaled.high))
-        : scaled.withStandardError(standardError * scale.apply(1, 1));
+        : scaled.withError(standardError * scale.apply(1, 1), replicates);
   }
 
   /**

@@ -48,20 +48,23 @@ public final class BoundAccumulator {
   private static final int WORST_BELOW = 3;
   private static final int WORST_ABOVE = 4;
   private static final int SQUARES = 5;
-  private static final int SHARED_SQUARES = 6;
+  static final int SHARED_SQUARES = 6;
   private static final int VALUES = 7;
   private static final int NULLS = 8;
   private static final int INEXACT = 9;
-  private static final int PHANTOMS_BELOW = 10;
-  private static final int PHANTOMS_ABOVE = 11;
-  private static final int WIDTH = 12;
+  static final int PHANTOMS_BELOW = 10;
+  static final int PHANTOMS_ABOVE = 11;
+  static final int WIDTH = 12;
 
   /** How a term's error combines with those of others. */
   public enum Kind {
     EXACT,
     WORST_CASE,
     INDEPENDENT,
-    SHARED;
+    SHARED,
+
+    /** A shared term with {@link Replicates}. It has them only if its estimate is unbiased. */
+    REPLICATED;
 
     /**
      * The kind of an inexact row. If ranges were skipped, all groups' errors come from the same
@@ -107,12 +110,13 @@ public final class BoundAccumulator {
     sums[at + BELOW] += below;
     sums[at + ABOVE] += above;
     if (kind != Kind.WORST_CASE && Double.isFinite(above)) {
-      boolean stated = kind == Kind.SHARED && !Double.isNaN(ofVariance);
+      boolean isShared = kind == Kind.SHARED || kind == Kind.REPLICATED;
+      boolean stated = isShared && !Double.isNaN(ofVariance);
       double arm = stated ? ofVariance : Math.max(below, above);
-      sums[at + (kind == Kind.SHARED ? SHARED_SQUARES : SQUARES)] += arm * arm;
+      sums[at + (isShared ? SHARED_SQUARES : SQUARES)] += arm * arm;
       sums[at + PHANTOMS_BELOW] += square(Math.max(0, below * below - arm * arm));
       sums[at + PHANTOMS_ABOVE] += square(Math.max(0, above * above - arm * arm));
-      double bias = stated ? BIAS_SHARE_OF_EXTRAPOLATED : BIAS_SHARE;
+      double bias = kind == Kind.REPLICATED ? 0 : stated ? BIAS_SHARE_OF_EXTRAPOLATED : BIAS_SHARE;
       sums[at + WORST_BELOW] += bias * below;
       sums[at + WORST_ABOVE] += bias * above;
     } else {
@@ -195,7 +199,7 @@ public final class BoundAccumulator {
     }
   }
 
-  /** Adds one group's sums over time to those of other groups. */
+  /** Adds one group's sums over time to those of other groups, as if all erred together. */
   public static void addGroup(double[] sums, double[] group) {
     for (int i = 0; i < sums.length; i++) {
       sums[i] =

@@ -25,17 +25,21 @@ public final class SkippedSumEstimate {
    */
   private static final double BORROWED_DEGREES = 8;
 
-  // A sum of so many like events, in so many like blocks, has next to no skew.
-  private static final double MANY_EVENTS = 200;
-  private static final double MANY_BLOCKS = 16;
-
   /** A variance is raised by at most this many of its standard errors. */
   private static final double MOST_LUCK = 4;
+
+  /** A group may be this much more common in the skipped offsets than in all. */
+  private static final double UNEVENNESS = 2;
 
   private double amount;
   private double thinAmount;
 
+  /** What it had in the sampled ranges. */
+  private double worthSampled;
+
   private double variance;
+  private double expectedVariance;
+  private double replicates;
 
   /** ΣV²/ν over partitions, for the Welch-Satterthwaite degrees of freedom. */
   private double unsteadiness;
@@ -57,7 +61,13 @@ public final class SkippedSumEstimate {
   // The reaches of the most extreme blocks, and of what may be there though no block shows it.
   private double reachAbove;
   private double reachBelow;
+  private double reachOfOrdinary;
   private double reachOfUnseen;
+
+  /** If it can have lost only a few events, this replaces its variance and its own phantoms. */
+  private double reachIfFew = Double.POSITIVE_INFINITY;
+
+  private double eventsIfFew = Double.POSITIVE_INFINITY;
 
   /** Over the series that are not thin, each one's variance times its mean squared residual. */
   private double weightedSquares;
@@ -65,12 +75,16 @@ public final class SkippedSumEstimate {
   /** As {@link #unsteadiness}, but by the blocks that carry the variance. A thin series has one. */
   private double concentration;
 
-  /** See {@link #normalityOfSample}. It is 0 unless enough other groups seem normal too. */
+  /** See {@link SampleNormality}. It is 0 unless enough other groups seem normal too. */
   private double normality;
 
   private PooledDesignEffect pooled = PooledDesignEffect.UNKNOWN;
 
   private double eventWorth;
+
+  /** As {@link #eventWorth}, but with its highest block, which may be most of a small group. */
+  private double meanEvent;
+
   private double exposure;
 
   /** The dispersion that other groups show; 0 if it is not relied on. */
@@ -91,6 +105,10 @@ public final class SkippedSumEstimate {
   void addResiduals(double itsVariance, double meanSquare, double weightedDegrees) {
     weightedSquares += itsVariance * meanSquare;
     concentration += itsVariance * itsVariance / weightedDegrees;
+  }
+
+  void addSampled(double worth) {
+    worthSampled += worth;
   }
 
   void addCountingNoise(double linearPart, double quadraticPart) {
@@ -135,6 +153,7 @@ public final class SkippedSumEstimate {
   public void describeEvents(double value, double events, double typical) {
     double ordinary = Math.max(0, value - highestWorth);
     eventWorth = Math.max(1, (ordinary + TYPICAL_EVENTS * typical) / (events + TYPICAL_EVENTS));
+    meanEvent = Math.max(1, (value + typical) / (events + 1));
     normality = normalityOfSample();
   }
 
@@ -164,6 +183,50 @@ public final class SkippedSumEstimate {
   public void allowForRuns(double events, double partitionExposure) {
     exposure = Math.max(exposure, partitionExposure);
     reachOfUnseen = Math.max(reachOfUnseen, events * eventWorth * partitionExposure);
+  }
+
+  /**
+   * The same for a group's ordinary events. Where little was skipped, however thinly, its rate
+   * elsewhere limits how many can have escaped (journal/long-tail.md).
+   *
+   * @param events all that it is estimated to have
+   * @param skippedShare of the offsets where it could be
+   */
+  public void allowForOrdinary(
+      double events,
+      double run,
+      double skippedShare,
+      double partitionExposure,
+      FewSkippedEvents few,
+      ConfidenceConstants confidence) {
+    double escaping = confidence.phantoms() * partitionExposure;
+    double runs = UNEVENNESS * FewSkippedEvents.expected(events / run, skippedShare);
+    double limit =
+        runs < escaping ? Math.min(escaping, FewSkippedEvents.worth(runs, confidence)) : escaping;
+    exposure = Math.max(exposure, partitionExposure);
+    reachOfOrdinary = run * limit * eventWorth / confidence.phantoms();
+    reachIfFew =
+        meanEvent
+            * few.arm(events, skippedShare, amount() / meanEvent, confidence)
+            / confidence.phantoms();
+    if (Double.isFinite(reachIfFew)) {
+      eventsIfFew = FewSkippedEvents.expected(events, skippedShare);
+    }
+    if (limit < escaping || reachIfFew < reachOfOrdinary) {
+      // Over many windows, as many as ever can escape, though no row's sample shows a variance.
+      expectedVariance =
+          skippedShare * events * run * eventWorth * eventWorth * (partitionExposure + 0.5);
+    }
+  }
+
+  /** Lets this group, if it is small, show how the events of small groups come. */
+  public void addTo(FewSkippedEvents few, double events, double skippedShare) {
+    few.add(
+        events,
+        skippedShare,
+        amount / meanEvent,
+        variance / (meanEvent * meanEvent),
+        amount / worthSampled);
   }
 
   /** Widens the reach so that the upper arm allows for at least this many average events. */
@@ -201,31 +264,22 @@ public final class SkippedSumEstimate {
     // A sum of few events is skewed to the right, so the upper arm gets a little more than variance
     // and phantoms give.
     double doubt = 1 - normality;
-    double skew = doubt * Math.max(0, Math.max(reachAbove, reachOfUnseen) - reachBelow) / 2;
+    double own = Math.max(reachAbove, Math.max(reachOfOrdinary, reachOfUnseen));
+    double above = confidence.arm(raised, reach) + doubt * Math.max(0, own - reachBelow) / 2;
     return new ErrorMargins(
-        amount(), confidence.arm(raised, doubt * reachBelow), confidence.arm(raised, reach) + skew);
+        amount(),
+        confidence.arm(raised, doubt * reachBelow),
+        Math.min(above, confidence.phantoms() * Math.max(reachIfFew, reach)));
   }
 
-  /**
-   * How far, from 0 to 1, the sample shows the error to be normal: it is the sum of many events in
-   * many blocks, and no block is further out than the furthest of so many would be by chance. Such
-   * a block is already in the variance, and is no evidence of a phantom.
-   */
   private double normalityOfSample() {
     if (weightedSquares == 0 || countingNoise() <= 0) {
       return 0;
     }
-    double blocks = variance * variance / concentration;
-    double furthest = Math.max(highest, lowest) / Math.sqrt(weightedSquares / variance);
-    // About one normal sample in twenty has a block beyond this.
-    double byChance = Math.sqrt(2 * StrictMath.log(4 * blocks));
-    return ramp(amount * amount / variance, MANY_EVENTS / 4, MANY_EVENTS)
-        * ramp(blocks, MANY_BLOCKS / 4, MANY_BLOCKS)
-        * (1 - ramp(furthest, byChance, byChance + 1));
-  }
-
-  private static double ramp(double value, double zeroAt, double oneAt) {
-    return Math.max(0, Math.min(1, (value - zeroAt) / (oneAt - zeroAt)));
+    return SampleNormality.of(
+        amount * amount / variance,
+        variance * variance / concentration,
+        Math.max(highest, lowest) / Math.sqrt(weightedSquares / variance));
   }
 
   public boolean seemsNormal() {
@@ -298,6 +352,20 @@ public final class SkippedSumEstimate {
     return Math.max(0, left) * studentFactor(confidence);
   }
 
+  public void setReplicates(double[] ofItsBlocks) {
+    replicates = Replicates.pack(ofItsBlocks);
+  }
+
+  /** Its {@link Replicates}, packed. */
+  public double replicates() {
+    return replicates;
+  }
+
+  /** The variance that a total should count on. A sample of few events often shows too little. */
+  public double varianceForTotals() {
+    return Math.max(variance, expectedVariance);
+  }
+
   /** The variance that the blocks show. */
   public double variance() {
     return variance;
@@ -305,7 +373,20 @@ public final class SkippedSumEstimate {
 
   /** The reach of the phantom that the group's own blocks in this window suggest. */
   public double reach() {
-    return Math.max((1 - normality) * reachAbove, reachOfUnseen);
+    double ofBlocks = Math.max((1 - normality) * reachAbove, reachOfOrdinary);
+    return Math.max(Math.min(ofBlocks, reachIfFew), reachOfUnseen);
+  }
+
+  /**
+   * The most that it needs for ordinary blocks, its peers' included. Infinite unless it is small.
+   */
+  public double reachIfFew() {
+    return reachIfFew;
+  }
+
+  /** How many skipped events it may have on average, beyond those that were extrapolated. */
+  public double eventsUnshown() {
+    return Math.min(exposure, eventsIfFew);
   }
 
   /**

@@ -56,7 +56,8 @@ final class PhantomReachEstimator {
   double ofBlock(GroupSums group) {
     SkippedSumEstimate skipped = group.extrapolation(source);
     double ofPast = skipped.exposure() * remembered(group);
-    double ofPeers = peers.reach(skipped, group.estimate(source), isNew(group));
+    double ofPeers =
+        Math.min(skipped.reachIfFew(), peers.reach(skipped, group.estimate(source), isNew(group)));
     return Math.max(skipped.reach(), Math.max(ofPast, ofPeers));
   }
 
@@ -65,7 +66,7 @@ final class PhantomReachEstimator {
    * extrapolated, plus a few that the sample may not have shown.
    */
   double ofLargeEvent(GroupSums group) {
-    double unseen = group.skippedEvents(source) + group.extrapolation(source).exposure();
+    double unseen = group.skippedEvents(source) + group.extrapolation(source).eventsUnshown();
     double ofTail = unseen > 0 ? tail.of(group, group.events(source), unseen) / phantoms : 0;
     return Math.max(ofTail, ofRareEvents(group));
   }

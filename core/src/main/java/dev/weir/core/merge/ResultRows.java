@@ -29,6 +29,7 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
   private final double[][] lows;
   private final double[][] highs;
   private final double[][] standardErrors;
+  private final double[][] replicates;
 
   /** The first rows, as far as they were given as objects. */
   private final List<Result.Row> given = new ArrayList<>();
@@ -40,6 +41,7 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
     lows = estimates.clone();
     highs = estimates.clone();
     standardErrors = new double[measures][];
+    replicates = new double[measures][];
     names.reserve(mostRows, 0);
   }
 
@@ -98,8 +100,10 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
       if (!hasStandardErrors(measure)) {
         standardErrors[measure] = new double[flagCodes.length];
         Arrays.fill(standardErrors[measure], Double.NaN);
+        replicates[measure] = standardErrors[measure].clone();
       }
       standardErrors[measure][row] = bound.standardError();
+      replicates[measure][row] = bound.replicates();
     }
   }
 
@@ -126,7 +130,7 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
     return standardErrors[measure] != null;
   }
 
-  // These four are as in a Bound.
+  // These five are as in a Bound.
 
   public double estimate(int row, int measure) {
     return estimates[measure][row];
@@ -142,6 +146,10 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
 
   public double standardError(int row, int measure) {
     return hasStandardErrors(measure) ? standardErrors[measure][row] : Double.NaN;
+  }
+
+  public double replicates(int row, int measure) {
+    return hasStandardErrors(measure) ? replicates[measure][row] : Double.NaN;
   }
 
   /** Every row's flags are among these. */
@@ -165,7 +173,13 @@ public final class ResultRows extends AbstractList<Result.Row> implements Random
     }
     Bound[] bounds = new Bound[measures()];
     for (int m = 0; m < bounds.length; m++) {
-      bounds[m] = new Bound(estimate(row, m), low(row, m), high(row, m), standardError(row, m));
+      bounds[m] =
+          new Bound(
+              estimate(row, m),
+              low(row, m),
+              high(row, m),
+              standardError(row, m),
+              replicates(row, m));
     }
     Flags flags = flags(row);
     return new Result.Row(names.values(row), Arrays.asList(bounds), flags.basis(), flags.reasons());

@@ -1,5 +1,7 @@
 package dev.weir.core.merge;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import dev.weir.core.estimate.BlockVarianceEstimator;
 import dev.weir.core.sample.OffsetSpan;
 import dev.weir.core.sample.Partial;
@@ -23,15 +25,18 @@ final class SampledBlockLayout {
 
   static final int NONE = -1;
 
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
   /**
    * One block of one partial.
    *
    * @param slots where its slot is to be noted, by the block's number
    * @param position orders the partials of a series
+   * @param hash is the same in every shard, and in both kinds of series
    */
   @SuppressWarnings("ArrayRecordComponent") // Shared, to be filled in.
   private record Entry(
-      int[] slots, int number, long position, BlockVarianceEstimator.Block block) {}
+      int[] slots, int number, long position, long hash, BlockVarianceEstimator.Block block) {}
 
   private final List<BlockVarianceEstimator> series = new ArrayList<>();
 
@@ -75,20 +80,23 @@ final class SampledBlockLayout {
     int blocks = partial.ranges().stream().mapToInt(SampledRange::block).max().orElse(-1) + 1;
     readerSlots[place] = noSlots(blocks);
     Map<Integer, Long> starts = new HashMap<>();
+    long ofPartial = partial.header().windowMs();
     for (OffsetSpan span : partial.spans()) {
+      ofPartial = HASHER.hashLongLongLongToLong(ofPartial, span.partition(), span.from());
       starts.putIfAbsent(span.partition(), span.from());
     }
     for (SampledRange range : partial.ranges()) {
       var block = BlockVarianceEstimator.Block.ofRange(range.read(), range.skipped());
       int partition = range.partition();
+      long hash = HASHER.hashLongLongToLong(ofPartial, range.block());
       int[] ofPartition =
           partitionSlots.get(place).computeIfAbsent(partition, p -> noSlots(blocks));
       append(
           byReader.computeIfAbsent(partial.header().source(), source -> new ArrayList<>()),
-          new Entry(readerSlots[place], range.block(), place, block));
+          new Entry(readerSlots[place], range.block(), place, hash, block));
       append(
           byPartition.computeIfAbsent(partition, p -> new ArrayList<>()),
-          new Entry(ofPartition, range.block(), starts.getOrDefault(partition, 0L), block));
+          new Entry(ofPartition, range.block(), starts.getOrDefault(partition, 0L), hash, block));
     }
   }
 
@@ -104,7 +112,12 @@ final class SampledBlockLayout {
     if (last != null && last.slots() == next.slots() && last.number() == next.number()) {
       entries.set(
           entries.size() - 1,
-          new Entry(last.slots(), last.number(), last.position(), last.block().plus(next.block())));
+          new Entry(
+              last.slots(),
+              last.number(),
+              last.position(),
+              last.hash(),
+              last.block().plus(next.block())));
     } else {
       entries.add(next);
     }
@@ -126,7 +139,10 @@ final class SampledBlockLayout {
     partitions.add(partition);
     series.add(
         new BlockVarianceEstimator(
-            entries.stream().map(Entry::block).toList(), firstSlot, usualLength));
+            entries.stream().map(Entry::block).toList(),
+            entries.stream().mapToLong(Entry::hash).toArray(),
+            firstSlot,
+            usualLength));
   }
 
   int size() {

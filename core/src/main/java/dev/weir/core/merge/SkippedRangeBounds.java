@@ -197,14 +197,30 @@ final class SkippedRangeBounds {
   /** The bound that a source's {@link #arms} give. */
   Bound bound(GroupSums group, int source, ErrorMargins arms, ConfidenceConstants confidence) {
     Bound bound = possible(arms, group, source);
-    return learned ? bound.withStandardError(standardError(group, source, confidence)) : bound;
+    if (!learned) {
+      return bound;
+    }
+    SkippedSumEstimate skipped = group.extrapolation(source);
+    double ofSkipping = skipped.varianceForTotals();
+    double ofDecoding = varianceOfDecoding(group, source, confidence);
+    // Skipping causes no bias. A ratio from few decodes has a little, which long totals add up.
+    double replicates = ofDecoding > ofSkipping ? Double.NaN : skipped.replicates();
+    return bound.withError(withFewDigits(Math.sqrt(ofSkipping + ofDecoding)), replicates);
   }
 
-  /** The standard error of a group's estimate, rounded up to few digits to keep results short. */
-  private static double standardError(GroupSums group, int source, ConfidenceConstants confidence) {
+  /** If every decoded event was worth its size, the arms of decoding are for phantoms alone. */
+  private static double varianceOfDecoding(
+      GroupSums group, int source, ConfidenceConstants confidence) {
+    if (group.estimator(source).ratio() == 1 && group.estimator(source).decodedValue() > 0) {
+      return 0;
+    }
     ErrorMargins decoded = ofDecoding(group, source, confidence);
-    double ofDecoding = Math.max(decoded.below(), decoded.above()) / confidence.z();
-    double error = Math.sqrt(group.extrapolation(source).variance() + ofDecoding * ofDecoding);
+    double error = Math.max(decoded.below(), decoded.above()) / confidence.z();
+    return error * error;
+  }
+
+  /** Rounds up, to keep results short. */
+  private static double withFewDigits(double error) {
     return error < 100 ? Math.ceil(8 * error) / 8 : Math.ceil(error);
   }
 

@@ -2,7 +2,9 @@ package dev.weir.core.merge;
 
 import dev.weir.core.estimate.BlockVarianceEstimator;
 import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.FewSkippedEvents;
 import dev.weir.core.estimate.PooledDesignEffect;
+import dev.weir.core.estimate.Replicates;
 import dev.weir.core.estimate.SkippedBlockEstimateCodec;
 import dev.weir.core.estimate.SkippedSumEstimate;
 import dev.weir.core.job.CompiledJob;
@@ -31,9 +33,6 @@ final class SkippedRangeExtrapolator {
   /** Even if none was seen, this share of a group's events may be in other partitions. */
   static final double UNSEEN_STRAYS = 0.001;
 
-  /** A spread group may be this much more common in the skipped offsets than in all. */
-  private static final double UNEVENNESS = 2;
-
   private final ConfidenceConstants confidence;
   private final WindowSums sums;
   private final KeyPartitioningDetector partitioning;
@@ -57,6 +56,7 @@ final class SkippedRangeExtrapolator {
   private final double[] typicalEvent;
   private final double[] commonDispersion;
   private final PooledDesignEffect[] designEffect;
+  private final FewSkippedEvents[] few;
   private final double[] runLength;
   private final double[] eventOfValue;
 
@@ -65,6 +65,7 @@ final class SkippedRangeExtrapolator {
   private final double[][] slots;
   private final BitSet[] seenIn;
   private final double[] ratios;
+  private final double[] replicates = new double[Replicates.COUNT];
 
   /**
    * By source, the amount that was read: in each partition's series, and in the strata that have no
@@ -98,6 +99,8 @@ final class SkippedRangeExtrapolator {
     typicalEvent = new double[termOf.length];
     commonDispersion = new double[termOf.length];
     designEffect = new PooledDesignEffect[termOf.length];
+    few = new FewSkippedEvents[termOf.length];
+    Arrays.setAll(few, source -> new FewSkippedEvents());
     runLength = new double[termOf.length];
     eventOfValue = new double[termOf.length];
     worths = new SkippedBlockEstimateCodec[compiled.terms().size()];
@@ -160,10 +163,14 @@ final class SkippedRangeExtrapolator {
         samples
             .get(p)
             .extrapolate(slots[source], worth / read, read, group.estimator(source).largest(), sum);
+        samples.get(p).replicate(slots[source], replicates);
       }
+      sum.setReplicates(replicates);
+      Arrays.fill(replicates, 0);
       double value = group.estimator(source).scannedEstimate();
       sum.describeEvents(value, group.events(source), typicalEvent[source]);
       statistics[source].addSkipped(sum);
+      sum.addTo(few[source], group.events(source), skippedShare);
       extrapolations[source] = sum;
     }
     double[] covariances = new double[tops.length];
@@ -256,6 +263,7 @@ final class SkippedRangeExtrapolator {
     double events = 0;
     double strays = partitioning.strays(group, source);
     double home = 0;
+    double skippedAtHome = 0;
     boolean keepsToItsHome = false;
     for (int i = 0; i < group.strata().size(); i++) {
       StratumSums stratum = group.strata().get(i);
@@ -263,8 +271,11 @@ final class SkippedRangeExtrapolator {
         events += stratum.estimatedEvents();
         keepsToItsHome |= partitioning.keepsToItsHome(stratum);
         int series = samples.seriesOf(stratum.home());
-        home =
-            Math.max(home, series == SampledBlockLayout.NONE ? 0 : samples.get(series).exposure());
+        if (series != SampledBlockLayout.NONE) {
+          double covered = (double) sums.coverage().covered(stratum.home());
+          home = Math.max(home, samples.get(series).exposure());
+          skippedAtHome = Math.max(skippedAtHome, samples.get(series).skipped() / covered);
+        }
       }
     }
     double strayShare = statistics[source].strayShare();
@@ -273,17 +284,19 @@ final class SkippedRangeExtrapolator {
       strayShare = Math.min(strayShare, MOST_STRAYS);
     }
     if (strayShare > MOST_STRAYS || strays > MOST_STRAYS * events) {
-      // Where little was skipped, the group's rate elsewhere limits what single events can add.
-      double unseen = confidence.phantoms() / (1 - skippedShare);
-      double limit = confidence.poissonLimit(UNEVENNESS * skippedShare * (events / run + unseen));
       sum.allowForBlocks(windowExposure);
-      sum.allowForUpTo(
-          run * Math.min(confidence.phantoms() * windowExposure, Math.max(1, limit)), confidence);
+      sum.allowForOrdinary(events, run, skippedShare, windowExposure, few[source], confidence);
     } else if (group.strataIn(source) < Math.max(1, statistics[source].mostStrata())) {
-      sum.allowForRuns(run, Math.max(home, windowExposure));
+      sum.allowForOrdinary(
+          events,
+          run,
+          Math.max(skippedAtHome, skippedShare),
+          Math.max(home, windowExposure),
+          few[source],
+          confidence);
     } else {
       double limit = confidence.poissonLimit(strayShare * skippedShare * events);
-      sum.allowForRuns(1, home);
+      sum.allowForOrdinary(events, 1, skippedAtHome, home, few[source], confidence);
       // A group that is expected from earlier windows has no events here. Without this allowance it
       // would get the worst case.
       sum.allowForUpTo(Math.max(UNSEEN_STRAYS * Math.max(1, events), limit), confidence);

@@ -36,6 +36,7 @@ public final class ResultJson {
   private static final byte[] UNCERTAIN = ",\"uncertain\":true".getBytes(UTF_8);
   private static final byte[] END = {'}'};
   private static final byte[] STD_ERROR = ",\"std_error\":".getBytes(UTF_8);
+  private static final byte[] REPLICATES = ",\"replicates\":".getBytes(UTF_8);
 
   /** What follows a row's last measure, for each basis. */
   private static final Map<Result.Basis, byte[]> BASES = new EnumMap<>(Result.Basis.class);
@@ -290,6 +291,9 @@ public final class ResultJson {
       json.raw(LOW).number(bound.low()).raw(HIGH).number(bound.high());
       if (!Double.isNaN(bound.standardError())) {
         json.raw(STD_ERROR).number(bound.standardError());
+      }
+      if (!Double.isNaN(bound.replicates())) {
+        json.raw(REPLICATES).number(bound.replicates());
       }
     }
     json.raw(BASES.get(row.basis()));

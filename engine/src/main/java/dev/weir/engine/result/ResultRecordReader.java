@@ -42,6 +42,7 @@ public final class ResultRecordReader {
   private static final byte[] LOW = JsonRecordScanner.name("low");
   private static final byte[] HIGH = JsonRecordScanner.name("high");
   private static final byte[] STD_ERROR = JsonRecordScanner.name("std_error");
+  private static final byte[] REPLICATES = JsonRecordScanner.name("replicates");
 
   private final JsonRecordScanner in = new JsonRecordScanner();
   private final byte[][] fieldNames;
@@ -53,6 +54,7 @@ public final class ResultRecordReader {
   private final double[] lows;
   private final double[] highs;
   private final double[] standardErrors;
+  private final double[] replicates;
   private final List<String> reasons = new ArrayList<>();
   private Basis basis;
   private boolean isUncertain;
@@ -65,6 +67,7 @@ public final class ResultRecordReader {
     lows = new double[measures.size()];
     highs = new double[measures.size()];
     standardErrors = new double[measures.size()];
+    replicates = new double[measures.size()];
   }
 
   /**
@@ -78,6 +81,7 @@ public final class ResultRecordReader {
     Arrays.fill(lows, 0);
     Arrays.fill(highs, Double.POSITIVE_INFINITY);
     Arrays.fill(standardErrors, Double.NaN);
+    Arrays.fill(replicates, Double.NaN);
     reasons.clear();
     basis = null;
     isUncertain = false;
@@ -184,6 +188,8 @@ public final class ResultRecordReader {
       } else if (in.nameIs(STD_ERROR)) {
         double error = in.number(Double.NaN);
         standardErrors[measure] = error >= 0 && Double.isFinite(error) ? error : Double.NaN;
+      } else if (in.nameIs(REPLICATES)) {
+        replicates[measure] = in.number(Double.NaN);
       } else {
         in.skipValue();
       }
@@ -227,6 +233,11 @@ public final class ResultRecordReader {
   /** NaN if it has none. */
   public double standardError(int measure) {
     return standardErrors[measure];
+  }
+
+  /** NaN if it has none. */
+  public double replicates(int measure) {
+    return replicates[measure];
   }
 
   /** Null if it names none that is known. */

@@ -206,9 +206,10 @@ public final class ShardResultParser {
       values[position] = value == null ? null : shape.groupFields.get(position).canonical(value);
     }
     List<ServedBound> bounds = new ArrayList<>(shape.measures.length);
-    double[] errors = new double[shape.measures.length];
+    double[] errors = new double[2 * shape.measures.length];
     for (int measure : shape.measures) {
       errors[bounds.size()] = reader.standardError(measure);
+      errors[shape.measures.length + bounds.size()] = reader.replicates(measure);
       bounds.add(
           new ServedBound(reader.estimate(measure), reader.low(measure), reader.high(measure)));
     }

@@ -117,6 +117,11 @@ final class ColumnarTable {
     return row -> values[row];
   }
 
+  /** This, or the empty table if it has nothing but zeros. */
+  ColumnarTable unlessAllZero() {
+    return IntStream.range(0, allZero.length).allMatch(column -> allZero[column]) ? EMPTY : this;
+  }
+
   int size() {
     return groups.length;
   }

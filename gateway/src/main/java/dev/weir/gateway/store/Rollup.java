@@ -1,6 +1,7 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.BoundAccumulator;
+import dev.weir.core.estimate.Replicates;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
@@ -27,11 +28,21 @@ final class Rollup implements ShardContribution {
    */
   private final ColumnarTable table;
 
+  /** The same groups' {@link Replicates}. Empty if none has any. */
+  private final ColumnarTable replicates;
+
   private final int peaksColumn;
   private final int besideColumn;
 
   Rollup(TotalsRules rules, Certainty certainty) {
-    this(rules, certainty, Set.of(), false, rules.noneUnlisted(), ColumnarTable.EMPTY);
+    this(
+        rules,
+        certainty,
+        Set.of(),
+        false,
+        rules.noneUnlisted(),
+        ColumnarTable.EMPTY,
+        ColumnarTable.EMPTY);
   }
 
   private Rollup(
@@ -40,13 +51,15 @@ final class Rollup implements ShardContribution {
       Set<String> reasons,
       boolean hasUnseen,
       UnlistedAllowance unlisted,
-      ColumnarTable table) {
+      ColumnarTable table,
+      ColumnarTable replicates) {
     this.rules = rules;
     this.certainty = certainty;
     this.reasons = reasons;
     this.hasUnseen = hasUnseen;
     this.unlisted = unlisted;
     this.table = table;
+    this.replicates = replicates;
     peaksColumn = rules.zero().length;
     besideColumn = peaksColumn + rules.slots();
   }
@@ -84,8 +97,32 @@ final class Rollup implements ShardContribution {
     }
     // One row at a time, since a quarter of an hour can have far more groups than any window.
     Iterator<double[]> rows = groups.stream().map(group -> takeRow(group, sources)).iterator();
+    ColumnarTable sums = ColumnarTable.of(groups, rows);
     return new Rollup(
-        rules, certainty, allReasons, anyUnseen, allUnlisted, ColumnarTable.of(groups, rows));
+        rules,
+        certainty,
+        allReasons,
+        anyUnseen,
+        allUnlisted,
+        sums,
+        anyUnseen ? replicatesOf(groups, sources) : ColumnarTable.EMPTY);
+  }
+
+  private ColumnarTable replicatesOf(List<GroupKeyValues> groups, List<Source> sources) {
+    sources.forEach(source -> source.next = 0);
+    return ColumnarTable.of(
+            groups, groups.stream().map(group -> takeReplicates(group, sources)).iterator())
+        .unlessAllZero();
+  }
+
+  private double[] takeReplicates(GroupKeyValues group, List<Source> sources) {
+    double[] sums = Replicates.zero(rules.slots());
+    for (Source source : sources) {
+      if (source.isAt(group)) {
+        source.piece.addReplicates(sums, source.next++);
+      }
+    }
+    return sums;
   }
 
   /** Both are sorted by group, so one pass pairs them. */
@@ -146,6 +183,16 @@ final class Rollup implements ShardContribution {
   }
 
   @Override
+  public double[] addReplicates(double[] sums, int row) {
+    if (!hasReplicates()) {
+      return sums;
+    }
+    double[] all = sums == null ? Replicates.zero(rules.slots()) : sums;
+    replicates.addTo(all, row);
+    return all;
+  }
+
+  @Override
   public UnlistedAllowance unlisted() {
     return unlisted;
   }
@@ -173,7 +220,7 @@ final class Rollup implements ShardContribution {
   }
 
   long bytes() {
-    return table.bytes() + 256;
+    return table.bytes() + replicates.bytes() + 256;
   }
 
   void write(WireWriter out) {
@@ -195,6 +242,27 @@ final class Rollup implements ShardContribution {
     int fields = rules.query().stated().groupBy().size();
     ColumnarTable theirTable =
         ColumnarTable.read(in, fields, besideColumn + unlisted.width(), sharing);
-    return new Rollup(rules, certainty, theirReasons, theirUnseen, theirUnlisted, theirTable);
+    return new Rollup(
+        rules,
+        certainty,
+        theirReasons,
+        theirUnseen,
+        theirUnlisted,
+        theirTable,
+        ColumnarTable.EMPTY);
+  }
+
+  boolean hasReplicates() {
+    return replicates.size() > 0;
+  }
+
+  void writeReplicates(WireWriter out) {
+    replicates.write(out);
+  }
+
+  Rollup readReplicates(WireReader in, UnaryOperator<GroupKeyValues> sharing) {
+    int fields = rules.query().stated().groupBy().size();
+    ColumnarTable read = ColumnarTable.read(in, fields, Replicates.WIDTH * rules.slots(), sharing);
+    return new Rollup(rules, certainty, reasons, hasUnseen, unlisted, table, read);
   }
 }

@@ -1,6 +1,7 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.BoundAccumulator;
+import dev.weir.core.estimate.Replicates;
 import java.util.Set;
 
 /** One shard's part of a total: a window's rows, or a {@link Rollup} of many windows. */
@@ -14,6 +15,14 @@ interface ShardContribution {
    * Adds a row to some {@link BoundAccumulator}, and raises each peak to the row's busiest window.
    */
   void addRow(double[] sums, double[] peaks, int row);
+
+  /**
+   * Adds a row's {@link Replicates} to some sums, and gives those. They are null until a row has
+   * any. Leaving them out only widens a total.
+   */
+  default double[] addReplicates(double[] sums, int row) {
+    return sums;
+  }
 
   /** Whether its rows give the measure of a slot, or at least a limit to it. */
   default boolean bounds(int slot) {
@@ -53,6 +62,11 @@ interface ShardContribution {
     public void addRow(double[] sums, double[] peaks, int row) {
       totalling.addRow(sums, result, row);
       totalling.raisePeaks(peaks, result.rows(), row);
+    }
+
+    @Override
+    public double[] addReplicates(double[] sums, int row) {
+      return result.rows().anyExtrapolated() ? totalling.addReplicates(sums, result, row) : sums;
     }
 
     @Override

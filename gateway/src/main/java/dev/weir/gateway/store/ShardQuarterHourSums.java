@@ -200,6 +200,9 @@ public final class ShardQuarterHourSums {
     // These come last, where older gateways do not look.
     entries.forEach(entry -> entry.events().write(out));
     entries.forEach(entry -> entry.events().writeUnused(out));
+    if (rollups.values().stream().anyMatch(Rollup::hasReplicates)) {
+      rollups.values().forEach(rollup -> rollup.writeReplicates(out));
+    }
     return out.seal();
   }
 
@@ -246,6 +249,9 @@ public final class ShardQuarterHourSums {
         || sums.values().stream()
             .anyMatch(each -> each.reasons().contains(GroupTotal.INVALID_INPUT))) {
       entries.replaceAll(entry -> entry.with(WindowEvents.UNKNOWN));
+    }
+    if (in.remaining() > Integer.BYTES) {
+      sums.replaceAll((certainty, rollup) -> rollup.readReplicates(in, sharing));
     }
     return new ShardQuarterHourSums(empty.totalling, empty.key, entries, sums);
   }

@@ -17,7 +17,8 @@ import java.util.stream.IntStream;
 public final class ShardRows {
 
   // Column 0 indexes the reasons and 1 the bases; then come estimate, low and high for each
-  // measure. If any row states a standard error, one for each measure follows.
+  // measure. If any row states a standard error, one for each measure follows, and then their
+  // replicates.
   private static final int FIRST_BOUND = 2;
   private static final List<Basis> BASES = List.of(Basis.values());
 
@@ -35,7 +36,7 @@ public final class ShardRows {
 
   private ShardRows(Builder builder) {
     measures = builder.measures;
-    int width = FIRST_BOUND + (builder.hasErrors ? 4 : 3) * measures;
+    int width = FIRST_BOUND + (builder.hasErrors ? 5 : 3) * measures;
     table =
         ColumnarTable.of(
             List.copyOf(builder.rows.keySet()),
@@ -118,6 +119,12 @@ public final class ShardRows {
     return column < table.width() ? table.get(row, column) : Double.NaN;
   }
 
+  /** NaN if the row did not say. */
+  double replicates(int row, int measure) {
+    int column = FIRST_BOUND + 4 * measures + measure;
+    return Double.isNaN(standardError(row, measure)) ? Double.NaN : table.get(row, column);
+  }
+
   ColumnarTable table() {
     return table;
   }
@@ -153,7 +160,11 @@ public final class ShardRows {
       return bytes;
     }
 
-    /** Adds a row, with any basis, and a bound and any standard error for each measure in order. */
+    /**
+     * Adds a row, with any basis, and a bound for each measure in order.
+     *
+     * @param errors each measure's standard error, and then each one's replicates; NaN for none
+     */
     public Builder add(
         GroupKeyValues group,
         List<ServedBound> bounds,
@@ -165,7 +176,7 @@ public final class ShardRows {
         reasons.add(List.copyOf(rowReasons));
       }
       measures = bounds.size();
-      double[] cells = new double[FIRST_BOUND + 4 * measures];
+      double[] cells = new double[FIRST_BOUND + 5 * measures];
       int column = 0;
       cells[column++] = reasons.indexOf(rowReasons);
       cells[column++] = basis == null ? -1 : BASES.indexOf(basis);

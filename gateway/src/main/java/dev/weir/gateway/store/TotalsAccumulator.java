@@ -4,6 +4,8 @@ import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.SumTotals;
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.BoundAccumulator;
+import dev.weir.core.estimate.Replicates;
+import dev.weir.core.estimate.SumOverGroups;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -11,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -41,6 +44,9 @@ public final class TotalsAccumulator {
   private final List<UnlistedAllowance> owedByGroup = new ArrayList<>();
   private final List<GroupKeyValues> keyByGroup = new ArrayList<>();
 
+  /** Null for a group without replicates, and for all if no total has several groups. */
+  private final List<double[]> replicatesByGroup = new ArrayList<>();
+
   /** Whether the filter and the kept fields leave each total just one group. */
   private final boolean isByGroup;
 
@@ -65,7 +71,7 @@ public final class TotalsAccumulator {
   /** The sums of a total, with those of open windows kept apart for pacing. */
   private final class Parts {
     final GroupKeyValues key;
-    final double[] bounded = rules.zero();
+    final SumOverGroups bounded = new SumOverGroups(rules.slots());
     final double[] open = rules.zero();
     final double[] peaks = rules.noCeilings();
     UnlistedAllowance owed = unlisted;
@@ -95,6 +101,7 @@ public final class TotalsAccumulator {
     copy.peaksByGroup = peaksByGroup.clone();
     copy.owedByGroup.addAll(owedByGroup);
     copy.keyByGroup.addAll(keyByGroup);
+    replicatesByGroup.forEach(its -> copy.replicatesByGroup.add(its == null ? null : its.clone()));
     copy.unlisted = unlisted;
     copy.crowdedOut = crowdedOut;
     copy.reasons.addAll(reasons);
@@ -111,7 +118,9 @@ public final class TotalsAccumulator {
   /** The memory that it and its totals take. */
   public long bytes() {
     long totals = keyByGroup.stream().distinct().count();
-    return TotalsMemory.bytesFor(rules, numbers.size(), totals);
+    long replicated = replicatesByGroup.stream().filter(Objects::nonNull).count();
+    return TotalsMemory.bytesFor(rules, numbers.size(), totals)
+        + replicated * Double.BYTES * Replicates.WIDTH * rules.slots();
   }
 
   int groups() {
@@ -141,7 +150,11 @@ public final class TotalsAccumulator {
     double[] sums = rules.zero();
     double[] peaks = rules.noCeilings();
     for (int row : piece.select(filter)) {
-      int first = numberOf(piece.group(row)) * rules.slots();
+      int group = numberOf(piece.group(row));
+      if (!isByGroup) {
+        replicatesByGroup.set(group, piece.addReplicates(replicatesByGroup.get(group), row));
+      }
+      int first = group * rules.slots();
       Arrays.fill(sums, 0);
       System.arraycopy(peaksByGroup, first, peaks, 0, peaks.length);
       piece.addRow(sums, peaks, row);
@@ -157,6 +170,7 @@ public final class TotalsAccumulator {
       numbers.put(group, number);
       keyByGroup.add(group.project(by));
       owedByGroup.add(unlisted);
+      replicatesByGroup.add(null);
       reserve();
     }
     return number;
@@ -230,7 +244,7 @@ public final class TotalsAccumulator {
       int first = group * slots;
       Parts total = byKey.computeIfAbsent(keyByGroup.get(group), Parts::new);
       total.owed = isByGroup ? owedByGroup.get(group) : unlisted;
-      BoundAccumulator.addGroup(total.bounded, boundedByGroup.copyOf(first, slots));
+      total.bounded.add(boundedByGroup.copyOf(first, slots), replicatesByGroup.get(group));
       BoundAccumulator.addGroup(total.open, openByGroup.copyOf(first, slots));
       BoundAccumulator.addAll(total.peaks, Arrays.copyOfRange(peaksByGroup, first, first + slots));
     }
@@ -243,7 +257,7 @@ public final class TotalsAccumulator {
   }
 
   private GroupTotal finish(Parts parts) {
-    double[] sums = parts.bounded.clone();
+    double[] sums = parts.bounded.sums();
     BoundAccumulator.addAll(sums, parts.open);
     UnlistedAllowance owed = disclosed(parts.owed);
     owed.addTo(sums);
@@ -268,7 +282,7 @@ public final class TotalsAccumulator {
    * as much again as each group had in its busiest window. That is an assumption and not a promise.
    */
   private double[] toPaceOn(Parts parts, UnlistedAllowance owed) {
-    double[] bounded = parts.bounded.clone();
+    double[] bounded = parts.bounded.sums();
     owed.addAllowancesTo(bounded);
     crowdedOut.addTo(bounded);
     rules.allowFor(unused, filter, bounded);

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.Replicates;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.Job;
@@ -183,14 +184,39 @@ public final class TotalsRules {
         continue;
       }
       boolean exact = result.rows().bound(row, measureOfSlot[slot]).isExact();
-      double error = unscaled(result.rows().standardError(row, measureOfSlot[slot]), slot);
+      boolean replicated = hasReplicates(kind, result.rows(), row, slot);
       BoundAccumulator.add(
           sums,
           slot,
           term(result.rows(), row, slot).inCore(),
-          exact ? BoundAccumulator.Kind.EXACT : kind,
-          z * error);
+          exact
+              ? BoundAccumulator.Kind.EXACT
+              : replicated ? BoundAccumulator.Kind.REPLICATED : kind,
+          armOfVariance(result.rows(), row, slot));
     }
+  }
+
+  /** See {@link ShardContribution#addReplicates}. */
+  double[] addReplicates(double[] sums, ShardResult result, int row) {
+    BoundAccumulator.Kind kind = kind(result, row);
+    for (int slot = 0; slot < slots(); slot++) {
+      if (hasReplicates(kind, result.rows(), row, slot)) {
+        sums = sums == null ? Replicates.zero(slots()) : sums;
+        double packed = result.rows().replicates(row, measureOfSlot[slot]);
+        Replicates.add(sums, slot, packed, armOfVariance(result.rows(), row, slot));
+      }
+    }
+    return sums;
+  }
+
+  private boolean hasReplicates(BoundAccumulator.Kind kind, ShardRows rows, int row, int slot) {
+    return kind == BoundAccumulator.Kind.SHARED
+        && !signed[slot]
+        && !Double.isNaN(rows.replicates(row, measureOfSlot[slot]));
+  }
+
+  private double armOfVariance(ShardRows rows, int row, int slot) {
+    return z * unscaled(rows.standardError(row, measureOfSlot[slot]), slot);
   }
 
   void raisePeaks(double[] peaks, ShardRows rows, int row) {

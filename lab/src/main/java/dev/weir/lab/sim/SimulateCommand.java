@@ -1,6 +1,7 @@
 package dev.weir.lab.sim;
 
 import dev.weir.lab.sim.study.AllocationStudy;
+import dev.weir.lab.sim.study.CampaignTotalsStudy;
 import dev.weir.lab.sim.study.ClimbingVsFlatThresholdStudy;
 import dev.weir.lab.sim.study.CoverageStudy;
 import dev.weir.lab.sim.study.FaultStudy;
@@ -9,6 +10,7 @@ import dev.weir.lab.sim.study.FullScaleStudy;
 import dev.weir.lab.sim.study.GatewayTotalsStudy;
 import dev.weir.lab.sim.study.HeavyTailsStudy;
 import dev.weir.lab.sim.study.LoadShedderStudy;
+import dev.weir.lab.sim.study.LongTailStudy;
 import dev.weir.lab.sim.study.MutationStudy;
 import dev.weir.lab.sim.study.NodeLossStudy;
 import dev.weir.lab.sim.study.RealNodeBurstStudy;
@@ -34,10 +36,12 @@ import picocli.CommandLine.Command;
       CoverageStudy.class,
       SkippingStudy.class,
       StrayStudy.class,
+      LongTailStudy.class,
       ReferenceWidthStudy.class,
       HeavyTailsStudy.class,
       UnreadInputStudy.class,
       GatewayTotalsStudy.class,
+      CampaignTotalsStudy.class,
       SparseTotalsStudy.class,
       MutationStudy.class,
       LoadShedderStudy.class,

@@ -94,6 +94,17 @@ class SimulationIT {
   }
 
   @Test
+  void aCampaignsTotalIsNarrowAndHoldsThoughItsRegionsErrTogether() {
+    passes(
+        "campaign-totals --traffic reference|campaign-batches --windows 24 --spans 6 --rate 30000");
+  }
+
+  @Test
+  void smallGroupsStayNarrowIfLittleIsSkipped() {
+    passes("long-tail --traffic plain.*(close|sharply)|(runs|brief).spread.sharply --windows 3");
+  }
+
+  @Test
   void aSecondProducersStraysAreCovered() {
     passes("strays --runs 3");
   }

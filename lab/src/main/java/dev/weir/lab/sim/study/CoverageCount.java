@@ -27,6 +27,12 @@ final class CoverageCount {
     return held / all;
   }
 
+  /** Whether answers held at a rate or more, to within two standard errors. */
+  boolean isAbout(double stated) {
+    return answers() == 0
+        || share() >= stated - 2 * Math.sqrt(stated * (1 - stated) / (double) answers());
+  }
+
   @Override
   public String toString() {
     return answers == 0 ? "-" : Study.percent(share(), 1);

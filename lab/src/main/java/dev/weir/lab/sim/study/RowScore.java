@@ -49,8 +49,6 @@ final class RowScore {
 
   /** Whether rows held at a rate, and unflagged ones did to within two standard errors. */
   boolean holdsAt(double stated) {
-    double error = Math.sqrt(stated * (1 - stated) / (double) unflagged.answers());
-    return rows.share() >= stated
-        && (unflagged.answers() == 0 || unflagged.share() >= stated - 2 * error);
+    return rows.share() >= stated && unflagged.isAbout(stated);
   }
 }

@@ -120,6 +120,30 @@ final class SkippingStudyTraffic {
     return all;
   }
 
+  /** Traffic in which the errors of a campaign's regions go together. */
+  static List<CoverageTraffic> correlated() {
+    List<CoverageTraffic> all = new ArrayList<>();
+    all.add(
+        new CoverageTraffic("campaign-batches", Set.of(SPREAD_KEYS), batchesOf(41, 0.3), false));
+    all.add(
+        new CoverageTraffic(
+            "few-campaigns-batches", Set.of(SPREAD_KEYS), batchesOf(5, 0.03), false));
+    all.add(
+        new CoverageTraffic(
+            "rare-campaign-batches", Set.of(SPREAD_KEYS), batchesOf(41, 0.005), false));
+    return all;
+  }
+
+  /** For a share of the time, all of a partition's events are those of one of some campaigns. */
+  private static Tweak batchesOf(int campaigns, double share) {
+    return (event, number, timeMs, partition) -> {
+      double draw = chance(100L + partition, timeMs / 50) / share;
+      return draw < 1
+          ? PackedEvent.withGroup(event, (long) (campaigns * draw), PackedEvent.region(event))
+          : event;
+    };
+  }
+
   /** Prices have a further factor whose logarithm is logistic, so they span five decades. */
   private static long wildPrice(long event, long number, long timeMs, int partition) {
     double quantile = chance(11, number);

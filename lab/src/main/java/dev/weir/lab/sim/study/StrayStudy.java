@@ -1,10 +1,7 @@
 package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
-import dev.weir.lab.sim.model.ExactWindowAnswers;
-import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.SimulatedJobs;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.regex.Pattern;
@@ -18,7 +15,6 @@ public final class StrayStudy extends Study {
   private static final Job JOB = SimulatedJobs.pacing(95);
   private static final double STATED = 0.95;
   private static final int SPEND = 0;
-  private static final int BATCHES = 200;
   private static final int ROOM = 1 << 15;
 
   @Option(names = "--traffic", description = "A pattern for the names. Default: all.")
@@ -75,22 +71,11 @@ public final class StrayStudy extends Study {
   }
 
   private static WindowPopulation window(StrayTraffic kind, int number, SplittableRandom random) {
-    long index = (long) number + kind.calm();
-    long windowMs = SimulatedJobs.START_MS + index * SimulatedJobs.WINDOW_MS;
-    ExactWindowAnswers truth = new ExactWindowAnswers();
-    List<List<PackedBatch>> partitions = new ArrayList<>();
-    for (int p = 0; p < StrayTraffic.PARTITIONS; p++) {
-      List<PackedBatch> log = new ArrayList<>();
-      for (long offset = index << Integer.SIZE; log.size() < BATCHES; ) {
-        long timeMs = windowMs + log.size() * SimulatedJobs.WINDOW_MS / BATCHES;
-        long[] events =
-            kind.events(new StrayTraffic.Batch(random, kind.campaigns(), p, number, log.size()));
-        log.add(new PackedBatch(offset, timeMs, events, false));
-        offset += events.length;
-      }
-      log.forEach(truth::add);
-      partitions.add(log);
-    }
-    return new WindowPopulation(windowMs, partitions, truth.answers(JOB));
+    return WindowPopulation.ofBatches(
+        number + kind.calm(),
+        StrayTraffic.PARTITIONS,
+        JOB,
+        (p, batch) ->
+            kind.events(new StrayTraffic.Batch(random, kind.campaigns(), p, number, batch)));
   }
 }

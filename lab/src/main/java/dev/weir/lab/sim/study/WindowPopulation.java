@@ -12,6 +12,31 @@ import java.util.List;
 /** One window of the log, held whole so that many pipelines can sample the same events. */
 record WindowPopulation(long windowMs, List<List<PackedBatch>> partitions, WindowTruth truth) {
 
+  static final int BATCHES = 200;
+
+  /** The packed events of one of a partition's {@link #BATCHES}. */
+  interface Batches {
+    long[] events(int partition, int batch);
+  }
+
+  static WindowPopulation ofBatches(int index, int partitions, Job job, Batches batches) {
+    long windowMs = SimulatedJobs.START_MS + index * SimulatedJobs.WINDOW_MS;
+    ExactWindowAnswers truth = new ExactWindowAnswers();
+    List<List<PackedBatch>> logs = new ArrayList<>();
+    for (int p = 0; p < partitions; p++) {
+      List<PackedBatch> log = new ArrayList<>();
+      for (long offset = (long) index << Integer.SIZE; log.size() < BATCHES; ) {
+        long timeMs = windowMs + log.size() * SimulatedJobs.WINDOW_MS / BATCHES;
+        long[] events = batches.events(p, log.size());
+        log.add(new PackedBatch(offset, timeMs, events, false));
+        offset += events.length;
+      }
+      log.forEach(truth::add);
+      logs.add(log);
+    }
+    return new WindowPopulation(windowMs, logs, truth.answers(job));
+  }
+
   private static final long LINGER_MS = 50;
 
   /** Leaves each window offsets of its own, so that windows can be made in any order. */

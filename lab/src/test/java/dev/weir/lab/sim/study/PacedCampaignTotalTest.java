@@ -2,21 +2,22 @@ package dev.weir.lab.sim.study;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.core.estimate.Bound;
-import dev.weir.core.estimate.BoundAccumulator;
-import dev.weir.core.estimate.ConfidenceConstants;
-import dev.weir.core.merge.Result;
+import dev.weir.core.job.Job;
+import dev.weir.core.merge.Merger;
+import dev.weir.gateway.log.GroupInterner;
+import dev.weir.gateway.store.DaySumsSnapshot;
+import dev.weir.gateway.store.GroupFilter;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ServedBound;
+import dev.weir.gateway.store.ShardQuarterHourSums;
 import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One campaign of {@code scripts/pacing-trial}, through its burst. Its bot stops when the upper
@@ -31,36 +32,53 @@ class PacedCampaignTotalTest {
   private static final int WINDOWS = 6;
   private static final double BUDGET = 60.0 * CALM_EVENTS * MEAN_COST;
 
+  private final Job job = SimulatedJobs.pacing(95);
   private final SplittableRandom random = new SplittableRandom(1);
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: BOUNDS-13, with no recount a bot leaves its upper arm unspent",
-      withExceptions = AssertionError.class)
   void aBurstLeavesUnderThreePercentOfTheBudgetInDoubt() {
-    var pipeline = new SamplingPipeline(SimulatedJobs.pacing(95), REGIONS, 1);
-    for (int index = 0; index < WINDOWS; index++) {
-      pipeline.run(window(index, CALM_EVENTS), ReadBudget.EXACT);
-    }
-    Map<List<String>, double[]> byGroup = new HashMap<>();
-    var burst = new ReadBudget(0.04, Double.POSITIVE_INFINITY);
-    for (int index = WINDOWS; index < 2 * WINDOWS; index++) {
-      Result result = pipeline.run(window(index, 5 * CALM_EVENTS), burst).result();
-      for (Result.Row row : result.answers().get(0).rows()) {
-        Bound spend = row.measures().get(0);
-        BoundAccumulator.add(
-            byGroup.computeIfAbsent(row.group(), group -> BoundAccumulator.zero(1)),
-            0,
-            spend,
-            BoundAccumulator.Kind.SHARED,
-            ConfidenceConstants.stated(0.95).z() * spend.standardError());
-      }
-    }
-    double[] sums = BoundAccumulator.zero(1);
-    byGroup.values().forEach(group -> BoundAccumulator.addGroup(sums, group));
-    Bound total = BoundAccumulator.bound(sums, 0, 0x1p53);
+    ServedBound total = totalIn(storeAfterABurst());
 
     assertThat((total.high() - total.estimate()) / BUDGET).isLessThan(0.03);
+  }
+
+  @Test
+  void aGatewayThatStartsFromSavedSumsGivesTheSameTotal() {
+    ResultStore first = storeAfterABurst();
+    DaySumsSnapshot saved = first.snapshot();
+    ResultStore second = new ResultStore(job, 1, SimulatedJobs.START_MS, Long.MAX_VALUE);
+    List<ShardQuarterHourSums> read =
+        saved.sums().stream()
+            .map(
+                sums ->
+                    ShardQuarterHourSums.parse(sums.toBytes(), second::rulesOfSaved, g -> g)
+                        .orElseThrow())
+            .toList();
+    second.restore(new DaySumsSnapshot(saved.results(), saved.recounts(), read));
+    second.loaded(saved.results(), 0);
+
+    assertThat(totalIn(second)).isEqualTo(totalIn(first));
+  }
+
+  private ResultStore storeAfterABurst() {
+    var pipeline = new SamplingPipeline(job, REGIONS, 1);
+    ResultStore store = GatewayTotalsTrial.store(job);
+    var burst = new ReadBudget(0.04, Double.POSITIVE_INFINITY);
+    for (int index = 0; index < 2 * WINDOWS; index++) {
+      Merger.Draft draft =
+          index < WINDOWS
+              ? pipeline.run(window(index, CALM_EVENTS), ReadBudget.EXACT)
+              : pipeline.run(window(index, 5 * CALM_EVENTS), burst);
+      store.add(
+          GatewayTotalsTrial.published(job, draft.result(), false, new GroupInterner(), index));
+    }
+    return store;
+  }
+
+  private ServedBound totalIn(ResultStore store) {
+    long endMs = SimulatedJobs.START_MS + 2 * WINDOWS * SimulatedJobs.WINDOW_MS;
+    var range = store.totals().span(job.queries().get(0), SimulatedJobs.START_MS, endMs);
+    return range.totals(GroupFilter.ALL, new int[] {0}).get(0).bounds().get(0);
   }
 
   /** Each region of the campaign has a partition to itself, which flatters its bounds. */
