@@ -1,7 +1,7 @@
 # The Yahoo Streaming Benchmark: views for each campaign, in 10 s windows of event time.
 #   {"user_id":"...","page_id":"...","ad_id":"...","ad_type":"banner","event_type":"view",
-#    "event_time":1800000000000,"ip_address":"1.2.3.4"}
-# `weir generate --example yahoo` sends such events.
+#    "event_time":"1800000000000","ip_address":"1.2.3.4"}
+# `weir generate --example yahoo` sends such events, with no quotes around the time.
 topic: ad_events
 namespace: yahoo
 lateness: 2s

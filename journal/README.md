@@ -81,6 +81,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Scalar expressions](expressions.md)
 - [An event is valid or not for each query](validity-by-query.md)
 - [Keys, schemas and text that were read by a guess](no-guessed-readings.md)
+- [Reading values as producers write them](ordinary-values.md)
+- [Drafting a job, and trying it on recent events](trying-a-job.md)
 - [Placing events in event time](event-time.md)
 - [Composing windows of panes](composing.md)
 - [Sums of values that may be negative](signed-sums.md)

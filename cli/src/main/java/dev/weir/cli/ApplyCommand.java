@@ -1,5 +1,8 @@
 package dev.weir.cli;
 
+import dev.weir.cli.author.JobTrial;
+import dev.weir.cli.author.TopicSample;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
@@ -11,8 +14,10 @@ import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import org.apache.kafka.common.KafkaException;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +50,15 @@ final class ApplyCommand implements Callable<Integer> {
       names = "--overlap-windows",
       description = "Let a changed query's first tumbling window overlap its last old one.")
   private boolean overlapsWindows;
+
+  // Applies a file under which a query would lose events that it now uses; no gain in speed was
+  // measured. Off because that is nearly always a mistake. Turn it on if producers change at the
+  // same
+  // time. See journal/trying-a-job.md.
+  @Option(
+      names = "--force",
+      description = "Apply it even if a query would leave out recent events that it now uses.")
+  private boolean isForced;
 
   private static final class Change {
     @Option(
@@ -86,11 +100,41 @@ final class ApplyCommand implements Callable<Integer> {
       history.versions().forEach(version -> System.out.println(describe(version)));
       return 0;
     }
+    if (given != null && !isForced && !given.equals(history.latest().jobFile())) {
+      tryOnRecentEvents(settings, JobFile.parse(given), history.latest().job());
+    }
     String jobFile = given != null ? given : earlierFile(history);
     JobManifest latest = JobChanger.apply(settings, history, jobFile, change.raisesFormat, seam());
     System.out.println(
         (latest.equals(history.latest()) ? "Nothing has changed. " : "") + describe(latest));
     return 0;
+  }
+
+  /** It only warns of a new query or field, since producers may not have begun to write it. */
+  private static void tryOnRecentEvents(KafkaSettings settings, Job next, Job running) {
+    if (!next.topic().equals(running.topic())) {
+      return; // That change is refused anyway.
+    }
+    TopicSample sample;
+    try {
+      sample =
+          TopicSample.take(settings, next.topic(), TopicSample.USUAL_EVENTS, /* waits= */ false);
+    } catch (SetupException | KafkaException e) {
+      System.err.println("The job was not tried on recent events: " + e.getMessage());
+      return;
+    }
+    JobTrial trial = new JobTrial(next, sample);
+    if (trial.faults().isEmpty()) {
+      return;
+    }
+    System.err.println(trial.report());
+    trial.faults().forEach(System.err::println);
+    List<String> worse = trial.queriesWorseThanIn(new JobTrial(running, sample));
+    if (!worse.isEmpty()) {
+      throw new SetupException(
+          "Nothing was changed, since %s would leave out events that the running job uses. Mend the file, or add --force."
+              .formatted(String.join(" and ", worse)));
+    }
   }
 
   private Seam seam() {

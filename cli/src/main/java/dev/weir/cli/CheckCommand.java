@@ -1,9 +1,14 @@
 package dev.weir.cli;
 
 import dev.weir.cli.author.JobExplanation;
+import dev.weir.cli.author.JobTrial;
+import dev.weir.cli.author.TopicSample;
+import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
+import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -19,10 +24,25 @@ final class CheckCommand implements Callable<Integer> {
   @Option(names = "--job", paramLabel = "FILE", description = "Default: the pacing example.")
   private Path job;
 
+  /** Null unless the job is to be tried on its topic's latest events. */
+  @ArgGroup(exclusive = false, heading = "To try the job on its topic's latest events too:%n")
+  private KafkaOptions kafka;
+
   @Override
   public Integer call() {
     String text = job == null ? JobFile.defaultText() : JobFile.read(job);
-    command.commandLine().getOut().println(JobExplanation.of(JobFile.parse(text)));
-    return 0;
+    Job parsed = JobFile.parse(text);
+    PrintWriter out = command.commandLine().getOut();
+    out.println(JobExplanation.of(parsed));
+    if (kafka == null) {
+      return 0;
+    }
+    var sample =
+        TopicSample.take(
+            kafka.connect(), parsed.topic(), TopicSample.USUAL_EVENTS, /* waits= */ true);
+    JobTrial trial = new JobTrial(parsed, sample);
+    out.println("\n" + trial.report());
+    trial.faults().forEach(out::println);
+    return trial.faults().isEmpty() ? 0 : 1;
   }
 }

@@ -10,15 +10,11 @@ import dev.weir.query.binary.BinaryAllFieldsReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
-import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import picocli.CommandLine.Command;
@@ -30,9 +26,6 @@ import picocli.CommandLine.Option;
     description = "Read a topic's latest events, and print a job file that runs on them.")
 final class InitCommand implements Callable<Integer> {
 
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
-  private static final long MOST_BYTES = 256 << 20;
-
   @Mixin private KafkaOptions kafka = new KafkaOptions();
 
   @Option(names = "--topic", required = true, paramLabel = "NAME", description = "The input.")
@@ -42,7 +35,7 @@ final class InitCommand implements Callable<Integer> {
       names = "--events",
       paramLabel = "N",
       description = "About how many events to read. Default: ${DEFAULT-VALUE}.")
-  private int events = 2000;
+  private int events = TopicSample.USUAL_EVENTS;
 
   @Option(
       names = "--namespace",
@@ -78,8 +71,7 @@ final class InitCommand implements Callable<Integer> {
     }
     KafkaSettings settings = kafka.connect();
     try {
-      String job =
-          draft(new TopicSample(topic, latestValues(settings), System.currentTimeMillis()));
+      String job = draft(TopicSample.take(settings, topic, events, /* waits= */ true));
       Optional<String> fault = fault(settings);
       fault.ifPresent(why -> System.out.println("# Before this job can run: " + why));
       System.out.print(job);
@@ -91,7 +83,7 @@ final class InitCommand implements Callable<Integer> {
   }
 
   private String draft(TopicSample sample) {
-    if (registry != null) {
+    if (registry != null && !JobDraft.isJson(sample)) {
       List<byte[]> values = sample.entries().stream().map(TopicSample.Entry::value).toList();
       return JobDraft.of(sample, namespace, BinaryAllFieldsReader.ofRegistry(registry, values));
     }
@@ -109,46 +101,6 @@ final class InitCommand implements Callable<Integer> {
           Optional.empty());
     } catch (IOException e) {
       throw new SetupException("Cannot read " + schemaFile + ". Check --schema-file.", e);
-    }
-  }
-
-  /** The last few values of each partition. It waits a little if the topic is empty. */
-  private List<TopicSample.Entry> latestValues(KafkaSettings settings) {
-    try (var consumer = settings.consumer(Map.of("max.partition.fetch.bytes", 64 << 10))) {
-      List<TopicPartition> partitions =
-          consumer.partitionsFor(topic).stream()
-              .map(partition -> new TopicPartition(topic, partition.partition()))
-              .toList();
-      if (partitions.isEmpty()) {
-        throw new SetupException("There is no topic " + topic + ". Check --topic.");
-      }
-      consumer.assign(partitions);
-      Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions);
-      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
-      long written = partitions.stream().filter(p -> ends.get(p) > starts.get(p)).count();
-      long each = Math.max(10, events / Math.max(1, written));
-      partitions.forEach(p -> consumer.seek(p, Math.max(starts.get(p), ends.get(p) - each)));
-
-      List<TopicSample.Entry> values = new ArrayList<>();
-      long bytes = 0;
-      long deadline = System.nanoTime() + PATIENCE.toNanos();
-      while (System.nanoTime() < deadline
-          && bytes < MOST_BYTES
-          && (values.isEmpty() || consumer.paused().size() < partitions.size())) {
-        for (var record : consumer.poll(Duration.ofMillis(100))) {
-          byte[] value = record.value() == null ? new byte[0] : record.value();
-          values.add(new TopicSample.Entry(value, record.timestamp()));
-          bytes += value.length;
-        }
-        if (!values.isEmpty()) {
-          consumer.pause(
-              partitions.stream().filter(p -> consumer.position(p) >= ends.get(p)).toList());
-        }
-      }
-      if (values.isEmpty()) {
-        throw new SetupException("Topic " + topic + " has no events. Write some, and try again.");
-      }
-      return values;
     }
   }
 

@@ -67,6 +67,7 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   @Override
   public void beginBatch(long paneStartMs, KafkaRecord inHand) {
     record = inHand;
+    members.beginBatch(paneStartMs, inHand);
   }
 
   @Override

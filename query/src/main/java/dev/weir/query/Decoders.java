@@ -2,6 +2,7 @@ package dev.weir.query;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
+import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.query.binary.RegistryDecoder;
@@ -50,7 +51,12 @@ public final class Decoders {
 
   /** One that computes no field, and lets no key override a value. */
   static Decoder ofMembers(Job job) {
-    return (isJson(job) ? JSON : BINARY).decoder(job);
+    Decoder values = (isJson(job) ? JSON : BINARY).decoder(job);
+    if (job.members().stream().noneMatch(Field::isInHeader)) {
+      return values;
+    }
+    HeaderDecoder withHeaders = new HeaderDecoder(job, values);
+    return peekNeeds(job, Field::isInHeader) ? new PeeklessDecoder(job, withHeaders) : withHeaders;
   }
 
   private static Decoder ofFields(Job job) {
@@ -80,7 +86,9 @@ public final class Decoders {
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */
   public static boolean hasCheapPeek(Job job) {
-    return ((isJson(job) && JsonDecoder.canRead(job)) || computes(job)) && !peekComputes(job);
+    return ((isJson(job) && JsonDecoder.canRead(job)) || computes(job))
+        && !peekComputes(job)
+        && !peekNeeds(job, Field::isInHeader);
   }
 
   private static boolean computes(Job job) {
@@ -93,7 +101,12 @@ public final class Decoders {
 
   /** Whether an event's stratum or one of its sizes is the value of an expression. */
   private static boolean peekComputes(Job job) {
+    return peekNeeds(job, field -> field.computation().isPresent());
+  }
+
+  private static boolean peekNeeds(Job job, Predicate<Field> kind) {
     return Stream.concat(job.stratumInputs().stream(), job.summedFields().stream())
-        .anyMatch(field -> job.fields().get(field).computation().isPresent());
+        .map(job.fields()::get)
+        .anyMatch(kind);
   }
 }

@@ -59,7 +59,7 @@ final class FieldSettingsParser {
           case "timestamp" -> Field.timestamp(JobFile.name(entry));
           default ->
               throw type.wrong(
-                  "there is no type '%s'. Use text, integer, decimal, boolean or timestamp.",
+                  "there is no type '%s'. Use text, integer, decimal, boolean or timestamp. A decimal with a `scale` reads floats.",
                   type.text());
         };
     entry.allowOnly(options(List.of(typed.type()), hasReadings));
@@ -86,15 +86,22 @@ final class FieldSettingsParser {
                       case BOOLEAN -> Stream.empty();
                       case TIMESTAMP -> Stream.of("unit", "zone");
                     });
-    return Stream.concat(Stream.of("type", "optional", "path", "null_if"), ofTypes)
-        .filter(name -> hasReadings || !List.of("null_if", "round", "unit", "zone").contains(name))
+    return Stream.concat(Stream.of("type", "optional", "path", "header", "null_if"), ofTypes)
+        .filter(
+            name ->
+                hasReadings
+                    || !List.of("header", "null_if", "round", "unit", "zone").contains(name))
         .distinct()
         .toArray(String[]::new);
   }
 
   private static FieldReading reading(JobFileYamlNode entry) {
+    if (entry.find("header").isPresent() && entry.find("path").isPresent()) {
+      throw entry.wrong("a field is in a `header` or at a `path`. Remove one.");
+    }
     return new FieldReading(
         false,
+        entry.find("header").map(JobFileYamlNode::text),
         entry.find("unit").map(FieldSettingsParser::unit).orElse(FieldReading.USUAL.unit()),
         entry.find("zone").map(FieldSettingsParser::zone).orElse(FieldReading.USUAL.zone()),
         entry.find("null_if").stream()
@@ -151,7 +158,6 @@ final class FieldSettingsParser {
   }
 
   private static Field text(JobFileYamlNode entry) {
-
     List<JobFileYamlNode> values =
         entry.find("values").map(JobFileYamlNode::items).orElse(List.of());
     return Field.text(
@@ -159,7 +165,6 @@ final class FieldSettingsParser {
   }
 
   private static Field number(JobFileYamlNode entry, boolean decimal) {
-
     int scale = decimal ? entry.require("scale", "2").whole(0, MAX_SCALE) : 0;
     long min = entry.find("min").map(limit -> limit.units(scale)).orElse(Long.MIN_VALUE);
     long max = entry.find("max").map(limit -> limit.units(scale)).orElse(Long.MAX_VALUE);

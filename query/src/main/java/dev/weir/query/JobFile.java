@@ -15,6 +15,7 @@ import dev.weir.query.sql.SqlTableSchema;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,6 +61,8 @@ public final class JobFile {
   public static String read(Path file) {
     try {
       return ReferencedFileInliner.inline(Files.readString(file), file);
+    } catch (CharacterCodingException e) {
+      throw new SetupException("The job file " + file + " is not in UTF-8. Save it as that.", e);
     } catch (IOException e) {
       throw new SetupException(
           "Cannot read the job file " + file + ". Check the path in --job.", e);
@@ -108,7 +111,7 @@ public final class JobFile {
         new SqlTableSchema(
             topic,
             FieldSettingsParser.read(file.require("fields", "{region: {type: text}}"), rules),
-            LookupTableSettingsParser.read(file),
+            LookupTableSettingsParser.read(file, rules),
             rules);
     Encoding encoding = EncodingSettingsParser.read(file, schema.fields(), rules);
 

@@ -45,6 +45,7 @@ public final class KeyCheck {
           ? fault("is serialized and not bare text, so the value gives its fields", at, "")
           : Optional.empty();
     }
+    members.beginBatch(0, at);
     if (members.decode(at.buffer(), at.valueStart(), at.valueLength(), fromValue) != null
         && !fromValue.hasBadFields()) {
       return Optional.empty();

@@ -1,19 +1,17 @@
 package dev.weir.query;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.fasterxml.jackson.databind.MappingIterator;
-import com.fasterxml.jackson.dataformat.csv.CsvMapper;
-import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
-import dev.weir.query.format.TimestampParser;
+import dev.weir.core.job.FieldReading;
+import dev.weir.core.job.JobFileRules;
+import dev.weir.query.format.FieldValues;
 import dev.weir.query.message.InvalidEventMessages;
 import dev.weir.query.sql.LookupTable;
-import java.io.IOException;
+import dev.weir.query.table.CsvTable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
@@ -24,18 +22,16 @@ final class LookupTableSettingsParser {
   static final String CSV = "csv";
   static final String CSV_FILE = "csv_file";
 
-  private static final String BYTE_ORDER_MARK = "\uFEFF";
-
   private LookupTableSettingsParser() {}
 
-  static List<LookupTable> read(JobFileYamlNode file) {
+  static List<LookupTable> read(JobFileYamlNode file, JobFileRules rules) {
     return file.find(TABLES).stream()
         .flatMap(tables -> tables.entries().stream())
-        .map(LookupTableSettingsParser::table)
+        .map(entry -> table(entry, rules))
         .toList();
   }
 
-  private static LookupTable table(JobFileYamlNode entry) {
+  private static LookupTable table(JobFileYamlNode entry, JobFileRules rules) {
     entry.allowOnly("columns", "rows", CSV, CSV_FILE);
     List<Field> columns =
         FieldSettingsParser.readColumns(entry.require("columns", "{id: {type: text}}"));
@@ -46,7 +42,9 @@ final class LookupTableSettingsParser {
     }
     List<List<Object>> rows = new ArrayList<>();
     for (List<String> cells :
-        inline.isPresent() ? inlineCells(inline.get(), columns) : csvCells(csv.get(), columns)) {
+        inline.isPresent()
+            ? inlineCells(inline.get(), columns)
+            : csvCells(csv.get(), columns, rules)) {
       int number = rows.size() + 1;
       rows.add(
           IntStream.range(0, columns.size())
@@ -71,35 +69,15 @@ final class LookupTableSettingsParser {
     return cells;
   }
 
-  /** The first line names the file's columns, of which the table takes those that it declares. */
-  private static List<List<String>> csvCells(JobFileYamlNode csv, List<Field> columns) {
-    List<List<String>> lines = lines(csv);
-    List<String> header = lines.isEmpty() ? List.of() : lines.get(0);
-    List<String> wanted = columns.stream().map(column -> String.join(".", column.path())).toList();
-    for (String name : wanted) {
-      if (Collections.frequency(header, name) != 1) {
-        throw csv.wrong("its first line must name the column %s once, but is %s.", name, header);
-      }
-    }
-    List<List<String>> cells = new ArrayList<>();
-    for (List<String> line : lines.subList(1, lines.size())) {
-      if (line.size() != header.size()) {
-        throw wrongLength(csv, cells.size() + 1, line.size(), header.size());
-      }
-      cells.add(wanted.stream().map(name -> line.get(header.indexOf(name))).toList());
-    }
-    return cells;
-  }
-
-  private static List<List<String>> lines(JobFileYamlNode csv) {
-    try (MappingIterator<List<String>> lines =
-        new CsvMapper()
-            .readerForListOf(String.class)
-            .withFeatures(CsvParser.Feature.WRAP_AS_ARRAY, CsvParser.Feature.SKIP_EMPTY_LINES)
-            .readValues(csv.text().replaceFirst("^" + BYTE_ORDER_MARK, ""))) {
-      return lines.readAll();
-    } catch (IOException e) {
-      throw csv.wrong("it is not CSV: %s", e.getMessage().lines().findFirst().orElse(""));
+  private static List<List<String>> csvCells(
+      JobFileYamlNode csv, List<Field> columns, JobFileRules rules) {
+    String text = csv.text();
+    try {
+      return rules.isBeforeFormat4()
+          ? CsvTable.literally(text, columns)
+          : CsvTable.asSaved(text, columns);
+    } catch (IllegalArgumentException e) {
+      throw csv.wrong("%s", e.getMessage());
     }
   }
 
@@ -131,14 +109,19 @@ final class LookupTableSettingsParser {
 
   private static Optional<Long> units(Field column, String cell) {
     if (column.type() == Field.Type.BOOLEAN) {
-      return Optional.of((long) List.of("false", "true").indexOf(cell));
+      return Optional.of(
+              (long)
+                  List.of("false", "true", "0", "1", "no", "yes")
+                      .indexOf(cell.toLowerCase(Locale.ROOT)))
+          .map(place -> place % 2);
     }
     try {
       return Optional.of(new BigDecimal(cell).scaleByPowerOfTen(column.scale()).longValueExact());
     } catch (ArithmeticException | NumberFormatException notWhole) {
-      byte[] text = cell.getBytes(UTF_8);
+      Event time = new Event(1);
       return column.type() == Field.Type.TIMESTAMP
-          ? Optional.of(TimestampParser.epochMs(text, 0, text.length))
+              && FieldValues.set(0, column.readAs(FieldReading.USUAL), cell, time)
+          ? Optional.of(time.number(0))
           : Optional.empty();
     }
   }

@@ -1,6 +1,7 @@
 package dev.weir.query;
 
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
@@ -43,6 +44,10 @@ final class ReferencedFileInliner {
     try {
       in.replace(ofPath, ofText, Files.readString(jobFile.resolveSibling(named.get().text())));
       return true;
+    } catch (CharacterCodingException e) {
+      throw named
+          .get()
+          .wrong("it is not in UTF-8. Save it as that, which a spreadsheet calls CSV UTF-8.");
     } catch (IOException | InvalidPathException e) {
       throw named.get().wrong("cannot read it. Give its path from the job file's folder.");
     }

@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
@@ -7,8 +8,10 @@ import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import java.lang.management.ManagementFactory;
+import java.util.Arrays;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -160,6 +163,34 @@ class JsonDecoderTest {
     checkAllocatesNothing(
         decoder,
         slice -> strict.decode(slice.buffer(), slice.start(), slice.length(), event) == null);
+  }
+
+  @Test
+  void norDoNumbersInQuotesEmptyTextsAndTimesInOtherUnits() {
+    JsonDecoder lenient =
+        new JsonDecoder(
+            JobFile.parse(
+                """
+                topic: t
+                fields:
+                  n: {type: integer, min: 0, null_if: ["-"]}
+                  d: {type: decimal, scale: 2, min: 0}
+                  s: {type: text, optional: true}
+                  ts: {type: timestamp, unit: ns}
+                queries: {q: {sql: "SELECT SUM(n), SUM(d), COUNT(s), MAX(ts) FROM t GROUP BY TUMBLE(INTERVAL '1' SECOND)"}}
+                """));
+    String json = "{'n':'200','d':'19.99','s':'','ts':1800000000000000000}".replace('\'', '"');
+    Slice[] slices = new Slice[10_000];
+    Arrays.fill(slices, Slice.among(json.getBytes(UTF_8), new Random(1)));
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    readEveryWay(lenient, slices);
+
+    long before = threads.getCurrentThreadAllocatedBytes();
+    readEveryWay(lenient, slices);
+
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(slices.length);
+    assertThat(IntStream.range(0, 4).mapToObj(event::text))
+        .containsExactly("200", "1999", "", "1800000000000");
   }
 
   private void checkAllocatesNothing(JsonDecoder by, Predicate<Slice> isPlain) {

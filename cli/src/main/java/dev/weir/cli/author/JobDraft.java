@@ -1,62 +1,53 @@
 package dev.weir.cli.author;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import dev.weir.core.job.Encoding;
+import dev.weir.core.job.EpochUnit;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.SetupException;
 import dev.weir.query.JobFile;
 import dev.weir.query.binary.BinaryAllFieldsReader;
 import dev.weir.query.sql.SqlTableSchema;
-import java.io.IOException;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.stream.Stream;
 
 /**
- * Writes a first job from a sample of events. It counts them by one member that has few values, and
- * adds up those that look like amounts. Other members are listed in comments, because a field that
- * is declared can make an event invalid even if no query reads it. Its windows follow arrival,
- * which loses no event whatever producers do later, and a comment proposes event time if that looks
- * safe.
+ * Writes a first job from a sample of events. It counts them by campaign, or by one member that has
+ * few values, and adds up those that look like amounts. Other members are listed in comments. Its
+ * windows follow arrival, which loses no event whatever producers do later, and a comment proposes
+ * event time if that looks safe.
  */
 public final class JobDraft {
 
-  private static final int MOST_MEMBERS = 200;
-  private static final int MOST_DEPTH = 8;
   private static final int MOST_SUMS = 3;
   private static final int MOST_GROUPS = 1000;
 
-  private static final JsonMapper JSON =
-      JsonMapper.builder()
-          .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-          .build();
+  /** The members that some field can read, in the order of their depth. */
+  private final Map<MemberProfile, Field> fields = new LinkedHashMap<>();
 
-  private final Map<List<String>, JsonMemberProfile> members = new LinkedHashMap<>();
-  private final Map<JsonMemberProfile, String> names = new LinkedHashMap<>();
+  private final List<MemberProfile> members;
   private final TopicSample sample;
   private final Encoding encoding;
 
-  /** How often the member at each path was an object. */
-  private final Map<List<String>, Integer> objectsAt = new HashMap<>();
-
   /** How many events were well formed. */
-  private int objects;
+  private final int objects;
 
-  private JobDraft(TopicSample sample, Encoding encoding) {
+  private JobDraft(TopicSample sample, Encoding encoding, SampleMembers found) {
     this.sample = sample;
     this.encoding = encoding;
+    members = found.all();
+    objects = found.wellFormed();
+  }
+
+  /** Whether most events are JSON objects, with or without a registry's framing. */
+  public static boolean isJson(TopicSample sample) {
+    return SampleMembers.ofJson(sample).wellFormed() * 2 >= sample.entries().size();
   }
 
   /**
@@ -65,18 +56,15 @@ public final class JobDraft {
    * @throws SetupException if most values are not JSON objects, or no member can be read
    */
   public static String of(TopicSample sample, String namespace) {
-    JobDraft draft = new JobDraft(sample, Encoding.JSON);
-    sample.entries().forEach(draft::addJson);
+    JobDraft draft = new JobDraft(sample, Encoding.JSON, SampleMembers.ofJson(sample));
     return draft.finish(
         namespace, "JSON objects. For Avro or Protobuf, give --registry or --schema-file");
   }
 
   /** The same for Avro or Protobuf. */
   public static String of(TopicSample sample, String namespace, BinaryAllFieldsReader binary) {
-    JobDraft draft = new JobDraft(sample, binary.encoding());
-    for (TopicSample.Entry entry : sample.entries()) {
-      binary.read(entry.value()).ifPresent(event -> draft.addBinary(event, entry.timestampMs()));
-    }
+    JobDraft draft =
+        new JobDraft(sample, binary.encoding(), SampleMembers.ofBinary(sample, binary));
     return draft.finish(
         namespace,
         "well formed. Events that begin with a schema's id need --registry, and bare ones --schema-file");
@@ -94,78 +82,24 @@ public final class JobDraft {
     return text;
   }
 
-  private void addJson(TopicSample.Entry entry) {
-    try {
-      JsonNode event = JSON.readTree(entry.value());
-      if (event.isObject()) {
-        objects++;
-        addMembers(List.of(), event, entry.timestampMs());
-      }
-    } catch (IOException | NumberFormatException notJson) {
-      // It is counted among the events that are not objects.
-    }
-  }
-
-  private void addMembers(List<String> parent, JsonNode object, long recordMs) {
-    for (Map.Entry<String, JsonNode> member : object.properties()) {
-      String name = member.getKey();
-      JsonNode value = member.getValue();
-      boolean dotted = name.contains(".");
-      if (!JobFile.isName(name)
-          || value.isNull()
-          || (dotted && (!parent.isEmpty() || name.endsWith(".")))) {
-        continue;
-      }
-      List<String> path = Stream.concat(parent.stream(), Stream.of(name)).toList();
-      if (value.isObject() && !dotted && path.size() < MOST_DEPTH) {
-        objectsAt.merge(path, 1, Integer::sum);
-        addMembers(path, value, recordMs);
-      } else {
-        add(path, value, recordMs);
-      }
-    }
-  }
-
-  /** A binary member is profiled as the JSON value that a field would read in the same way. */
-  private void addBinary(Map<List<String>, Object> event, long recordMs) {
-    objects++;
-    event.forEach(
-        (path, value) -> {
-          Object plain = value instanceof Instant time ? time.toString() : value;
-          if (path.stream().allMatch(JobFile::isName)) {
-            add(path, JSON.valueToTree(plain), recordMs);
-          }
-        });
-  }
-
-  private void add(List<String> path, JsonNode value, long recordMs) {
-    if (members.size() < MOST_MEMBERS || members.containsKey(path)) {
-      members.computeIfAbsent(path, JsonMemberProfile::new).add(value, recordMs);
-    }
-  }
-
   private String write(String topic, String namespace, int events) {
-    members.forEach((path, member) -> member.addObjects(objectsAt.getOrDefault(path, 0)));
-    members.values().stream()
-        .filter(member -> member.obstacle().isEmpty())
-        .sorted(Comparator.comparingInt(member -> member.path().size()))
-        .forEach(this::name);
-    if (names.isEmpty()) {
+    members.stream()
+        .sorted(
+            Comparator.comparing(MemberProfile::isHeader)
+                .thenComparingInt(member -> member.path().size()))
+        .forEach(
+            member ->
+                member
+                    .field(objects)
+                    .ifPresent(field -> fields.put(member, field.named(nameFor(member)))));
+    if (fields.isEmpty()) {
       throw new SetupException(
           "No member of the events in %s is text, a number or a boolean throughout. See docs/job-file.md."
               .formatted(topic));
     }
-    Optional<JsonMemberProfile> group = group();
-    List<JsonMemberProfile> sums =
-        names.keySet().stream()
-            .filter(JsonMemberProfile::isAmount)
-            .sorted(
-                Comparator.comparing(
-                        (JsonMemberProfile member) -> member.type() != Field.Type.DECIMAL)
-                    .thenComparing(JsonMemberProfile::wasNegative))
-            .limit(MOST_SUMS)
-            .toList();
-    List<JsonMemberProfile> used = Stream.concat(group.stream(), sums.stream()).toList();
+    Optional<MemberProfile> group = group();
+    List<MemberProfile> sums = amounts();
+    List<MemberProfile> used = Stream.concat(group.stream(), sums.stream()).toList();
 
     List<String> lines = new ArrayList<>();
     lines.add("# Drafted from the last %d events. See docs/job-file.md.".formatted(events));
@@ -176,12 +110,16 @@ public final class JobDraft {
     lines.addAll(formatSettings());
     lines.add("\nfields:");
     if (used.isEmpty()) {
-      used = List.of(names.keySet().iterator().next()); // A job needs a field.
+      used = List.of(fields.keySet().iterator().next()); // A job needs a field.
     }
     used.forEach(member -> lines.add("  " + declaration(member)));
-    for (JsonMemberProfile member : members.values()) {
-      if (member.obstacle().isPresent()) {
-        lines.add("  # %s is left out: %s.".formatted(dotted(member), member.obstacle().get()));
+    for (MemberProfile member : members) {
+      if (!fields.containsKey(member)) {
+        String why =
+            member.isAlwaysNested()
+                ? "it is a list, an object or bytes"
+                : "its values are of several types";
+        lines.add("  # %s is left out: %s.".formatted(pathOf(member), why));
       } else if (!used.contains(member)) {
         lines.add("  # " + declaration(member));
       }
@@ -205,8 +143,9 @@ public final class JobDraft {
   }
 
   private String eventTimeProposal() {
-    for (JsonMemberProfile member : names.keySet()) {
-      Optional<Long> latenessMs = member.safeLatenessMs(objects, sample.takenMs());
+    for (MemberProfile member : fields.keySet()) {
+      Optional<Long> latenessMs =
+          member.safeLatenessMs(fields.get(member), objects, sample.takenMs());
       if (latenessMs.isPresent()) {
         return """
 
@@ -214,59 +153,99 @@ public final class JobDraft {
             # for windows in event time. To have them, declare it above, add `lateness: %2$ds`, and
             # write TUMBLE("%1$s", INTERVAL '10' SECOND).
             """
-            .formatted(names.get(member), latenessMs.get() / 1000);
+            .formatted(fields.get(member).name(), latenessMs.get() / 1000);
       }
     }
     return "";
   }
 
-  private void name(JsonMemberProfile member) {
-    String whole = String.join("_", member.path());
-    String name = whole.substring(Math.max(0, whole.length() - 90));
-    for (int n = 2; names.containsValue(name) || SqlTableSchema.isReserved(name); n++) {
-      name = whole.substring(Math.max(0, whole.length() - 90)) + n;
+  private String nameFor(MemberProfile member) {
+    String whole = String.join("_", member.path()).replaceAll("_0(?=_|$)", "");
+    String stem = whole.substring(Math.max(0, whole.length() - 90));
+    List<String> taken = fields.values().stream().map(Field::name).toList();
+    String name = stem;
+    for (int n = 2; taken.contains(name) || SqlTableSchema.isReserved(name); n++) {
+      name = stem + n;
     }
-    names.put(member, name);
+    return name;
   }
 
-  /** The text with the fewest values, but more than one, preferring what every event has. */
-  private Optional<JsonMemberProfile> group() {
-    return names.keySet().stream()
-        .filter(member -> member.type() == Field.Type.TEXT)
-        .filter(
-            member -> member.distinctValues() <= Math.min(MOST_GROUPS, Math.max(10, objects / 4)))
-        .min(
-            Comparator.comparing((JsonMemberProfile member) -> member.distinctValues() == 1)
-                .thenComparing(member -> member.present() < objects)
-                .thenComparingInt(JsonMemberProfile::distinctValues));
+  /** Headers are mostly for tracing, so the query reads none. */
+  private Stream<MemberProfile> inValues() {
+    return fields.keySet().stream().filter(member -> !member.isHeader());
   }
 
-  private String declaration(JsonMemberProfile member) {
-    String name = names.get(member);
-    StringBuilder line = new StringBuilder(quotedForYaml(name));
-    line.append(": {type: ").append(member.type().word());
-    if (member.type() == Field.Type.DECIMAL) {
-      line.append(", scale: ").append(member.scale());
-    }
-    if (member.isAmount() && !member.wasNegative()) {
-      line.append(", min: 0");
-    }
-    if (!member.path().equals(List.of(name))) {
-      line.append(", path: ").append(quotedForYaml(dotted(member)));
-    }
-    line.append(member.present() < objects ? ", optional: true}" : "}");
-    if (member.misfits() > 0) {
-      line.append(" # Not a number in %d, which would be invalid.".formatted(member.misfits()));
-    }
-    return line.toString();
+  /** Who pays; or else the text with the fewest values, but more than one, that every event has. */
+  private Optional<MemberProfile> group() {
+    return inValues()
+        .filter(member -> member.name().isOwner())
+        .findFirst()
+        .or(
+            () ->
+                inValues()
+                    .filter(member -> fields.get(member).isText() && member.isAlwaysText())
+                    .filter(
+                        member ->
+                            member.distinctValues()
+                                <= Math.min(MOST_GROUPS, Math.max(10, objects / 4)))
+                    .min(
+                        Comparator.comparing((MemberProfile member) -> member.distinctValues() == 1)
+                            .thenComparing(member -> fields.get(member).optional())
+                            .thenComparingLong(MemberProfile::distinctValues)));
   }
 
-  private String query(
-      String topic, Optional<JsonMemberProfile> group, List<JsonMemberProfile> sums) {
-    String groupBy = group.map(member -> '"' + names.get(member) + '"').orElse("");
+  private List<MemberProfile> amounts() {
+    return inValues()
+        .filter(member -> fields.get(member).isNumeric())
+        .filter(member -> !member.name().isLabel() && !member.looksLikeATime())
+        .sorted(
+            Comparator.comparingInt((MemberProfile member) -> member.name().rank())
+                .thenComparing(member -> fields.get(member).type() != Field.Type.DECIMAL)
+                .thenComparing(member -> fields.get(member).min() < 0))
+        .limit(MOST_SUMS)
+        .toList();
+  }
+
+  private String declaration(MemberProfile member) {
+    Field field = fields.get(member);
+    StringJoiner line = new StringJoiner(", ", quotedForYaml(field.name()) + ": {", "}");
+    line.add("type: " + field.type().word());
+    if (field.type() == Field.Type.DECIMAL) {
+      line.add("scale: " + field.scale());
+    }
+    if (field.isNumeric() && field.min() == 0) {
+      line.add("min: 0");
+    }
+    if (field.reading().unit() != EpochUnit.MILLISECONDS) {
+      line.add("unit: " + field.reading().unit().word());
+    }
+    if (member.isHeader() || !member.path().equals(List.of(field.name()))) {
+      line.add((member.isHeader() ? "header: " : "path: ") + quotedForYaml(pathOf(member)));
+    }
+    if (!field.reading().nullIf().isEmpty()) {
+      line.add(
+          "null_if: " + field.reading().nullIf().stream().map(text -> '"' + text + '"').toList());
+    }
+    if (field.optional()) {
+      line.add("optional: true");
+    }
+    long misfits = member.misfits(field);
+    return line
+        + (misfits > 0 ? " # Illegal in %d, which would be invalid.".formatted(misfits) : "")
+        + (pathOf(member).contains("[0]") ? " # Of each list, only the first item." : "");
+  }
+
+  private String query(String topic, Optional<MemberProfile> group, List<MemberProfile> sums) {
+    String groupBy = group.map(member -> '"' + fields.get(member).name() + '"').orElse("");
     List<String> items = new ArrayList<>(group.isPresent() ? List.of(groupBy) : List.of());
     items.add("COUNT(*) AS events");
-    sums.forEach(sum -> items.add("SUM(\"%1$s\") AS \"total_%1$s\"".formatted(names.get(sum))));
+    for (MemberProfile amount : sums) {
+      boolean isMean = amount.name().isDuration();
+      String name = fields.get(amount).name();
+      items.add(
+          "%s(\"%s\") AS \"%s_%s\""
+              .formatted(isMean ? "AVG" : "SUM", name, isMean ? "mean" : "total", name));
+    }
     return """
 
         queries:
@@ -280,8 +259,8 @@ public final class JobDraft {
             String.join(",\n             ", items), topic, group.isPresent() ? ", " + groupBy : "");
   }
 
-  private static String dotted(JsonMemberProfile member) {
-    return String.join(".", member.path());
+  private static String pathOf(MemberProfile member) {
+    return String.join(".", member.path()).replaceAll("\\.0(?=\\.|$)", "[0]");
   }
 
   private static String quotedForYaml(String name) {

@@ -1,15 +1,116 @@
 package dev.weir.cli.author;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.SetupException;
+import dev.weir.kafka.KafkaSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidTopicException;
 
 /**
- * Some of a topic's latest records.
+ * Some of a topic's latest events. Tombstones are left out.
  *
  * @param takenMs when they were read
  */
 public record TopicSample(String topic, List<Entry> entries, long takenMs) {
 
-  /** A record's value, which is empty if it has none, and its timestamp. */
+  public static final int USUAL_EVENTS = 2000;
+
+  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final long MOST_BYTES = 256 << 20;
+
+  /** A record. Its key is empty if it has none. */
   @SuppressWarnings("ArrayRecordComponent") // Entries are never compared.
-  public record Entry(byte[] value, long timestampMs) {}
+  public record Entry(byte[] key, byte[] value, Map<String, byte[]> headers, long timestampMs)
+      implements Decoder.KafkaRecord {
+
+    public Entry(byte[] value, long timestampMs) {
+      this(new byte[0], value, Map.of(), timestampMs);
+    }
+
+    static Entry of(ConsumerRecord<byte[], byte[]> record) {
+      Map<String, byte[]> headers = new LinkedHashMap<>();
+      record.headers().forEach(header -> headers.put(header.key(), header.value()));
+      byte[] key = Objects.requireNonNullElse(record.key(), new byte[0]);
+      return new Entry(key, record.value(), headers, record.timestamp());
+    }
+
+    @Override
+    public byte[] header(byte[] name) {
+      return headers.get(new String(name, UTF_8));
+    }
+
+    @Override
+    public byte[] buffer() {
+      return Arrays.copyOf(key, key.length + Decoder.PADDING);
+    }
+
+    @Override
+    public int keyStart() {
+      return 0;
+    }
+
+    @Override
+    public int keyLength() {
+      return key.length;
+    }
+  }
+
+  /**
+   * Reads the last few events of each partition.
+   *
+   * @param waits whether to wait a little for some, if there are none
+   * @throws SetupException if it finds none
+   */
+  public static TopicSample take(KafkaSettings kafka, String topic, int events, boolean waits) {
+    try (var consumer = kafka.consumer(Map.of("max.partition.fetch.bytes", 64 << 10))) {
+      List<TopicPartition> partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(partition -> new TopicPartition(topic, partition.partition()))
+              .toList();
+      if (partitions.isEmpty()) {
+        throw new SetupException("There is no topic " + topic + ". Check its name.");
+      }
+      consumer.assign(partitions);
+      Map<TopicPartition, Long> starts = consumer.beginningOffsets(partitions, PATIENCE);
+      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions, PATIENCE);
+      long written = partitions.stream().filter(p -> ends.get(p) > starts.get(p)).count();
+      long each = Math.max(10, events / Math.max(1, written));
+      partitions.forEach(p -> consumer.seek(p, Math.max(starts.get(p), ends.get(p) - each)));
+
+      List<Entry> entries = new ArrayList<>();
+      long bytes = 0;
+      long deadline = System.nanoTime() + PATIENCE.toNanos();
+      while (System.nanoTime() < deadline
+          && bytes < MOST_BYTES
+          && consumer.paused().size() < partitions.size()) {
+        for (var record : consumer.poll(Duration.ofMillis(100))) {
+          if (record.value() != null) {
+            entries.add(Entry.of(record));
+            bytes += record.value().length;
+          }
+        }
+        if (!entries.isEmpty() || !waits) {
+          consumer.pause(
+              partitions.stream().filter(p -> consumer.position(p) >= ends.get(p)).toList());
+        }
+      }
+      if (entries.isEmpty()) {
+        throw new SetupException("Topic " + topic + " has no events. Write some, and try again.");
+      }
+      return new TopicSample(topic, entries, System.currentTimeMillis());
+    } catch (AuthorizationException | InvalidTopicException e) {
+      throw new SetupException("Kafka refuses topic " + topic + ": " + e.getMessage(), e);
+    }
+  }
 }

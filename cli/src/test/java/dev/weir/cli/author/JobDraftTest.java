@@ -4,13 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.weir.core.job.Decoder;
-import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
-import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -50,35 +46,66 @@ class JobDraftTest {
         .containsExactly(List.of("shop", "country"));
     assertThat(job.queries().get(0).measures())
         .map(Measure::name)
-        .containsExactly("events", "total_price", "total_select", "total_@v");
+        .containsExactly("events", "total_price", "total_ratio", "total_select");
   }
 
   @Test
   void everySampledEventIsValidEvenWithAllTheSuggestedFields() {
     String draft = JobDraft.of(sample("orders", ORDERS), "weir");
     Job job = JobFile.parse(draft.replaceAll("# (\\S+: \\{)", "$1"));
-    Decoder decoder = Decoders.of(job);
 
     assertThat(draft)
-        .contains("at: {type: timestamp}", "ts: {type: timestamp}", "note is left out")
-        .contains("mixed is left out", "ratio is left out", "coupon: {type: text, optional: true}");
-    assertThat(job.fields()).hasSize(12);
-    for (byte[] order : ORDERS) {
-      byte[] padded = Arrays.copyOf(order, order.length + Decoder.PADDING);
-      assertThat(decoder.decode(padded, 0, order.length, new Event(12))).isNull();
-    }
+        .contains(
+            "at: {type: timestamp}", "ts: {type: timestamp}", "note: {type: text, optional: true}")
+        .contains(
+            "mixed: {type: text}",
+            "ratio: {type: decimal, scale: 6",
+            "coupon: {type: text, optional: true}");
+    assertThat(job.fields()).hasSize(15);
+    JobTrial trial = new JobTrial(job, sample("orders", ORDERS));
+    assertThat(trial.faults()).isEmpty();
+    assertThat(trial.report().lines().filter(line -> line.matches("  \\S+ +0.0% .*"))).hasSize(15);
   }
 
   @Test
   void anAmountIsSummedThoughItCanBeNegativeOrIsSeldomBroken() {
     List<byte[]> sales =
         IntStream.range(0, 200)
-            .mapToObj(i -> "{\"price\":" + (i == 7 ? "\"n/a\"" : (i - 20) + ".5") + "}")
+            .mapToObj(i -> "{\"price\":" + (i == 7 ? "\"free\"" : (i - 20) + ".5") + "}")
             .map(json -> json.getBytes(UTF_8))
             .toList();
 
     assertThat(JobDraft.of(sample("sales", sales), "weir"))
-        .contains("price: {type: decimal, scale: 2} # Not a number in 1,", "SUM(\"price\")");
+        .contains("price: {type: decimal, scale: 6} # Illegal in 1,", "SUM(\"price\")");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"campaignId":"c#","kind":"k","costMicros":"64#"}   | SELECT "campaignId", COUNT(*) AS events, SUM("costMicros")
+          {"campaign_id":1#,"order_id":10#,"value":#.3000000000000003} | "campaign_id", COUNT(*) AS events, SUM("value") AS "total_value" FROM
+          {"EdgeStartTimestamp":179938852535319788#,"EdgeResponseStatus":20#,"ClientASN":6#,"EdgeResponseBytes":3#} | events, SUM("EdgeResponseBytes") AS "total_EdgeResponseBytes" FROM
+          {"seatbid":[{"bid":[{"price":3.#}]}]}               | seatbid_bid_price: {type: decimal, scale: 6, min: 0, path: "seatbid[0].bid[0].price"}
+          {"ts":179938852#.104567}                            | ts: {type: timestamp, unit: s}
+          {"event_time":"179938852000#"}                      | event_time: {type: timestamp}
+          {"time":"2027-01-08 06:08:3#"}                      | time: {type: timestamp}
+          {"upstream_time":"?"}                               | null_if: ["-"], optional: true}
+          {"upstream_time":"?"}                               | AVG("upstream_time")
+          {"postal":"0213#"}                                  | postal: {type: text}
+          """)
+  void eventsAreDraftedAsProducersWriteThem(String event, String expected) {
+    List<byte[]> framed =
+        IntStream.range(0, 10)
+            .mapToObj(
+                i -> event.replace("#", "" + i).replace("?", List.of("0.1", "", "-").get(i % 3)))
+            .map(json -> ("\0\0\0\0\1" + json).getBytes(UTF_8))
+            .toList();
+    String draft = JobDraft.of(sample("t", framed), "weir");
+
+    assertThat(draft.replaceAll("\\s+", " ")).contains(expected);
+    assertThat(new JobTrial(JobFile.parse(draft), sample("t", framed)).faults()).isEmpty();
   }
 
   @Test

@@ -40,6 +40,11 @@ public interface Decoder {
       return NO_TIMESTAMP;
     }
 
+    /** A copy of the value of its last header with a name in UTF-8, or null if there is none. */
+    default byte[] header(byte[] name) {
+      return null;
+    }
+
     byte[] buffer();
 
     int keyStart();

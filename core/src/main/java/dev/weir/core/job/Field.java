@@ -134,6 +134,10 @@ public record Field(
     return computation.map(how -> computedBy(how.withoutRows())).orElse(this);
   }
 
+  public boolean isInHeader() {
+    return reading.header().isPresent();
+  }
+
   public boolean isText() {
     return type == Type.TEXT;
   }

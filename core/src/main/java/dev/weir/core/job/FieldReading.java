@@ -3,24 +3,38 @@ package dev.weir.core.job;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How the value in an event becomes a field's.
  *
  * @param strict whether only the plainest spelling of a value is legal, and no path leads into an
  *     array, as before format 4
+ * @param header the Kafka header that holds it, if it is not in the value
  * @param unit of a timestamp that is a number
  * @param zone of a timestamp that has no offset
  * @param nullIf the values that stand for null
  * @param rounds whether a decimal with too many digits after its point is rounded, and not illegal
  */
 public record FieldReading(
-    boolean strict, EpochUnit unit, ZoneId zone, List<String> nullIf, boolean rounds) {
+    boolean strict,
+    Optional<String> header,
+    EpochUnit unit,
+    ZoneId zone,
+    List<String> nullIf,
+    boolean rounds) {
   public static final FieldReading USUAL =
-      new FieldReading(false, EpochUnit.MILLISECONDS, ZoneOffset.UTC, List.of(), true);
+      new FieldReading(
+          false, Optional.empty(), EpochUnit.MILLISECONDS, ZoneOffset.UTC, List.of(), true);
 
   public static final FieldReading STRICT =
-      new FieldReading(true, EpochUnit.MILLISECONDS, ZoneOffset.UTC, List.of(), false);
+      new FieldReading(
+          true, Optional.empty(), EpochUnit.MILLISECONDS, ZoneOffset.UTC, List.of(), false);
+
+  /** Null if a time must have an offset. */
+  public ZoneId zoneOrNull() {
+    return strict ? null : zone;
+  }
 
   /** Whether a value in its plainest spelling means just what it says. */
   public boolean isLiteral() {

@@ -97,6 +97,11 @@ public record BatchSlice(EventBatch whole, long baseOffset, long nextOffset) imp
     }
 
     @Override
+    public byte[] header(byte[] name) {
+      return all.header(name);
+    }
+
+    @Override
     public boolean isTombstone() {
       return all.isTombstone();
     }

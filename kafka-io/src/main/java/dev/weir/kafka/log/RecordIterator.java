@@ -387,4 +387,32 @@ final class RecordIterator implements EventBatch.Events {
   public boolean isTombstone() {
     return valueLength < 0;
   }
+
+  /** Headers follow the value. Those after one with a false length are not read. */
+  @Override
+  public byte[] header(byte[] name) {
+    if (valueLength <= 0) {
+      return null; // The record may not be in the buffer, and is no valid event anyway.
+    }
+    byte[] found = null;
+    position = valueStart + valueLength;
+    for (int left = varint(); left > 0 && position < nextRecord; left--) {
+      int nameLength = varint();
+      if (nameLength < 0 || nameLength >= nextRecord - position) {
+        break;
+      }
+      boolean isWanted =
+          Arrays.equals(buffer, position, position + nameLength, name, 0, name.length);
+      position += nameLength;
+      int length = varint();
+      if (position > nextRecord || length > nextRecord - position) {
+        break;
+      }
+      if (isWanted) {
+        found = length < 0 ? null : Arrays.copyOfRange(buffer, position, position + length);
+      }
+      position += Math.max(0, length);
+    }
+    return found;
+  }
 }

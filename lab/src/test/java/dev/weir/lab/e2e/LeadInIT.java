@@ -48,10 +48,13 @@ class LeadInIT {
       assertIsExact(site, recountEndingAfter(System.currentTimeMillis(), site, producer));
 
       String optional = withColumn(site.jobText(), "tax", ", optional: true");
-      assertIsExact(site, recountEndingAfter(apply(site, optional), site, producer));
+      assertIsExact(site, recountEndingAfter(apply(site, optional, false), site, producer));
 
       String required = withColumn(optional, "tip", "");
-      RawResultRecord refused = recountEndingAfter(apply(site, required), site, producer);
+      ChildProcess unforced = site.start("apply", "--job", site.write("changed.yaml", required));
+      assertThat(unforced.awaitExit(Site.PATIENCE)).isOne();
+      assertThat(unforced.output()).contains("tip is never found", "--force");
+      RawResultRecord refused = recountEndingAfter(apply(site, required, true), site, producer);
       assertThat(refused.json().path("unrecountable").asText()).isEqualTo("no_decision");
     }
   }
@@ -64,8 +67,9 @@ class LeadInIT {
   }
 
   /** Gives the time at which the change takes effect. */
-  private long apply(Site site, String job) {
-    ChildProcess apply = site.start("apply", "--job", site.write("changed.yaml", job));
+  private long apply(Site site, String job, boolean force) {
+    ChildProcess apply =
+        site.start("apply", "--force=" + force, "--job", site.write("changed.yaml", job));
     Site.succeed(apply);
     return JobHistory.read(site.kafka(), site.topics()).orElseThrow().latest().firstWindowMs();
   }

@@ -150,6 +150,46 @@ class OtherTopicsIT {
     }
   }
 
+  @Test
+  void headersAreReadAlikeByCheckReadersAndVerify() throws Exception {
+    String job =
+        """
+        topic: impressions
+        fields:
+          dc: {type: text, header: x-dc}
+          cost: {type: integer, min: 0, max: 9, header: cost, optional: true}
+        queries:
+          costs:
+            deadline: 2s
+            sql: SELECT dc, SUM(cost) AS spend FROM impressions GROUP BY TUMBLE(INTERVAL '10' SECOND), dc
+        """;
+    try (Site site = new Site(folder, "60s", job);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "LogAppendTime");
+      var event = new ProducerRecord<String, String>(site.input(), "{\"cost\":\"other\"}");
+      event.headers().add("x-dc", "us".getBytes(UTF_8)).add("trace", null);
+      event.headers().add("cost", "7".getBytes(UTF_8)).add("x-dc", "eu".getBytes(UTF_8));
+      producer.send(event).get();
+
+      assertThat(
+              Site.succeed(site.start("check", "--job", site.write("right.yaml", site.jobText()))))
+          .containsPattern("dc .* eu");
+      var wrong =
+          site.start(
+              "check", "--job", site.write("wrong.yaml", site.jobText().replace("x-dc", "dc")));
+      assertThat(wrong.awaitExit(Site.PATIENCE)).isOne();
+      assertThat(wrong.output()).contains("dc is never found");
+
+      site.startNode("--exact", "--start=earliest");
+      site.awaitWindowsPast(System.currentTimeMillis());
+      assertThat(site.results(site.topics().results()))
+          .filteredOn(RawResultRecord::isRow)
+          .map(row -> row.json().at("/group/dc").asText() + row.json().at("/measures/spend/high"))
+          .containsExactly("eu7");
+      site.verify();
+    }
+  }
+
   private static List<String> deadLetters(Site site) {
     List<String> letters = new ArrayList<>();
     try (CommittedRecordReader<String> feed =

@@ -35,9 +35,18 @@ public final class Events {
 
   Events(String settings, String fields) {
     // A stored job or a registry can still pair a field with a member of another type.
-    job = JobFile.parse(jobText(settings, fields), JobFileRules.STORED_FORMAT_3);
+    this(JobFile.parse(jobText(settings, fields), JobFileRules.STORED_FORMAT_3));
+  }
+
+  private Events(Job job) {
+    this.job = job;
     decoder = Decoders.of(job);
     parser = new EventParser(job);
+  }
+
+  /** By the rules for a new job, whose one field is called v. */
+  static Events ofNewJob(String settings, String field) {
+    return new Events(JobFile.parse(jobText(settings, "v: {" + field + "}").replace("(*)", "(v)")));
   }
 
   static String jobText(String settings, String fields) {

@@ -103,6 +103,9 @@ public final class BinaryAllFieldsReader {
       }
     } else if (type.getType() != Schema.Type.NULL && !path.isEmpty()) {
       paths.add(path);
+      if (type.getType() == Schema.Type.ARRAY && hasRoomUnder(path)) {
+        addMembers(child(path, "0"), type.getElementType());
+      }
     }
   }
 
@@ -110,12 +113,14 @@ public final class BinaryAllFieldsReader {
     for (FieldDescriptor field : message.getFields()) {
       boolean hasMembers =
           field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
-              && !field.isRepeated()
+              && !field.isMapField()
               && !field.getMessageType().getFullName().startsWith("google.protobuf.");
+      List<String> own = child(path, field.getName());
+      List<String> first = field.isRepeated() && !field.isMapField() ? child(own, "0") : own;
       if (!hasMembers) {
-        paths.add(child(path, field.getName()));
+        paths.add(first);
       } else if (hasRoomUnder(path)) {
-        addMembers(child(path, field.getName()), field.getMessageType());
+        addMembers(first, field.getMessageType());
       }
     }
   }

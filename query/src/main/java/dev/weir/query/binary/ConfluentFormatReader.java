@@ -5,6 +5,7 @@ import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
+import dev.weir.core.job.Field;
 import dev.weir.query.message.InvalidEventMessages;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.avro.Schema;
 
 /**
  * Reads Confluent's wire format: a zero byte, the schema's id in four, and then the event. Each
@@ -28,14 +30,16 @@ final class ConfluentFormatReader implements RecordReader {
 
   private final Encoding.Kind kind;
   private final SchemaCache registry;
+  private final List<Field> members;
   private final FieldPathNode top;
   private final Map<Integer, RecordReader> byId = new HashMap<>();
   private int editionSeen;
 
-  ConfluentFormatReader(Encoding.Kind kind, SchemaCache registry, FieldPathNode top) {
+  ConfluentFormatReader(Encoding.Kind kind, SchemaCache registry, List<Field> members) {
     this.kind = kind;
     this.registry = registry;
-    this.top = top;
+    this.members = members;
+    top = FieldPathNode.treeOf(members);
   }
 
   /** The id that an event begins with, which is negative if it has none that a registry could. */
@@ -80,7 +84,8 @@ final class ConfluentFormatReader implements RecordReader {
     }
     try {
       if (kind == Encoding.Kind.AVRO) {
-        return new AvroReader(AvroReader.parse(schema.references().values(), schema.text()), top);
+        Schema type = AvroReader.parse(schema.references().values(), schema.text());
+        return new AvroReader(type, FieldPathNode.treeOf(AvroAliases.resolve(type, members)));
       }
       ProtobufScanner scanner = new ProtobufScanner();
       FileDescriptor file = ProtoSchemaParser.parse(schema.references(), schema.text());

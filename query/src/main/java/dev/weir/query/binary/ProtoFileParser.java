@@ -137,10 +137,29 @@ final class ProtoFileParser {
     }
   }
 
-  private void readOptionsInBrackets(Supplier<FeatureSet.Builder> features) {
+  private void readFieldOption(FieldDescriptorProto.Builder field) {
+    // The library refuses a default for a type that it lacks, as it does a registry's own.
+    boolean mayHaveDefault =
+        field.getType() != FieldDescriptorProto.Type.TYPE_BYTES
+            && !field.getTypeName().matches("\\.?(google|confluent)\\..*");
+    if (!mayHaveDefault || !in.accept("default")) {
+      readOption(() -> field.getOptionsBuilder().getFeaturesBuilder());
+    } else if (field.getType() == FieldDescriptorProto.Type.TYPE_STRING) {
+      try {
+        field.setDefaultValue(TextFormat.unescapeBytes(quotedValue()).toStringUtf8());
+      } catch (TextFormat.InvalidEscapeSequenceException e) {
+        throw in.mistake(e.getMessage());
+      }
+    } else {
+      in.expect("=");
+      field.setDefaultValue(in.until(",]").replace(" ", ""));
+    }
+  }
+
+  private void readOptionsInBrackets(Runnable readOne) {
     if (in.accept("[")) {
       do {
-        readOption(features);
+        readOne.run();
       } while (in.accept(","));
       in.expect("]");
     }
@@ -153,7 +172,7 @@ final class ProtoFileParser {
       String word = in.next();
       if (in.accept("=")) {
         type.addValueBuilder().setName(word).setNumber(in.integer());
-        readOptionsInBrackets(FeatureSet::newBuilder);
+        readOptionsInBrackets(() -> readOption(FeatureSet::newBuilder));
       } else if (word.equals("option")) {
         readOption(() -> type.getOptionsBuilder().getFeaturesBuilder());
       } else if (word.equals("reserved")) {
@@ -224,7 +243,7 @@ final class ProtoFileParser {
     String name = in.next();
     in.expect("=");
     field.setName(name).setNumber(in.integer());
-    readOptionsInBrackets(() -> field.getOptionsBuilder().getFeaturesBuilder());
+    readOptionsInBrackets(() -> readFieldOption(field));
     if (typeName.equals("group") && in.peek().equals("{")) {
       DescriptorProto.Builder group = DescriptorProto.newBuilder().setName(name);
       readMessage(group);

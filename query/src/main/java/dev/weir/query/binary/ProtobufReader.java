@@ -97,7 +97,10 @@ final class ProtobufReader implements RecordReader {
             + Decoder.UNREADABLE_SCHEMA
             + "no file defines it";
       }
-      if (field != null && (!field.hasPresence() || message.values().containsKey(field))) {
+      if (field != null
+          && (!field.hasPresence()
+              || message.values().containsKey(field)
+              || (field.hasDefaultValue() && !parent.isStrict()))) {
         wanted.getValue().set(valueOf(message, field), into);
         String problem = visitInside(field, message.values().get(field), wanted.getValue(), into);
         if (problem != null) {

@@ -40,7 +40,7 @@ public final class RecordReaderFactory {
   public static void requireFittingTypes(Encoding encoding, List<Field> members) {
     Function<List<String>, List<Object>> examples = examples(encoding);
     for (Field field : members) {
-      List<Object> values = examples.apply(field.path());
+      List<Object> values = field.isInHeader() ? List.of() : examples.apply(field.path());
       if (!values.isEmpty()
           && values.stream().noneMatch(value -> FieldValues.mayFit(value, field))) {
         throw new IllegalArgumentException(
@@ -59,7 +59,7 @@ public final class RecordReaderFactory {
     }
     Schema schema = AvroReader.parse(List.of(), text);
     return path ->
-        AvroReader.typesAt(schema, path).stream()
+        AvroReader.typesAt(schema, AvroAliases.resolvePath(schema, path)).stream()
             .filter(type -> type.getType() != Schema.Type.NULL)
             .map(AvroReader::exampleOf)
             .toList();
@@ -78,15 +78,14 @@ public final class RecordReaderFactory {
     return encoding
         .registry()
         .map(SchemaCache::at)
-        .map(
-            schemas ->
-                new ConfluentFormatReader(encoding.kind(), schemas, FieldPathNode.treeOf(members)));
+        .map(schemas -> new ConfluentFormatReader(encoding.kind(), schemas, members));
   }
 
   private static RecordReader avro(Encoding encoding, List<Field> members) {
     Schema schema = AvroReader.parse(List.of(), encoding.schema().orElseThrow());
-    requireAll(members, field -> AvroReader.has(schema, field.path()));
-    return new AvroReader(schema, FieldPathNode.treeOf(members));
+    List<Field> renamed = AvroAliases.resolve(schema, members);
+    requireAll(renamed, field -> AvroReader.has(schema, field.path()));
+    return new AvroReader(schema, FieldPathNode.treeOf(renamed));
   }
 
   private static RecordReader protobuf(Encoding encoding, List<Field> members) {
@@ -117,7 +116,7 @@ public final class RecordReaderFactory {
 
   private static void requireAll(List<Field> members, Predicate<Field> isInSchema) {
     for (Field field : members) {
-      if (!isInSchema.test(field)) {
+      if (!field.isInHeader() && !isInSchema.test(field)) {
         throw new IllegalArgumentException(
             ("it has no member %s. Check the name and `path` of field %s. A path needs an index at each"
                     + " array, as in bids[0].price, and cannot lead into a Protobuf map")

@@ -311,7 +311,7 @@ final class SchemaCache {
   /** Why an event is not read, if {@link #find} had no schema for it. */
   String whyNone(int id) {
     return givenUp
-        ? "schema %d%sthe job's former registry at %s does not answer"
+        ? "schema %d%sthe registry at %s does not answer"
             .formatted(id, Decoder.UNREADABLE_SCHEMA, registry.address())
         : Decoder.NO_SCHEMA + id;
   }

@@ -52,7 +52,8 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
     String problem = records.read(buffer, start, length, values);
     boolean isWellFormed = problem == null;
     for (int field = 0; isWellFormed && field < values.length; field++) {
-      if (!FieldValues.set(field, fields.get(field), values[field], into)
+      if (!fields.get(field).isInHeader()
+          && !FieldValues.set(field, fields.get(field), values[field], into)
           && bad.reject(field, into)
           && problem == null) {
         illegal = InvalidEventMessages.clippedIfText(values[field]);

@@ -157,7 +157,7 @@ public final class FieldValues {
       return value instanceof Instant time ? Long.valueOf(time.toEpochMilli()) : null;
     }
     byte[] bytes = text.getBytes(UTF_8);
-    long ms = TimestampParser.epochMs(bytes, 0, bytes.length);
+    long ms = TimestampParser.epochMs(bytes, 0, bytes.length, field.reading().zoneOrNull());
     if (ms != TimestampParser.ILLEGAL || field.reading().strict()) {
       return ms;
     }

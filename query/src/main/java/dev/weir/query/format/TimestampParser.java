@@ -1,8 +1,11 @@
 package dev.weir.query.format;
 
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.Month;
 import java.time.Year;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
 
 /**
  * Reads a time in the form of RFC 3339, such as {@code 2027-01-15T08:00:00.25+01:00}. The JDK's
@@ -19,7 +22,12 @@ public final class TimestampParser {
 
   /** Milliseconds since the epoch, with finer digits dropped, or ILLEGAL. */
   public static long epochMs(byte[] text, int start, int end) {
-    if (end - start <= SHAPE.length() || !hasShape(SHAPE, text, start)) {
+    return epochMs(text, start, end, null);
+  }
+
+  /** The same, but a time with no offset is in a zone, unless that is null. */
+  public static long epochMs(byte[] text, int start, int end, ZoneId zone) {
+    if (end - start < SHAPE.length() || !hasShape(SHAPE, text, start)) {
       return ILLEGAL;
     }
     int year = 100 * pair(text, start) + pair(text, start + 2);
@@ -32,17 +40,25 @@ public final class TimestampParser {
     }
     int at = start + SHAPE.length();
     int millis = 0;
-    if (text[at] == '.' && at + 1 < end && isDigit(text[at + 1])) {
+    if (at + 1 < end && text[at] == '.' && isDigit(text[at + 1])) {
       for (int worth = 100; ++at < end && isDigit(text[at]); worth /= 10) {
         millis += worth * (text[at] - '0');
       }
     }
-    long offset = offsetMinutes(text, at, end);
+    boolean isLocal = at == end && zone != null;
+    long offset = isLocal ? 0 : offsetMinutes(text, at, end);
     if (minutes < 0 || second > 59 || offset == ILLEGAL) {
       return ILLEGAL;
     }
     long epochMinute = LocalDate.of(year, month, day).toEpochDay() * 1440 + minutes - offset;
-    return (epochMinute * 60 + second) * 1000 + millis;
+    long seconds = epochMinute * 60 + second;
+    return (isLocal ? inZone(seconds, zone) : seconds) * 1000 + millis;
+  }
+
+  private static long inZone(long localSeconds, ZoneId zone) {
+    return zone instanceof ZoneOffset fixed
+        ? localSeconds - fixed.getTotalSeconds()
+        : LocalDateTime.ofEpochSecond(localSeconds, 0, ZoneOffset.UTC).atZone(zone).toEpochSecond();
   }
 
   private static long offsetMinutes(byte[] text, int at, int end) {

@@ -2,6 +2,7 @@ package dev.weir.query.json;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.job.EpochUnit;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.query.format.FieldValues;
@@ -18,10 +19,17 @@ public final class FieldReader {
   /** A longer value can only be text that means what it says, and is not worth a copy. */
   private static final int LONGEST_UNUSUAL = 16 * FieldValues.LONGEST_NUMBER;
 
+  /** So many digits fit in 64 bits, unsigned. */
+  private static final int MOST_DIGITS = 19;
+
   private final int index;
   private final Field field;
   private final ByteLiteral[] values;
   private final boolean isLiteral;
+
+  // Whether what each fast path accepts is sure to mean what it says.
+  private final boolean takesPlain;
+  private final boolean takesCommon;
 
   // The messages are made in advance, so that a flood of invalid events allocates nothing.
   private final String missing;
@@ -34,6 +42,14 @@ public final class FieldReader {
     this.index = index;
     this.field = field;
     isLiteral = field.reading().isLiteral();
+    boolean noNumberIsNull =
+        field.isNumeric()
+            && field.reading().nullIf().stream()
+                .flatMapToInt(String::chars)
+                .noneMatch(Character::isDigit);
+    takesPlain = isLiteral || noNumberIsNull;
+    takesCommon =
+        !field.reading().strict() && (field.reading().nullIf().isEmpty() || noNumberIsNull);
     this.values = field.values().stream().map(ByteLiteral::new).toArray(ByteLiteral[]::new);
     missing = InvalidEventMessages.missing(field);
     rule = InvalidEventMessages.rule(field);
@@ -55,7 +71,75 @@ public final class FieldReader {
    */
   public boolean readJson(byte[] buffer, int at, int end, Event into) {
     return at < end
-        && ((isLiteral && readPlain(buffer, at, end, into)) || readUnusual(buffer, at, end, into));
+        && ((takesPlain && readPlain(buffer, at, end, into))
+            || (takesCommon && readCommon(buffer, at, end, into))
+            || readUnusual(buffer, at, end, into));
+  }
+
+  /**
+   * The next commonest spellings: empty text, a number in quotes or with too many digits, and a
+   * time in another unit.
+   */
+  private boolean readCommon(byte[] buffer, int at, int end, Event into) {
+    boolean isQuoted = buffer[at] == '"';
+    int start = isQuoted ? at + 1 : at;
+    if (isQuoted && start < end && buffer[start] == '"' && field.optional()) {
+      if (field.isText() && values.length == 0) {
+        into.setText(index, buffer, start, 0);
+      } else {
+        into.setNull(index);
+      }
+      return true;
+    }
+    boolean isTime = field.type() == Field.Type.TIMESTAMP;
+    int stop = start;
+    while (stop < end && isInNumber(buffer[stop])) {
+      stop++;
+    }
+    if (!(isTime || field.isNumeric())
+        || stop == start
+        || stop == end
+        || JsonTokens.scalar(buffer, start, end) != stop
+        || (isQuoted && buffer[stop] != '"')) {
+      return false;
+    }
+    return isTime ? setCount(buffer, start, stop, into) : setRounded(buffer, start, stop, into);
+  }
+
+  /** Sets a number that has no exponent. */
+  private boolean setRounded(byte[] buffer, int start, int end, Event into) {
+    int point = start;
+    while (point < end && buffer[point] != '.') {
+      point++;
+    }
+    int firstDropped = point + 1 + field.scale();
+    if (firstDropped >= end || field.type() != Field.Type.DECIMAL || !field.reading().rounds()) {
+      return setScalar(buffer, start, end, into);
+    }
+    long units = DecimalParser.units(buffer, start, firstDropped, field.scale());
+    int away = buffer[firstDropped] < '5' ? 0 : buffer[start] == '-' ? -1 : 1;
+    return units != DecimalParser.ILLEGAL
+        && Math.abs(units) < Long.MAX_VALUE
+        && setNumber(units + away, into);
+  }
+
+  private static boolean isInNumber(byte sign) {
+    return (sign >= '0' && sign <= '9') || sign == '.' || sign == '-';
+  }
+
+  /** Sets a time that is a whole number of its units since the epoch. */
+  private boolean setCount(byte[] buffer, int start, int end, Event into) {
+    long count = 0;
+    for (int at = start; at < end; at++) {
+      if (buffer[at] < '0' || at - start >= MOST_DIGITS) {
+        return false;
+      }
+      count = count * 10 + (buffer[at] - '0');
+    }
+    long nanos = field.reading().unit().nanos();
+    return count >= 0
+        && count <= Long.MAX_VALUE / nanos
+        && setNumber(count * nanos / EpochUnit.MILLISECONDS.nanos(), into);
   }
 
   /** A number is passed on as it is spelt, since every field reads it as it would in quotes. */
@@ -112,7 +196,7 @@ public final class FieldReader {
     }
     byte[] text = unescaped.withRoomFor(after - at);
     int length = JsonEscapes.unescape(buffer, at + 1, after - 1, text);
-    return setNumber(TimestampParser.epochMs(text, 0, length), into);
+    return setNumber(TimestampParser.epochMs(text, 0, length, field.reading().zoneOrNull()), into);
   }
 
   /** Reads a well-formed JSON number, true, false or null. */
@@ -200,7 +284,7 @@ public final class FieldReader {
   private boolean setInteger(byte[] buffer, int start, int end, Event into) {
     boolean negative = buffer[start] == '-';
     int first = negative ? start + 1 : start;
-    if (end - first > 19) {
+    if (end - first > MOST_DIGITS) {
       return false;
     }
     long magnitude = 0; // Nineteen digits fit in 64 bits, unsigned.

@@ -60,7 +60,7 @@ public final class JsonFields {
       if (at < 0 || !readers[field].readJson(buffer, at, end, into)) {
         // The value is known to be well formed, so if it begins with an n it is null.
         boolean isNull = at == ValidatingJsonScanner.ABSENT || (at >= 0 && buffer[at] == 'n');
-        if (isNull && fields.get(field).optional()) {
+        if ((isNull && fields.get(field).optional()) || fields.get(field).isInHeader()) {
           into.setNull(field);
         } else if (bad.reject(field, into) && problem == null) {
           illegal.set(buffer, at < 0 ? ValidatingJsonScanner.ABSENT : at, end);

@@ -36,7 +36,8 @@ public final class InvalidEventMessages {
           case TIMESTAMP ->
               "a time, in epoch "
                   + field.reading().unit().name().toLowerCase(Locale.ROOT)
-                  + " or RFC 3339";
+                  + (field.reading().strict() ? "" : " (see `unit`)")
+                  + " or as in 2027-01-08T05:00:00Z";
         };
     return clipped(field.name() + " must be " + kind, LONGEST_RULE);
   }

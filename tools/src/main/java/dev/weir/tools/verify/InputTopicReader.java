@@ -324,13 +324,15 @@ final class InputTopicReader {
     try {
       for (var record : consumer.poll(POLL)) {
         byte[] value = RecordLength.isOverLimit(record) ? new byte[0] : record.value();
+        var headers = record.headers().toArray();
         if (cuts.isPresent()) {
           long windowMs = cuts.get().windowOf(record.partition(), record.offset());
-          census.accept(record.offset(), windowMs, record.timestamp(), record.key(), value);
+          census.accept(
+              record.offset(), windowMs, record.timestamp(), record.key(), value, headers);
         } else if (record.timestampType() == TimestampType.LOG_APPEND_TIME) {
-          census.accept(record.offset(), record.timestamp(), record.key(), value);
+          census.accept(record.offset(), record.timestamp(), record.key(), value, headers);
         } else {
-          census.acceptUnstamped(record.offset(), record.timestamp(), record.key(), value);
+          census.acceptUnstamped(record.offset(), record.timestamp(), record.key(), value, headers);
         }
       }
     } catch (OffsetOutOfRangeException overtakenByRetention) {

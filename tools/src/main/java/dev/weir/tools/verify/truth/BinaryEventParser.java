@@ -17,7 +17,6 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -72,7 +71,11 @@ final class BinaryEventParser {
   private final Encoding encoding;
   private final JobSchemas schemas;
 
-  BinaryEventParser(Encoding encoding) {
+  /** Whether aliases and defaults count, as from format 4. */
+  private final boolean fillsIn;
+
+  BinaryEventParser(Encoding encoding, boolean fillsIn) {
+    this.fillsIn = fillsIn;
     this.encoding = encoding;
     schemas = new JobSchemas(encoding);
   }
@@ -117,9 +120,12 @@ final class BinaryEventParser {
         return found;
       }
     }
+    if (found instanceof LocalDateTime time) {
+      return time.atZone(field.reading().zone()).toInstant();
+    }
     if (found instanceof LocalDate day) {
       return field.type() == Field.Type.TIMESTAMP
-          ? day.atStartOfDay().toInstant(ZoneOffset.UTC)
+          ? day.atStartOfDay(field.reading().zone()).toInstant()
           : (Object) day.toEpochDay();
     }
     return found instanceof Map<?, ?> object && object.containsKey(ITSELF)
@@ -186,20 +192,24 @@ final class BinaryEventParser {
         .orElse(file.getMessageTypes().get(0));
   }
 
-  private static Object ofAvro(Object value) {
+  private Object ofAvro(Object value) {
     if (value instanceof GenericRecord record) {
       Map<String, Object> members = new HashMap<>();
       record
           .getSchema()
           .getFields()
           .forEach(f -> members.put(f.name(), ofAvro(record.get(f.pos()))));
+      for (Schema.Field field : record.getSchema().getFields()) {
+        for (String alias : field.aliases()) {
+          if (fillsIn && !members.containsKey(alias)) {
+            members.put(alias, members.get(field.name()));
+          }
+        }
+      }
       return members;
     }
     if (value instanceof Utf8 text) {
       return new Utf8(text.toString()).equals(text) ? text.toString() : List.of();
-    }
-    if (value instanceof LocalDateTime time) {
-      return time.toInstant(ZoneOffset.UTC);
     }
     if (value instanceof Map<?, ?> map) {
       Map<String, Object> entries = new HashMap<>();
@@ -207,7 +217,7 @@ final class BinaryEventParser {
       return new AvroMap(entries);
     }
     if (value instanceof List<?> array) {
-      return new Items(array.stream().map(BinaryEventParser::ofAvro).toList(), false);
+      return new Items(array.stream().map(this::ofAvro).toList(), false);
     }
     return value instanceof GenericEnumSymbol || value instanceof String
         ? value.toString()
@@ -223,7 +233,7 @@ final class BinaryEventParser {
     return value instanceof Integer whole ? (Object) whole.longValue() : value;
   }
 
-  private static Object ofMessage(Message message) {
+  private Object ofMessage(Message message) {
     Map<String, Object> members = new HashMap<>();
     for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
       if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
@@ -233,7 +243,9 @@ final class BinaryEventParser {
       }
       Object value = message.getField(field);
       boolean absent = field.hasPresence() ? !message.hasField(field) : value.equals("");
-      members.put(field.getName(), absent ? null : ofField(field, value));
+      members.put(
+          field.getName(),
+          absent && !(fillsIn && field.hasDefaultValue()) ? null : ofField(field, value));
     }
     String type = message.getDescriptorForType().getFullName();
     if (type.equals("google.protobuf.Timestamp")) {
@@ -251,7 +263,7 @@ final class BinaryEventParser {
     return members;
   }
 
-  private static Object ofField(FieldDescriptor field, Object value) {
+  private Object ofField(FieldDescriptor field, Object value) {
     if (value instanceof List<?> items) {
       return new Items(
           items.stream().map(item -> ofField(field, item)).toList(), field.isMapField());

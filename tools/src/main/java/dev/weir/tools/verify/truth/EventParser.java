@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import org.apache.kafka.common.header.Header;
 
 /** The contract's rules for keys and values, on the JDK's UTF-8 decoder and Jackson. */
 public final class EventParser {
@@ -78,7 +79,10 @@ public final class EventParser {
     for (int slot : job.slotFields()) {
       slots.put(slot, EventTimeSlotFormula.of(job.fields().get(slot)).orElseThrow().timeField());
     }
-    binary = job.encoding().equals(Encoding.JSON) ? null : new BinaryEventParser(job.encoding());
+    binary =
+        job.encoding().equals(Encoding.JSON)
+            ? null
+            : new BinaryEventParser(job.encoding(), !job.rules().isBeforeFormat4());
     for (int field = 0; field < members; field++) {
       Member member = top;
       for (String name : job.fields().get(field).path()) {
@@ -94,17 +98,18 @@ public final class EventParser {
 
   /** Reads a record, whose key and value may each be null. */
   public ParsedEvent parse(byte[] key, byte[] value) {
-    return parse(key, value, fields -> {});
+    return parse(key, value, List.of(), fields -> {});
   }
 
   /**
    * The same, but a valid event's slots of event time hold the time itself, so that the verifier
    * places it by its own rule.
    */
-  ParsedEvent parse(byte[] key, byte[] value, long recordTimeMs) {
+  ParsedEvent parse(byte[] key, byte[] value, long recordTimeMs, Header... headers) {
     return parse(
         key,
         value,
+        List.of(headers),
         fields ->
             slots.forEach(
                 (slot, time) ->
@@ -114,7 +119,8 @@ public final class EventParser {
                             : fields[time]));
   }
 
-  private ParsedEvent parse(byte[] key, byte[] value, Consumer<Object[]> setSlots) {
+  private ParsedEvent parse(
+      byte[] key, byte[] value, List<Header> headers, Consumer<Object[]> setSlots) {
     if (value == null && !job.rules().isBeforeFormat4()) {
       return ParsedEvent.TOMBSTONE;
     }
@@ -125,6 +131,9 @@ public final class EventParser {
       return byQuery(query -> invalid(query, fromKey));
     }
     for (int i = 0; i < members; i++) {
+      if (job.fields().get(i).isInHeader()) {
+        readHeader(i, headers, fields, bad);
+      }
       if (fields[i] == null && !job.fields().get(i).optional()) {
         bad.set(i);
       }
@@ -135,6 +144,21 @@ public final class EventParser {
     return bad.isEmpty()
         ? whole
         : byQuery(query -> isSpoilt(query, bad, whole) ? invalid(query, fromKey) : whole);
+  }
+
+  private void readHeader(int index, List<Header> headers, Object[] fields, BitSet illegal) {
+    Field field = job.fields().get(index);
+    String name = field.reading().header().orElseThrow();
+    byte[] bytes =
+        headers.stream()
+            .filter(header -> header.key().equals(name))
+            .reduce((earlier, later) -> later)
+            .map(Header::value)
+            .orElse(null);
+    Object found = OtherSpellings.plain(field, decode(bytes));
+    fields[index] = found == null ? null : LegalValues.legal(field, found);
+    illegal.set(
+        index, found == null ? bytes != null && decode(bytes) == null : fields[index] == null);
   }
 
   private boolean isSpoilt(Query query, BitSet bad, ParsedEvent event) {

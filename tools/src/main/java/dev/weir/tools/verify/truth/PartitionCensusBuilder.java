@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.common.header.Header;
 
 /**
  * Takes the census of one partition from its committed records, in order.
@@ -51,12 +52,13 @@ public final class PartitionCensusBuilder {
   }
 
   /** Takes a record that a broker stamped. */
-  public void accept(long offset, long timestampMs, byte[] key, byte[] value) {
-    accept(offset, timestampMs, timestampMs, key, value);
+  public void accept(long offset, long timestampMs, byte[] key, byte[] value, Header... headers) {
+    accept(offset, timestampMs, timestampMs, key, value, headers);
   }
 
   /** The same for a record whose own timestamp does not say when it arrived. */
-  public void accept(long offset, long arrivedMs, long timestampMs, byte[] key, byte[] value) {
+  public void accept(
+      long offset, long arrivedMs, long timestampMs, byte[] key, byte[] value, Header... headers) {
     long start =
         Math.max(windowStartMs, arrivedMs - Math.floorMod(arrivedMs, job.windowLengthMs()));
     skipTo(offset, start);
@@ -69,19 +71,20 @@ public final class PartitionCensusBuilder {
     }
     acks.accept(offset, key, value);
     if (span.contains(start)) {
-      window(start).add(job, parser.parse(key, value, timestampMs));
+      window(start).add(job, parser.parse(key, value, timestampMs, headers));
     }
   }
 
   /** Takes a record that its producer stamped. */
-  public void acceptUnstamped(long offset, long timestampMs, byte[] key, byte[] value) {
+  public void acceptUnstamped(
+      long offset, long timestampMs, byte[] key, byte[] value, Header... headers) {
     skipTo(offset, span.toMs());
     nextOffset = offset + 1;
     acks.accept(offset, key, value);
     if (unstamped == null) {
       unstamped = new WindowTruth();
     }
-    unstamped.add(job, parser.parse(key, value, timestampMs));
+    unstamped.add(job, parser.parse(key, value, timestampMs, headers));
   }
 
   /** Whether a broker's stamp has shown that no later record is in the span. */

@@ -89,6 +89,9 @@ class TypesTest {
           decimal, scale: 2                 | 12.505                         | 12.51
           decimal, scale: 2                 | -12.505                        | -12.51
           decimal, scale: 2                 | 0.30000000000000004            | 0.30
+          decimal, scale: 0                 | "-0.5"                         | -1
+          decimal, scale: 2                 | 1.005e1                        | 10.05
+          timestamp, unit: ns               | 18446744073709551617           | 18446744073709
           decimal, scale: 2                 | "12.5"                         | 12.50
           decimal, scale: 2                 | 1e99999999999                  | invalid
           decimal, scale: 2, max: 9.99      | 9.995                          | invalid

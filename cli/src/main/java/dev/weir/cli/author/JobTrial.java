@@ -1,0 +1,218 @@
+package dev.weir.cli.author;
+
+import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.EventTime;
+import dev.weir.core.job.EventTimeSlotFormula;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.LateAge;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.Validity;
+import dev.weir.query.Decoders;
+import dev.weir.query.binary.SavedSchema;
+import dev.weir.query.message.InvalidEventMessages;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads a sample of events with a job's own decoder, and finds what each query would leave out. An
+ * event is taken to have arrived at its record's timestamp.
+ */
+public final class JobTrial {
+
+  private static final double MOST_LEFT_OUT = 0.01;
+
+  private final Job job;
+  private final TopicSample sample;
+  private final Validity validity;
+  private final List<FieldTrial> fields;
+  private final Map<String, Integer> leftOutByQuery = new HashMap<>();
+
+  /** A decoder gives only its first reason, so each bad field has one that judges it alone. */
+  private final Map<Integer, Decoder> decoderByField = new HashMap<>();
+
+  private int illFormed;
+  private String whyIllFormed;
+
+  public JobTrial(Job job, TopicSample sample) {
+    this.job = job;
+    this.sample = sample;
+    validity = new Validity(job);
+    fields = job.fields().stream().map(FieldTrial::new).toList();
+    job.encoding().registry().ifPresent(SavedSchema::giveUpIfSilent);
+    Query ofAll = reading(IntStream.range(0, job.members().size()).boxed().toList());
+    Decoder decoder = decoderFor(Stream.concat(job.queries().stream(), Stream.of(ofAll)).toList());
+    sample.entries().forEach(entry -> add(entry, decoder));
+  }
+
+  /** A query whose only purpose is that some fields are judged. */
+  private Query reading(List<Integer> some) {
+    Query like = job.queries().get(0);
+    return new Query(
+        "", some, Condition.ALWAYS, List.of(), like.target(), like.confidence(), like.deadlineMs());
+  }
+
+  private Decoder decoderFor(List<Query> queries) {
+    return Decoders.of(job.with(queries, job.labelsPerStratum()));
+  }
+
+  private long arrivalMs(TopicSample.Entry entry) {
+    return entry.timestampMs() < 0 ? sample.takenMs() : entry.timestampMs();
+  }
+
+  private String decode(Decoder decoder, TopicSample.Entry entry, Event into) {
+    int length = entry.value().length;
+    decoder.beginBatch(job.windowOf(arrivalMs(entry)), entry);
+    return decoder.decode(Arrays.copyOf(entry.value(), length + Decoder.PADDING), 0, length, into);
+  }
+
+  private void add(TopicSample.Entry entry, Decoder decoder) {
+    Event event = new Event(fields.size());
+    String problem = decode(decoder, entry, event);
+    if (problem != null && !event.hasBadFields()) {
+      whyIllFormed = illFormed++ == 0 ? problem : whyIllFormed;
+    } else {
+      IntStream.range(0, fields.size()).forEach(field -> addField(field, event, entry));
+    }
+    Set<Integer> lateSlots = new HashSet<>();
+    for (Query query : job.queries()) {
+      boolean isValid = problem == null || validity.passes(validity.ruleOf(query), event);
+      Optional<Integer> lateSlot =
+          query
+              .composition()
+              .flatMap(ComposedQuery::eventTime)
+              .map(EventTime::slotField)
+              .filter(slot -> isValid && query.where().test(event))
+              .filter(
+                  slot ->
+                      LateAge.isLate(event.number(slot)) || event.number(slot) == EventTime.WILD);
+      lateSlot.ifPresent(lateSlots::add);
+      leftOutByQuery.merge(query.name(), isValid && lateSlot.isEmpty() ? 0 : 1, Integer::sum);
+    }
+    lateSlots.stream()
+        .flatMap(
+            slot -> EventTimeSlotFormula.of(job.fields().get(slot)).orElseThrow().inputs().stream())
+        .distinct()
+        .filter(event::has)
+        .forEach(
+            time ->
+                fields
+                    .get(time)
+                    .late(
+                        "%s came at %s. See `zone`, `lateness` and `earliness`"
+                            .formatted(
+                                Instant.ofEpochMilli(event.number(time)),
+                                Instant.ofEpochMilli(arrivalMs(entry)))));
+  }
+
+  private void addField(int index, Event event, TopicSample.Entry entry) {
+    FieldTrial trial = fields.get(index);
+    if (!event.isBad(index)) {
+      if (event.has(index)) {
+        trial.found(InvalidEventMessages.value(event.text(index)));
+      } else {
+        trial.absent++;
+      }
+    } else if (trial.field.computation().stream()
+        .flatMap(how -> how.formula().inputs().stream())
+        .noneMatch(event::isBad)) {
+      Decoder alone =
+          decoderByField.computeIfAbsent(index, i -> decoderFor(List.of(reading(List.of(i)))));
+      String reason = decode(alone, entry, new Event(fields.size()));
+      if (InvalidEventMessages.missing(trial.field).equals(reason)) {
+        trial.absent++;
+      } else {
+        trial.invalid(reason, alone.illegalValue());
+      }
+    }
+  }
+
+  /** A table of the fields, and of any expression that failed, and then a line for each query. */
+  public String report() {
+    List<FieldTrial> shown =
+        fields.stream()
+            .filter(each -> each.field.computation().isEmpty() || each.invalid + each.late > 0)
+            .toList();
+    int width = shown.stream().mapToInt(each -> each.field.name().length()).reduce(5, Math::max);
+    String row = "  %-" + width + "s  %7s  %7s  %7s  %s";
+    List<String> lines = new ArrayList<>();
+    lines.add(
+        "Tried on the last %d events of %s:".formatted(sample.entries().size(), sample.topic()));
+    lines.add(row.formatted("field", "invalid", "absent", "late", "example"));
+    for (FieldTrial each : shown) {
+      lines.add(
+          row.formatted(
+              each.field.name(),
+              share(each.invalid),
+              share(each.absent),
+              share(each.late),
+              each.example()));
+    }
+    if (illFormed > 0) {
+      lines.add("%s cannot be read at all: %s.".formatted(share(illFormed), whyIllFormed));
+    }
+    job.queries().stream()
+        .filter(query -> !isTooMany(leftOut(query)))
+        .map(this::leavesOut)
+        .forEach(lines::add);
+    return String.join(
+        "\n",
+        lines.stream().map(line -> line.replaceAll("\\p{Cntrl}", "?").stripTrailing()).toList());
+  }
+
+  /** Empty if the job suits these events. */
+  public List<String> faults() {
+    return Stream.concat(
+            job.queries().stream().filter(query -> isTooMany(leftOut(query))).map(this::leavesOut),
+            fields.stream()
+                .filter(
+                    each -> each.field.computation().isEmpty() && each.found + each.invalid == 0)
+                .map(
+                    each ->
+                        "The field %s is never found. Check its name, `path` or `header`."
+                            .formatted(each.field.name())))
+        .toList();
+  }
+
+  /** The queries that leave out many more of the same events than they do in another version. */
+  public List<String> queriesWorseThanIn(JobTrial other) {
+    return job.queries().stream()
+        .filter(
+            query ->
+                isTooMany(
+                    leftOut(query)
+                        - other.leftOutByQuery.getOrDefault(query.name(), leftOut(query))))
+        .map(Query::name)
+        .toList();
+  }
+
+  private int leftOut(Query query) {
+    return leftOutByQuery.get(query.name());
+  }
+
+  private String leavesOut(Query query) {
+    return "The query %s would leave out %s of the events."
+        .formatted(query.name(), share(leftOut(query)));
+  }
+
+  private boolean isTooMany(int events) {
+    return events > MOST_LEFT_OUT * sample.entries().size();
+  }
+
+  private String share(int events) {
+    double percent = 100.0 * events / sample.entries().size();
+    return events > 0 && percent < 0.1 ? "<0.1%" : String.format(Locale.ROOT, "%.1f%%", percent);
+  }
+}

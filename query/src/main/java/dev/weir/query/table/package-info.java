@@ -1,0 +1,2 @@
+/** Reads a lookup table from CSV. */
+package dev.weir.query.table;
