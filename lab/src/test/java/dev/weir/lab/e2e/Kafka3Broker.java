@@ -1,5 +1,7 @@
 package dev.weir.lab.e2e;
 
+import static org.awaitility.Awaitility.await;
+import org.apache.kafka.clients.admin.Admin;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
@@ -70,6 +72,12 @@ final class Kafka3Broker implements AutoCloseable {
     String clusterId = "d2Vpci1sb2NhbC1rYWZrYQ";
     Site.succeed(java(log, "kafka.tools.StorageTool", "format", "-t", clusterId, "-c", file));
     start();
+    try (Admin admin = asAdministrator().admin()) {
+      await()
+          .atMost(Site.PATIENCE)
+          .ignoreExceptions()
+          .until(() -> !admin.describeCluster().nodes().get().isEmpty());
+    }
   }
 
   void start() {
