@@ -14,11 +14,20 @@ public enum FormatFeature {
   /** A claim has a version and a checksum, where it was a node's bare name. */
   SEALED_CLAIMS(2),
 
+  /** A variance has several sums of squares, and misleading job files are refused. */
+  CHECKED_JOB_FILES(3),
+
+  /** A window's record carries a copy of its shard's ledger. */
+  LEDGER_IN_RESULTS(3),
+
   /** Each record of a version's own topics names that version. */
   JOB_IDS(3),
 
   /** A shard's transactional ids have the same coordinator in every version. */
   ONE_COORDINATOR(3),
+
+  /** Each query judges an event by its own fields, and any plain spelling of a value is read. */
+  VALIDITY_BY_QUERY(4),
 
   /** Composed results are written under an id that has the coordinator of shard 0. */
   COMPOSER_BESIDE_SHARD(4),

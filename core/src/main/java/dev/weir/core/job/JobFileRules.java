@@ -1,5 +1,7 @@
 package dev.weir.core.job;
 
+import dev.weir.core.format.FormatFeature;
+
 /**
  * By which rules a job's text is read. Nodes store only that text, so whatever changes the job that
  * it gives, or refuses it, must leave the stored versions as they were: a default, a hidden field
@@ -18,7 +20,10 @@ public enum JobFileRules {
   CURRENT;
 
   public static JobFileRules ofFormat(int format) {
-    return format <= 2 ? UP_TO_FORMAT_2 : format == 3 ? STORED_FORMAT_3 : CURRENT;
+    if (FormatFeature.VALIDITY_BY_QUERY.isIn(format)) {
+      return CURRENT;
+    }
+    return FormatFeature.CHECKED_JOB_FILES.isIn(format) ? STORED_FORMAT_3 : UP_TO_FORMAT_2;
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.weir.engine.merge;
 
+import dev.weir.core.format.FormatFeature;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.PublicationLedger;
@@ -34,8 +35,6 @@ final class LedgerRecovery {
 
   static final String HEADER = "weir.published";
 
-  private static final int FORMAT_WITH_HEADER = 3;
-
   private static final Logger LOG = LoggerFactory.getLogger(LedgerRecovery.class);
 
   private final Function<IsolationLevel, Consumer<byte[], byte[]>> consumers;
@@ -66,7 +65,10 @@ final class LedgerRecovery {
     PublicationLedger all =
         listed(known, inDoubt)
             .orElseGet(
-                () -> version.format() < FORMAT_WITH_HEADER ? unlisted(known, inDoubt) : known);
+                () ->
+                    FormatFeature.LEDGER_IN_RESULTS.isIn(version.format())
+                        ? known
+                        : unlisted(known, inDoubt));
     if (!all.equals(known)) {
       LOG.warn(
           "The ledger of shard {} is lost, damaged or behind. It is rebuilt, and the oldest window still owed is {}",

@@ -1,7 +1,7 @@
 package dev.weir.lab.e2e;
 
 import static org.awaitility.Awaitility.await;
-import org.apache.kafka.clients.admin.Admin;
+
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.FreePorts;
 import dev.weir.cli.local.InstallDirectory;
@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
 
 /**
  * One broker of Kafka 3 with its default settings, from the module lab/kafka3. Anybody may do
