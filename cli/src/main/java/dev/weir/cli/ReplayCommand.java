@@ -61,7 +61,8 @@ final class ReplayCommand implements Callable<Integer>, Replay.Listener {
     long fromMs = from == null ? 0 : TimeArguments.parseMs("--from", from);
     long toMs = to == null ? Long.MAX_VALUE : TimeArguments.parseMs("--to", to);
     try (var writer =
-        settings.producer(Map.of("compression.type", "lz4", "batch.size", 256 << 10))) {
+        settings.producer(
+            Map.of("compression.type", manifest.job().output().codec(), "batch.size", 256 << 10))) {
       create(settings, manifest.shards());
       producer = writer;
       partitions = writer.partitionsFor(into).size();

@@ -70,8 +70,10 @@ final class TailCommand implements Runnable {
     long slideMs = ResultSchedule.of(job, query).slideMs();
     long fromMs = fromStart ? 0 : System.currentTimeMillis() - slideMs - query.deadlineMs();
     try (CommittedRecordReader<RawResultRecord> feed =
-        new CommittedRecordReader<>(
-            kafka, jobOptions.topics().results(), fromMs, RawResultRecord::parseWithMarks)) {
+        !rows
+            ? CommittedRecordReader.ofBlocks(kafka, jobOptions.topics().results(), fromMs)
+            : new CommittedRecordReader<>(
+                kafka, jobOptions.topics().results(), fromMs, RawResultRecord::parseWithMarks)) {
       follow(feed, query);
     }
   }
@@ -101,7 +103,7 @@ final class TailCommand implements Runnable {
   private void print(RawResultRecord result, Optional<WindowSummary> completed) {
     if (rows && result.matches(where)) {
       out.println(json ? result.text() : result.line());
-    } else if (json && !result.isRow()) {
+    } else if (json && !result.isRow() && result.block().isEmpty()) {
       out.println(result.text());
     } else if (!json && !rows) {
       completed.map(WindowSummary::line).ifPresent(out::println);

@@ -3,11 +3,14 @@ package dev.weir.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.internals.RecordHeader;
 
 /**
  * The record header that says which transaction a record is part of. Kafka keeps that in its
@@ -59,9 +62,17 @@ public record CommitLabel(long writer, long commit) {
             record.key(),
             record.value(),
             record.headers());
-    labelled
-        .headers()
-        .add(NAME, ByteBuffer.allocate(BYTES).putLong(writer).putLong(commit).array());
+    labelled.headers().add(header());
     return labelled;
+  }
+
+  /** What a producer would add to each record of its open transaction. */
+  public static List<Header> headersOf(Producer<?, ?> producer) {
+    return producer instanceof LabellingProducer own ? List.of(own.label().header()) : List.of();
+  }
+
+  private Header header() {
+    return new RecordHeader(
+        NAME, ByteBuffer.allocate(BYTES).putLong(writer).putLong(commit).array());
   }
 }

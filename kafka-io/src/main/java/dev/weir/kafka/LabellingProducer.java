@@ -31,6 +31,10 @@ final class LabellingProducer extends KafkaProducer<byte[], byte[]> {
     disconnectsAtCommit = KafkaSettings.connectionsClosed(metrics());
   }
 
+  CommitLabel label() {
+    return label;
+  }
+
   boolean hasDisconnectedSinceACommit() {
     return KafkaSettings.connectionsClosed(metrics()) > disconnectsAtCommit;
   }

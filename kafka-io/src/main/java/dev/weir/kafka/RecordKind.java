@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.OptionalLong;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.header.Header;
 
 /**
  * The records of the results topic that settle whether a result was late. Each has a header with a
@@ -41,12 +44,26 @@ public enum RecordKind {
   }
 
   public boolean isOf(byte[] value) {
-    return isOf(value, 0, value.length);
+    return value != null
+        && value.length >= prefix.length
+        && Arrays.equals(value, 0, prefix.length, prefix, 0, prefix.length);
   }
 
-  public boolean isOf(byte[] buffer, int start, int length) {
-    return length >= prefix.length
-        && Arrays.equals(buffer, start, start + prefix.length, prefix, 0, prefix.length);
+  /** The number in a record's header, if the record is of this kind and has one. */
+  public OptionalLong numberIn(ConsumerRecord<byte[], byte[]> record) {
+    return isOf(record.value()) ? numberIn(record.headers(), header) : OptionalLong.empty();
+  }
+
+  static OptionalLong numberIn(Iterable<Header> headers, String name) {
+    for (Header each : headers) {
+      if (each.key().equals(name) && each.value() != null) {
+        String digits = new String(each.value(), US_ASCII);
+        if (digits.matches("\\d{1,18}")) {
+          return OptionalLong.of(Long.parseLong(digits));
+        }
+      }
+    }
+    return OptionalLong.empty();
   }
 
   /** Adds this kind's header to a record, and returns that record. */

@@ -10,6 +10,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultOutput;
 import dev.weir.core.job.SetupException;
 import dev.weir.query.sql.SqlTableSchema;
 import java.io.IOException;
@@ -105,7 +106,9 @@ public final class JobFile {
         "peek",
         "recounts",
         "bounds",
-        "tolerance");
+        "tolerance",
+        "results",
+        "results_codec");
     String topic = topicName(file.require("topic", "impressions"));
     SqlTableSchema schema =
         new SqlTableSchema(
@@ -137,6 +140,11 @@ public final class JobFile {
             file.find("bounds").map(JobFile::bounds).orElse(Job.Bounds.LEARNED),
             encoding,
             file.find("tolerance").map(JobFileYamlNode::share).orElse(Job.DEFAULT_TOLERANCE),
+            new ResultOutput(
+                file.find("results").map(JobFile::hasJsonRows).orElse(true),
+                file.find("results_codec")
+                    .map(JobFile::codec)
+                    .orElse(ResultOutput.DEFAULT.codec())),
             rules);
     checkSums(job, file);
     return job;
@@ -168,6 +176,21 @@ public final class JobFile {
             job.fields().get(field).name());
       }
     }
+  }
+
+  private static boolean hasJsonRows(JobFileYamlNode setting) {
+    return switch (setting.text()) {
+      case "rows" -> true;
+      case "blocks" -> false;
+      default -> throw setting.wrong("use rows or blocks.");
+    };
+  }
+
+  private static String codec(JobFileYamlNode setting) {
+    if (!ResultOutput.CODECS.contains(setting.text())) {
+      throw setting.wrong("use one of %s.", String.join(", ", ResultOutput.CODECS));
+    }
+    return setting.text();
   }
 
   private static Job.Bounds bounds(JobFileYamlNode setting) {

@@ -93,7 +93,7 @@ public final class Demo implements AutoCloseable {
     out.printf("  Ctrl-C stops everything and deletes %s%n%n", processes.folder());
     out.println(WindowSummary.HEADING);
     try (CommittedRecordReader<RawResultRecord> feed =
-        new CommittedRecordReader<>(kafka, TOPICS.results(), 0, RawResultRecord::parse)) {
+        CommittedRecordReader.ofBlocks(kafka, TOPICS.results(), 0)) {
       return verify(show(feed));
     }
   }
@@ -148,7 +148,7 @@ public final class Demo implements AutoCloseable {
     long shownUpToMs = 0;
     while (advance(System.currentTimeMillis(), shownUpToMs)) {
       for (RawResultRecord result : feed.poll()) {
-        if (result.query().equals(QUERY)) {
+        if (result.query().equals(QUERY) && !result.isLateMark()) {
           for (WindowSummary window : summaries.add(result).stream().toList()) {
             out.println(window.line());
             shownUpToMs = Math.max(shownUpToMs, window.windowEnd());

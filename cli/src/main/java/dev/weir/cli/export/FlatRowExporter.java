@@ -2,19 +2,22 @@ package dev.weir.cli.export;
 
 import dev.weir.cli.export.ResultFlattener.Row;
 import dev.weir.cli.export.ResultFlattener.Source;
+import dev.weir.engine.block.JsonRows;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
+import dev.weir.kafka.BlockHeader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.kafka.log.SoundCopies;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -37,6 +40,7 @@ public final class FlatRowExporter implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FlatRowExporter.class);
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final int ROWS_PER_TRANSACTION = 10_000;
 
   private final KafkaSettings kafka;
   private final TopicNames topics;
@@ -70,7 +74,13 @@ public final class FlatRowExporter implements AutoCloseable {
     writer.claim();
     consumer =
         kafka.consumer(
-            Map.of("group.id", group, "max.poll.records", 10_000, "request.timeout.ms", 10_000));
+            Map.of(
+                "group.id",
+                group,
+                "max.poll.records",
+                ROWS_PER_TRANSACTION,
+                "request.timeout.ms",
+                10_000));
     rereader = kafka.consumer(Map.of("fetch.max.wait.ms", 10, "request.timeout.ms", 10_000));
   }
 
@@ -98,11 +108,17 @@ public final class FlatRowExporter implements AutoCloseable {
         .forEach(source -> LOG.warn("Some of {} was deleted before it could be exported", source));
     var sound = new SoundCopies(kafka, (source, offset) -> torn.get(source).lost());
     LOG.info("Exporting to {}", into);
+    Queue<ConsumerRecord<byte[], byte[]>> fetched = new ArrayDeque<>();
     while (true) {
-      List<ConsumerRecord<byte[], byte[]>> records = sound.poll(consumer, POLL);
-      if (!records.isEmpty()) {
+      if (fetched.isEmpty()) {
+        fetched.addAll(sound.poll(consumer, POLL));
+      }
+      if (!fetched.isEmpty()) {
         // Reading corrections again could outlast a transaction.
-        var made = records.stream().flatMap(record -> rowsOf(record, progress).stream()).toList();
+        List<ProducerRecord<byte[], byte[]>> made = new ArrayList<>();
+        while (!fetched.isEmpty() && made.size() < ROWS_PER_TRANSACTION) {
+          made.addAll(rowsOf(fetched.remove(), progress));
+        }
         writer.begin();
         made.forEach(row -> send(row, progress));
         writer.flush(); // The offsets say where the rows were written.
@@ -113,12 +129,21 @@ public final class FlatRowExporter implements AutoCloseable {
                 done.put(
                     each,
                     progress.toGroupOffset(
-                        each, torn.get(each).position().at(consumer.position(each)))));
+                        each, torn.get(each).position().at(nextOffset(each, fetched)))));
         writer.send(done, consumer.groupMetadata());
         writer.commit();
         writer.requireClaim();
       }
     }
+  }
+
+  private long nextOffset(TopicPartition source, Queue<ConsumerRecord<byte[], byte[]>> fetched) {
+    return fetched.stream()
+        .filter(
+            each -> each.partition() == source.partition() && each.topic().equals(source.topic()))
+        .mapToLong(ConsumerRecord::offset)
+        .findFirst()
+        .orElseGet(() -> consumer.position(source));
   }
 
   /** A job that only older builds have run has no such topic, and older rights do not name it. */
@@ -146,20 +171,32 @@ public final class FlatRowExporter implements AutoCloseable {
     TornWindows windows = torn.get(partition);
     windows.reach(record.offset());
     SourcePosition before = windows.position().at(record.offset());
-    Optional<Row> row = flatten(record, source).filter(any -> !windows.isEndedBy(record.value()));
+    List<Row> own = flatten(record, source);
+    if (own.isEmpty()) {
+      return List.of();
+    } else if (BlockHeader.standsForRows(record.value())) {
+      windows.takeBlock(own.size());
+    } else if (windows.isEndedBy(record.value(), rows.of(record).orElseThrow().hasJsonRows())) {
+      return List.of();
+    }
+    Row last = own.get(own.size() - 1);
     List<ProducerRecord<byte[], byte[]>> made = new ArrayList<>();
-    if (source == Source.CORRECTION && row.filter(Row::endsWindow).isPresent()) {
+    if (source == Source.CORRECTION && last.endsWindow()) {
       superseded
           .computeIfAbsent(partition, this::supersededIn)
-          .by(row.get(), record.offset())
+          .by(last, record.offset())
           .forEach(old -> made.add(progress.rowFrom(record, before, old)));
     }
-    row.ifPresent(own -> made.add(progress.rowFrom(record, windows.position(), own)));
+    own.subList(0, own.size() - 1).forEach(row -> made.add(progress.rowFrom(record, before, row)));
+    made.add(progress.rowFrom(record, windows.position(), last));
     return made;
   }
 
-  private Optional<Row> flatten(ConsumerRecord<byte[], byte[]> record, Source source) {
-    return rows.of(record).flatMap(own -> own.flatten(record.value(), source));
+  private List<Row> flatten(ConsumerRecord<byte[], byte[]> record, Source source) {
+    return rows.of(record).stream()
+        .flatMap(
+            own -> JsonRows.of(record).stream().flatMap(json -> own.flatten(json, source).stream()))
+        .toList();
   }
 
   private SupersededRows supersededIn(TopicPartition partition) {

@@ -83,6 +83,7 @@ public final class ResultFlattener {
   private static final String SOURCE = "source";
 
   private final String query;
+  private final boolean hasJsonRows;
   private final long sharesStartsBeforeMs;
   private final List<Column> columns = new ArrayList<>();
   private final Set<String> names = new HashSet<>(Set.of(ID, SOURCE));
@@ -97,6 +98,7 @@ public final class ResultFlattener {
   public ResultFlattener(
       Job job, Query query, boolean byArrival, boolean withSchema, long otherWindowsUntilMs) {
     this.query = query.name();
+    hasJsonRows = job.output().hasJsonRows();
     copy(Type.STRING, "kind", "basis");
     copy(Type.INT64, "window_start", "window_end", "shard", "shards", "rows");
     copy(Type.DOUBLE, "confidence");
@@ -132,6 +134,10 @@ public final class ResultFlattener {
     boolean cumulates = ResultSchedule.of(job, query).windows().kind() == WindowSpec.Kind.CUMULATE;
     sharesStartsBeforeMs = cumulates ? Long.MAX_VALUE : otherWindowsUntilMs;
     schema = withSchema ? Optional.of(schema()) : Optional.empty();
+  }
+
+  boolean hasJsonRows() {
+    return hasJsonRows;
   }
 
   private void copy(Type type, String... members) {

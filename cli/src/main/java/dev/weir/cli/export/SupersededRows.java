@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -26,7 +25,7 @@ final class SupersededRows {
   private record Range(long from, long until) {}
 
   private final Corrections log;
-  private final Function<ConsumerRecord<byte[], byte[]>, Optional<Row>> asSuperseded;
+  private final Function<ConsumerRecord<byte[], byte[]>, List<Row>> asSuperseded;
 
   /** By the key of their window row. */
   private final Map<String, List<Range>> corrections = new HashMap<>();
@@ -35,7 +34,7 @@ final class SupersededRows {
   private long firstRow = -1;
 
   SupersededRows(
-      Corrections log, Function<ConsumerRecord<byte[], byte[]>, Optional<Row>> asSuperseded) {
+      Corrections log, Function<ConsumerRecord<byte[], byte[]>, List<Row>> asSuperseded) {
     this.log = log;
     this.asSuperseded = asSuperseded;
   }
@@ -55,24 +54,22 @@ final class SupersededRows {
           range.from(),
           range.until(),
           record ->
-              asSuperseded
-                  .apply(record)
+              asSuperseded.apply(record).stream()
                   .filter(row -> row.isOfWindow(windowRow))
-                  .ifPresent(
-                      row -> dropped.compute(row.key(), (key, old) -> isLatest ? null : row)));
+                  .forEach(row -> dropped.compute(row.key(), (key, old) -> isLatest ? null : row)));
     }
     return List.copyOf(dropped.values());
   }
 
   private void index(ConsumerRecord<byte[], byte[]> record) {
-    Optional<Row> row = asSuperseded.apply(record);
-    if (row.isEmpty()) {
+    List<Row> rows = asSuperseded.apply(record);
+    if (rows.isEmpty()) {
       return;
     }
     firstRow = firstRow < 0 ? record.offset() : firstRow;
-    if (row.get().endsWindow()) {
+    if (rows.get(0).endsWindow()) {
       corrections
-          .computeIfAbsent(row.get().key(), any -> new ArrayList<>())
+          .computeIfAbsent(rows.get(0).key(), any -> new ArrayList<>())
           .add(new Range(firstRow, record.offset()));
       firstRow = -1;
     }

@@ -50,8 +50,17 @@ final class TornWindows {
     nextOffset = offset + 1;
   }
 
-  /** Takes the record that it has just reached, if that is of the query that is exported. */
-  boolean isEndedBy(byte[] record) {
+  /** Takes a record of the kind {@code block}, which stands for so many rows. */
+  void takeBlock(int rows) {
+    rowsSinceLoss += rowsSinceLoss >= 0 ? rows : 0;
+  }
+
+  /**
+   * Takes any other record that it has just reached, if that is of the query that is exported.
+   *
+   * @param hasJsonRows whether each row of its result has an offset
+   */
+  boolean isEndedBy(byte[] record, boolean hasJsonRows) {
     if (rowsSinceLoss < 0 && logStart == 0) {
       return false;
     }
@@ -65,6 +74,6 @@ final class TornWindows {
     boolean isShort = rowsSinceLoss >= 0 && rowsSinceLoss < rows;
     rowsSinceLoss = SourcePosition.NO_LOSS;
     // An export that has started again among those rows has not counted them.
-    return isShort || nextOffset - 1 - rows < logStart;
+    return isShort || (hasJsonRows && nextOffset - 1 - rows < logStart);
   }
 }

@@ -1,5 +1,7 @@
 package dev.weir.cli.watch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
@@ -7,7 +9,6 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeStatus;
 import dev.weir.engine.loss.InputInspection;
-import dev.weir.engine.result.LateMark;
 import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.gateway.health.BrokerLivenessProbe;
 import dev.weir.gateway.health.ClusterState;
@@ -219,21 +220,23 @@ public record JobStatusSnapshot(
       Map<String, RecentUnusedEvents> unused) {
     WindowSummarizer summaries = new WindowSummarizer();
     Set<Map.Entry<String, Long>> marked = new HashSet<>();
-    List<WindowSummary> windows =
-        readAll(
-            kafka,
-            topics.results(),
-            sinceMs,
-            (json, ms) -> {
-              LateMark.parse(json)
-                  .ifPresent(it -> marked.add(Map.entry(it.query(), it.windowEnd())));
-              ShardWindowRecord.parse(json)
-                  .ifPresent(
-                      it ->
-                          unused.merge(
-                              it.query(), RecentUnusedEvents.of(it), RecentUnusedEvents::plus));
-              return RawResultRecord.parse(json, ms).flatMap(summaries::add);
-            });
+    List<WindowSummary> windows = new ArrayList<>();
+    try (var feed = CommittedRecordReader.ofBlocks(kafka, topics.results(), sinceMs)) {
+      while (!feed.isCaughtUp()) {
+        for (RawResultRecord record : feed.poll()) {
+          if (record.isLateMark()) {
+            marked.add(Map.entry(record.query(), record.windowEnd()));
+            continue;
+          }
+          ShardWindowRecord.parse(record.text().getBytes(UTF_8))
+              .ifPresent(
+                  it ->
+                      unused.merge(
+                          it.query(), RecentUnusedEvents.of(it), RecentUnusedEvents::plus));
+          summaries.add(record).ifPresent(windows::add);
+        }
+      }
+    }
     return windows.stream()
         .map(it -> marked.contains(Map.entry(it.query(), it.windowEnd())) ? it.markedLate() : it)
         .toList();

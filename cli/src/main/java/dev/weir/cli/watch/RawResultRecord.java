@@ -1,7 +1,10 @@
 package dev.weir.cli.watch;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.result.ShardWindowRecord;
+import dev.weir.kafka.BlockHeader;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.RecordKind;
 import java.math.BigDecimal;
@@ -10,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * One record of the results topic: a row, the window record that follows a shard's rows, or a late
@@ -17,9 +21,10 @@ import java.util.StringJoiner;
  *
  * @param text the record exactly as it was written
  * @param appendedMs the log's stamp on it
+ * @param block present if it stands for all the rows of a block
  */
-public record RawResultRecord(String text, JsonNode json, long appendedMs) {
-
+public record RawResultRecord(
+    String text, JsonNode json, long appendedMs, Optional<ResultBlock> block) {
   private static final int MOST_SHARDS = 1 << 16;
 
   /** A row or a window record. Empty for anything else. */
@@ -32,8 +37,30 @@ public record RawResultRecord(String text, JsonNode json, long appendedMs) {
     return JsonRecords.parse(value, JsonNode.class)
         .map(
             json ->
-                new RawResultRecord(new String(value, StandardCharsets.UTF_8), json, appendedMs))
+                new RawResultRecord(
+                    new String(value, StandardCharsets.UTF_8), json, appendedMs, Optional.empty()))
         .filter(RawResultRecord::isWellFormed);
+  }
+
+  /** The same, but a block comes whole, and the JSON of its rows is passed over. */
+  public static Optional<RawResultRecord> parseWithBlocks(ConsumerRecord<byte[], byte[]> record) {
+    if (BlockHeader.isCovered(record.headers())) {
+      return Optional.empty();
+    }
+    return ResultBlock.in(record)
+        .map(block -> of(block, record.timestamp()))
+        .or(() -> parseWithMarks(record.value(), record.timestamp()));
+  }
+
+  private static RawResultRecord of(ResultBlock block, long appendedMs) {
+    ResultBlock.Heading heading = block.heading();
+    JsonNode json =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("query", heading.query())
+            .put("window_start", heading.startMs())
+            .put("window_end", heading.endMs());
+    return new RawResultRecord("", json, appendedMs, Optional.of(block));
   }
 
   private boolean isWellFormed() {
@@ -178,8 +205,15 @@ public record RawResultRecord(String text, JsonNode json, long appendedMs) {
     if (!low.isNumber() || !high.isNumber() || !bound.path("estimate").isNumber()) {
       return Double.POSITIVE_INFINITY;
     }
-    double estimate = bound.get("estimate").asDouble();
-    double arm = Math.max(estimate - low.asDouble(), high.asDouble() - estimate);
+    return arm(bound.get("estimate").asDouble(), low.asDouble(), high.asDouble());
+  }
+
+  /** The wider arm of a bound, relative to its estimate. Any of the three may be NaN, for null. */
+  static double arm(double estimate, double low, double high) {
+    if (Double.isNaN(estimate)) {
+      return Double.compare(low, high) == 0 ? 0 : Double.POSITIVE_INFINITY;
+    }
+    double arm = Math.max(estimate - low, high - estimate);
     return arm == 0 ? 0 : arm / Math.abs(estimate);
   }
 }

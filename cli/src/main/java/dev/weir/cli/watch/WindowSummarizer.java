@@ -1,7 +1,8 @@
 package dev.weir.cli.watch;
 
+import dev.weir.core.merge.ResultRows;
+import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.result.ShardWindowRecord;
-import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.DoubleStream;
 
 /** Gathers results, which arrive shard by shard and in any order, into whole windows. */
 public final class WindowSummarizer {
@@ -28,7 +30,10 @@ public final class WindowSummarizer {
     if (open.size() > MAX_OPEN) {
       open.remove(open.keySet().iterator().next());
     }
-    if (result.isRow()) {
+    if (result.block().isPresent()) {
+      window.addRows(result.block().get().published());
+      return Optional.empty();
+    } else if (result.isRow()) {
       window.addRow(result);
       return Optional.empty();
     }
@@ -38,15 +43,14 @@ public final class WindowSummarizer {
       return Optional.empty();
     }
     open.remove(key);
-    return window.firstArms.size() == window.rows
-        ? Optional.of(window.summary(result))
-        : Optional.empty();
+    return window.rowsRead == window.rows ? Optional.of(window.summary(result)) : Optional.empty();
   }
 
   private static final class OpenWindow {
     private final BitSet shards = new BitSet();
     private final Set<String> reasons = new TreeSet<>();
-    private final List<Double> firstArms = new ArrayList<>();
+    private final DoubleStream.Builder firstArms = DoubleStream.builder();
+    private int rowsRead;
     private long events;
     private long eventsDecoded;
     private int rows;
@@ -60,11 +64,32 @@ public final class WindowSummarizer {
     private long appendedMs;
 
     void addRow(RawResultRecord row) {
+      rowsRead++;
       firstArms.add(row.firstArm());
       rowsDegraded += row.reasons().isEmpty() ? 0 : 1;
       rowsUncertain += row.isUncertain() ? 1 : 0;
       reasons.addAll(row.reasons());
       widestArm = Math.max(widestArm, row.widestArm());
+    }
+
+    void addRows(ResultBlock.Rows block) {
+      ResultRows columns = block.columns();
+      List<List<String>> reasonsByCode = block.reasonsByFlagCode();
+      reasonsByCode.forEach(reasons::addAll);
+      rowsRead += columns.size();
+      rowsUncertain += block.uncertain().cardinality();
+      for (int row = 0; row < columns.size(); row++) {
+        rowsDegraded += reasonsByCode.get(columns.flagCode(row)).isEmpty() ? 0 : 1;
+        for (int m = 0; m < columns.measures(); m++) {
+          double arm =
+              RawResultRecord.arm(
+                  columns.estimate(row, m), columns.low(row, m), columns.high(row, m));
+          widestArm = Math.max(widestArm, arm);
+          if (m == 0) {
+            firstArms.add(arm);
+          }
+        }
+      }
     }
 
     void addShard(RawResultRecord window, ShardWindowRecord counts) {
@@ -80,8 +105,7 @@ public final class WindowSummarizer {
     }
 
     WindowSummary summary(RawResultRecord window) {
-      double medianArm =
-          firstArms.stream().sorted().skip(firstArms.size() / 2).findFirst().orElse(0.0);
+      double medianArm = firstArms.build().sorted().skip(rowsRead / 2).findFirst().orElse(0.0);
       return new WindowSummary(
           window.query(),
           window.windowStart(),

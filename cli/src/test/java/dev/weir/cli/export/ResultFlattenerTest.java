@@ -146,7 +146,7 @@ class ResultFlattenerTest {
                     at ->
                         new ConsumerRecord<>("c", 1, at, new byte[0], log.get(at).getBytes(UTF_8)))
                 .forEach(each),
-        record -> rows.flatten(record.value(), Source.SUPERSEDED));
+        record -> rows.flatten(record.value(), Source.SUPERSEDED).stream().toList());
   }
 
   @Test

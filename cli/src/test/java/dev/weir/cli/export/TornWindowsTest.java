@@ -67,6 +67,6 @@ class TornWindowsTest {
 
   private static boolean read(long offset, String kind, TornWindows windows) {
     windows.reach(offset);
-    return windows.isEndedBy(RECORD.formatted(kind).getBytes(UTF_8));
+    return windows.isEndedBy(RECORD.formatted(kind).getBytes(UTF_8), true);
   }
 }

@@ -32,6 +32,9 @@ public enum FormatFeature {
   /** Composed results are written under an id that has the coordinator of shard 0. */
   COMPOSER_BESIDE_SHARD(4),
 
+  /** Rows are published in blocks of columns too. */
+  BLOCKS(4),
+
   /** Each record of the composers' ledger and snapshots names the job. */
   COMPOSERS_JOB_ID(4);
 

@@ -40,6 +40,7 @@ public record Job(
     Bounds bounds,
     Encoding encoding,
     double tolerance,
+    ResultOutput output,
     JobFileRules rules) {
 
   public static final double DEFAULT_TOLERANCE = 0.001;
@@ -75,6 +76,7 @@ public record Job(
         bounds,
         Encoding.JSON,
         DEFAULT_TOLERANCE,
+        ResultOutput.DEFAULT,
         JobFileRules.CURRENT);
   }
 
@@ -126,6 +128,7 @@ public record Job(
         bounds,
         encoding,
         tolerance,
+        output,
         rules);
   }
 

@@ -13,8 +13,9 @@ import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
+import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.late.ReceiptWriter;
-import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.recount.LeadInReader;
 import dev.weir.engine.recount.RecountThreads;
 import dev.weir.engine.recount.WrittenPaneRecounts;
@@ -344,16 +345,17 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
   }
 
   private long sendAll(List<ComposedWindow> windows, ComposerLedger state) {
-    receipts.begin();
-    writer.send(ledger.recordIn(topics.decisions(), topics.decisionKey(), state.toBytes()));
-    Future<RecordMetadata> last = writer.send(ledger.stateRecord(state.toBytes()));
     JobManifest version = context.history().get().at(state.closedMs() - 1);
     Job job = context.history().get().job(version);
+    receipts.begin(ResultLayout.of(job, version.format()));
+    writer.send(ledger.recordIn(topics.decisions(), topics.decisionKey(), state.toBytes()));
+    Future<RecordMetadata> last = writer.send(ledger.stateRecord(state.toBytes()));
+
     for (ComposedWindow window : windows) {
       List<byte[]> records =
           topics.ofRecounts()
-              ? ResultJson.composedRecount(job, window)
-              : ResultJson.composed(job, window, state.marksLate(window));
+              ? ResultParts.composedRecount(job, window)
+              : ResultParts.composed(job, window, state.marksLate(window));
       for (int i = 0; i < records.size(); i++) {
         var output =
             new ProducerRecord<byte[], byte[]>(topics.output().topic(), 0, null, records.get(i));
@@ -365,7 +367,7 @@ final class KafkaComposerLog implements ComposerLog, AutoCloseable {
         last = receipts.send(JobVersionHeader.mark(output, version.jobVersion()), dueMs);
       }
     }
-    writer.flush();
+    receipts.flush();
     outputWatch.check(); // A new topic must get the older windows first.
     return KafkaFutures.await(last).timestamp();
   }

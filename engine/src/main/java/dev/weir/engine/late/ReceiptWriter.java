@@ -5,12 +5,15 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import dev.weir.core.failover.AwaitedReceipts;
 import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.block.ResultLayout;
+import dev.weir.engine.block.ResultSender;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.Transactions;
 import dev.weir.kafka.log.ReadableEndProbe;
+import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -53,6 +56,7 @@ public final class ReceiptWriter implements AutoCloseable {
   private final List<Sent> sent = new ArrayList<>();
   private final NavigableMap<Long, Long> dueMsByOffset = new TreeMap<>();
   private Future<RecordMetadata> firstSent;
+  private ResultSender results;
   private ReadableEndProbe probe;
 
   public ReceiptWriter(
@@ -63,28 +67,39 @@ public final class ReceiptWriter implements AutoCloseable {
     this.clock = clock;
   }
 
-  public void begin() {
+  public void begin(ResultLayout layout) {
     writer.begin();
+    results = new ResultSender(writer.batchesTo(partition, layout.codec()), layout);
     sent.clear();
     firstSent = null;
   }
 
   /**
-   * Sends a record of a result's transaction.
+   * Sends a record of a result's transaction. For its own partition, that may be a block of rows.
    *
    * @param dueMs the deadline, for the {@code window} record of an unmarked result; otherwise
    *     {@link Transactions#NO_DEADLINE}
    */
   public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> record, long dueMs) {
+    if (!record.topic().equals(partition.topic())) {
+      return writer.send(record);
+    }
     boolean isDue = dueMs != Transactions.NO_DEADLINE;
-    var future = writer.send(isDue ? RecordKind.WINDOW.mark(record, dueMs) : record);
-    if (firstSent == null && record.topic().equals(partition.topic())) {
+    var future = results.send(isDue ? RecordKind.WINDOW.mark(record, dueMs) : record);
+    if (firstSent == null) {
       firstSent = future;
     }
     if (isDue) {
       sent.add(new Sent(future, dueMs));
     }
     return future;
+  }
+
+  /** Waits until all that it was given has been acknowledged. */
+  public void flush() {
+    results.finish();
+    results = null;
+    writer.flush();
   }
 
   /**
@@ -155,10 +170,18 @@ public final class ReceiptWriter implements AutoCloseable {
     var receipt =
         new ProducerRecord<byte[], byte[]>(partition.topic(), partition.partition(), null, RECEIPT);
     writer.begin();
-    Future<RecordMetadata> written = writer.send(RecordKind.RECEIPT.mark(receipt, end));
-    writer.flush();
-    KafkaFutures.await(written);
+    writeUncompressed(writer, partition, List.of(RecordKind.RECEIPT.mark(receipt, end)));
     writer.abort();
+  }
+
+  /** So that they suit a consumer of any codec. Gives the offset of the last record. */
+  static long writeUncompressed(
+      FencedWriter writer, TopicPartition partition, List<ProducerRecord<byte[], byte[]>> records) {
+    ReadyBatchWriter out = writer.batchesTo(partition, "none");
+    var sent = records.stream().map(each -> out.send(each.value(), each.headers())).toList();
+    out.endBatch();
+    writer.flush();
+    return KafkaFutures.await(sent.get(sent.size() - 1)).offset();
   }
 
   private OptionalLong readableEnd(long timeoutMs) {

@@ -1,7 +1,5 @@
 package dev.weir.engine.late;
 
-import static dev.weir.kafka.KafkaFutures.await;
-
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.late.UnmarkedResults.Unmarked;
 import dev.weir.engine.transaction.FencedWriter;
@@ -13,10 +11,8 @@ import dev.weir.kafka.log.BlockingBatchFetcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Future;
 import java.util.function.LongSupplier;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,10 +96,8 @@ final class ShardLateMarker {
       return;
     }
     writer.begin();
-    List<Future<RecordMetadata>> sent =
-        overdue.stream().map(this::record).map(writer::send).toList();
-    writer.flush();
-    readTo(log, await(sent.get(sent.size() - 1)).offset() + 1);
+    var marks = overdue.stream().map(this::record).toList();
+    readTo(log, ReceiptWriter.writeUncompressed(writer, partition, marks) + 1);
     if (overdue.stream().allMatch(results::needsMark)) {
       writer.commit();
       long windows = overdue.stream().map(each -> each.mark().windowEnd()).distinct().count();

@@ -1,12 +1,10 @@
 package dev.weir.engine.late;
 
 import dev.weir.core.failover.AwaitedReceipts;
-import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.result.LateMark;
 import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.kafka.RecordKind;
 import dev.weir.kafka.log.FetchedBatch;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * The results of one partition that say they are on time, and have neither a receipt nor a mark. It
@@ -51,9 +50,7 @@ final class UnmarkedResults {
         written.forEach(offset -> committedMs.put(offset, batch.timestampMs()));
       }
     } else if (batch.isTransactional() && batch.events() > 0) {
-      for (EventBatch.Events at = batch.open(); at.next(); ) {
-        read(batch, at);
-      }
+      batch.forEachUncovered(record -> read(batch, record));
       if (openMarks.containsKey(batch.producerId())) {
         openMarksFrom.putIfAbsent(batch.producerId(), batch.baseOffset());
       }
@@ -63,27 +60,26 @@ final class UnmarkedResults {
     receipts.forgetBefore(firstUnsettledOffset());
   }
 
-  private void read(FetchedBatch batch, EventBatch.Events at) {
-    batch
-        .numberOf(at, RecordKind.RECEIPT)
+  private void read(FetchedBatch batch, ConsumerRecord<byte[], byte[]> record) {
+    RecordKind.RECEIPT
+        .numberIn(record)
         .ifPresent(
             end -> {
               receipts.wereReadableBefore(end);
               openMarks.putIfAbsent(batch.producerId(), new HashSet<>());
             });
-    batch.numberOf(at, RecordKind.WINDOW).ifPresent(dueMs -> await(batch, at, dueMs));
-    batch.numberOf(at, RecordKind.LATE).ifPresent(offset -> of(batch, openMarks).add(offset));
+    RecordKind.WINDOW.numberIn(record).ifPresent(dueMs -> await(batch, record, dueMs));
+    RecordKind.LATE.numberIn(record).ifPresent(offset -> of(batch, openMarks).add(offset));
   }
 
-  private void await(FetchedBatch batch, EventBatch.Events at, long dueMs) {
-    int start = at.valueStart();
-    ShardWindowRecord.parse(Arrays.copyOfRange(at.buffer(), start, start + at.valueLength()))
+  private void await(FetchedBatch batch, ConsumerRecord<byte[], byte[]> record, long dueMs) {
+    ShardWindowRecord.parse(record.value())
         .map(ShardWindowRecord::lateMark)
         .ifPresent(
             mark -> {
-              receipts.await(at.offset(), dueMs);
-              results.put(at.offset(), new Unmarked(at.offset(), batch.jobVersion(), mark));
-              of(batch, openResults).add(at.offset());
+              receipts.await(record.offset(), dueMs);
+              results.put(record.offset(), new Unmarked(record.offset(), batch.jobVersion(), mark));
+              of(batch, openResults).add(record.offset());
             });
   }
 

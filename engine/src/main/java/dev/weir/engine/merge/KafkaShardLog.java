@@ -16,6 +16,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WindowCloseReport;
 import dev.weir.engine.WorkerThread;
+import dev.weir.engine.block.ResultLayout;
 import dev.weir.engine.late.ReceiptWriter;
 import dev.weir.engine.loss.InputLossWatcher;
 import dev.weir.engine.transaction.FencedWriter;
@@ -327,9 +328,7 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
           new Rendered(
               decision,
               cut,
-              isLeadIn(windowMs)
-                  ? List.of()
-                  : ResultJson.records(job, shards, marked, decision.late()),
+              isLeadIn(windowMs) ? List.of() : ResultParts.of(job, shards, marked, decision.late()),
               job.composes()
                   ? Optional.of(PaneMessage.of(context.manifest().firstWindowMs(), marked))
                   : Optional.empty());
@@ -355,10 +354,10 @@ final class KafkaShardLog implements ShardLog, AutoCloseable {
             context.topics(),
             context.manifest(),
             shard);
-    receipts.begin();
+    receipts.begin(ResultLayout.of(context.compiled().job(), context.manifest().format()));
     Node asked = askForPartitionCount(null);
     var last = transaction.send(rendered.records(), pane, recorded, ledger);
-    writer.flush();
+    receipts.flush();
     long stampMs = KafkaFutures.await(last).timestamp();
     if (askForPartitionCount(asked) != null) {
       requireEveryPartition(recorded);

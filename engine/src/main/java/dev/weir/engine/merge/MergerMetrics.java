@@ -3,6 +3,7 @@ package dev.weir.engine.merge;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,7 +79,11 @@ final class MergerMetrics {
     Set<Result.Reason> reasons = EnumSet.noneOf(Result.Reason.class);
     for (int query = 0; query < rowsByQuery.size(); query++) {
       Result.Answer answer = result.answers().get(query);
-      long flagged = answer.rows().stream().filter(row -> !row.reasons().isEmpty()).count();
+      ResultRows rows = ResultRows.of(answer.query().measures().size(), answer.rows());
+      long flagged =
+          IntStream.range(0, rows.size())
+              .filter(row -> !rows.flags(row).reasons().isEmpty())
+              .count();
       reasons.addAll(answer.reasons());
       rowsByQuery.get(query).all().increment(answer.rows().size());
       rowsByQuery.get(query).degraded().increment((double) flagged);

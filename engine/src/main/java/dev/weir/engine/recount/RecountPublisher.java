@@ -16,13 +16,17 @@ import dev.weir.core.wire.MessageFragments;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
-import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.block.ResultBlock;
+import dev.weir.engine.block.ResultLayout;
+import dev.weir.engine.block.ResultSender;
+import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.recount.RecordSpool.Records;
 import dev.weir.engine.result.ResultRecordReader;
 import dev.weir.engine.transaction.FencedWriter;
 import dev.weir.engine.transaction.Ledger;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
+import dev.weir.kafka.BlockHeader;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
@@ -274,11 +278,18 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   private void takeResult(ConsumerRecord<byte[], byte[]> record) {
+    if (BlockHeader.isCovered(record.headers())) {
+      return;
+    }
     int shard = record.partition();
     Optional<PublishedWindowSummary> window =
         PublishedWindowSummary.of(record, context.history().covering(record));
     if (window.isEmpty()) {
-      hasEstimatedRows[shard] = hasEstimatedRows[shard] || rows.isEstimatedRow(record.value());
+      hasEstimatedRows[shard] =
+          hasEstimatedRows[shard]
+              || ResultBlock.in(record)
+                  .map(ResultBlock::hasEstimates)
+                  .orElseGet(() -> rows.isEstimatedRow(record.value()));
       return;
     }
     needs[shard] = needs[shard].orWorse(window.get().need(hasEstimatedRows[shard]));
@@ -351,7 +362,7 @@ final class RecountPublisher implements AutoCloseable {
     boolean isRecounted = isReopened && reader.isRecounted(context.history().get(), windowMs);
     String topic = isRecounted ? topics.corrections() : topics.recounts();
     writer.begin();
-    int version = context.history().get().at(windowMs).jobVersion();
+    JobManifest version = context.history().get().at(windowMs);
     if (ofShards.get(0).stragglersBefore() > 0) {
       notices.announce(windowMs, ofShards.get(0).stragglersBefore());
       reopenWindowBefore(windowMs);
@@ -359,7 +370,7 @@ final class RecountPublisher implements AutoCloseable {
     Future<RecordMetadata> first = null;
     for (int shard = 0; shard < shards; shard++) {
       if (!isReopened) {
-        sendAll(ofShards.get(shard).pane(), topics.paneRecounts(), shard, version);
+        sendPane(ofShards.get(shard).pane(), shard, version);
       }
       var sent = sendAll(ofShards.get(shard).recounts(), topic, shard, version);
       first = first == null ? sent : first;
@@ -387,21 +398,34 @@ final class RecountPublisher implements AutoCloseable {
   void correct(ComposedWindow window) {
     JobHistory history = context.history().get();
     JobManifest version = history.at(window.closeMs() - 1);
-    Records records = ResultJson.composed(history.job(version), window, false)::forEach;
+    Records records = ResultParts.composed(history.job(version), window, false)::forEach;
     writer.begin();
-    sendAll(records, topics.corrections(), 0, version.jobVersion());
+    sendAll(records, topics.corrections(), 0, version);
     writer.commit();
   }
 
+  private void sendPane(Records pane, int shard, JobManifest version) {
+    pane.forEach(value -> writer.send(record(topics.paneRecounts(), shard, value, version)));
+  }
+
   /** Gives the first record's fate, or null if there is none. */
-  private Future<RecordMetadata> sendAll(Records records, String topic, int shard, int version) {
+  private Future<RecordMetadata> sendAll(
+      Records parts, String topic, int shard, JobManifest version) {
+    var layout = ResultLayout.of(context.history().get().outline(version), version.format());
+    var sender =
+        new ResultSender(
+            writer.batchesTo(new TopicPartition(topic, shard), layout.codec()), layout);
     var first = new AtomicReference<Future<RecordMetadata>>();
-    records.forEach(
-        value -> {
-          var record = new ProducerRecord<byte[], byte[]>(topic, shard, null, value);
-          first.compareAndSet(null, writer.send(JobVersionHeader.mark(record, version)));
-        });
+    parts.forEach(
+        part -> first.compareAndSet(null, sender.send(record(topic, shard, part, version))));
+    sender.finish();
     return first.get();
+  }
+
+  private static ProducerRecord<byte[], byte[]> record(
+      String topic, int shard, byte[] value, JobManifest version) {
+    return JobVersionHeader.mark(
+        new ProducerRecord<>(topic, shard, null, value), version.jobVersion());
   }
 
   private Future<RecordMetadata> send(String key, byte[] value) {

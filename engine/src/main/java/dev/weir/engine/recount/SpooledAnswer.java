@@ -1,15 +1,21 @@
 package dev.weir.engine.recount;
 
+import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
 import dev.weir.core.recount.RecountResultBuilder;
-import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.block.ResultBlock;
+import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.recount.RecordSpool.Records;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One shard's recount of one plain query, written into a spool a share of its groups at a time. */
 final class SpooledAnswer {
+
+  /** Even if every byte is escaped, such a name is a small part of a record. */
+  private static final int HARMLESS_NAME_BYTES = 10_000;
 
   private final Job job;
   private final int shards;
@@ -28,19 +34,27 @@ final class SpooledAnswer {
 
   /** Takes an exact answer for some more groups. False if a row is too long to be sent. */
   boolean add(Result.Answer part) {
-    List<byte[]> records = ResultJson.recountRows(job, result, part);
-    if (records.stream().anyMatch(row -> row.length > RecountResultBuilder.LONGEST_NAME_BYTES)) {
+    ResultBlock block = ResultParts.recountRows(job, result, part);
+    if (hasTooLongARow(block)) {
       return false;
     }
-    parts.add(spool.add(records));
+    parts.add(spool.add(block.toArrow()));
     lastPart = part;
-    rows += records.size();
+    rows += block.size();
     return true;
+  }
+
+  private static boolean hasTooLongARow(ResultBlock block) {
+    GroupNames names = block.published().columns().names();
+    List<byte[]> json = block.jsonRows();
+    return IntStream.range(0, block.size())
+        .filter(row -> names.length(row) > HARMLESS_NAME_BYTES)
+        .anyMatch(row -> json.get(row).length > RecountResultBuilder.LONGEST_NAME_BYTES);
   }
 
   /** All its rows, and then its window. */
   Records finish() {
-    parts.add(spool.add(List.of(ResultJson.recountWindow(job, shards, result, lastPart, rows))));
+    parts.add(spool.add(List.of(ResultParts.recountWindow(job, shards, result, lastPart, rows))));
     return Records.of(parts);
   }
 }

@@ -23,7 +23,7 @@ import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.WorkerThread;
 import dev.weir.engine.merge.MergerReplicas;
-import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.recount.RecordSpool.Records;
 import dev.weir.engine.recount.RecountPublisher.ShardRecount;
 import dev.weir.kafka.TopicNames;
@@ -309,7 +309,7 @@ final class WindowRecountState {
     return query.composition().isPresent()
         ? List.of()
         : List.of(
-            ResultJson.unrecountable(
+            ResultParts.unrecountable(
                 compiled.job(), context.manifest().shards(), windowMs, shard, query, why));
   }
 }

@@ -4,6 +4,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.Transactions;
+import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -198,6 +199,11 @@ public final class FencedWriter implements AutoCloseable {
 
   public void send(Map<TopicPartition, OffsetAndMetadata> offsets, ConsumerGroupMetadata group) {
     producer.sendOffsetsToTransaction(offsets, group);
+  }
+
+  /** Packs records of the open transaction itself. Its last batch must end before the flush. */
+  public ReadyBatchWriter batchesTo(TopicPartition partition, String codec) {
+    return ReadyBatchWriter.through(producer, partition, codec);
   }
 
   public void flush() {

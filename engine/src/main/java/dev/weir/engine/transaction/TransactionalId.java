@@ -432,7 +432,7 @@ public final class TransactionalId implements FencedWriter.Id {
                 "max.block.ms",
                 10_000,
                 "compression.type",
-                "lz4",
+                "gzip", // It may write results again, and every client reads this codec.
                 "max.request.size",
                 TopicNames.LARGEST_RECORD_BYTES));
   }

@@ -1,6 +1,7 @@
 package dev.weir.engine.warm;
 
 import dev.weir.core.control.LatestSamplePlans;
+import dev.weir.core.job.Job;
 import dev.weir.core.merge.MergeDecision;
 import dev.weir.core.merge.Merger;
 import dev.weir.core.merge.PublicationLedger;
@@ -8,8 +9,11 @@ import dev.weir.core.read.Checkpoint;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
-import dev.weir.engine.merge.ResultJson;
+import dev.weir.engine.block.ResultLayout;
+import dev.weir.engine.block.ResultSender;
+import dev.weir.engine.merge.ResultParts;
 import dev.weir.engine.read.ReaderThreads;
+import dev.weir.kafka.produce.ReadyBatchWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
@@ -67,12 +71,15 @@ final class LiveInputDryRun implements AutoCloseable {
     if (windowMs >= 0) {
       Merger.Draft draft = merger.draft(windowMs);
       MergeDecision decision = merger.decide(draft, nowMs);
-      var unused =
-          ResultJson.records(
-              context.compiled().job(),
-              context.manifest().shards(),
-              draft.result(),
-              decision.late());
+      Job job = context.compiled().job();
+      var layout = ResultLayout.of(job, context.manifest().format());
+      var sender =
+          new ResultSender(new ReadyBatchWriter(layout.codec(), List.of(), batch -> {}), layout);
+      for (byte[] part :
+          ResultParts.of(job, context.manifest().shards(), draft.result(), decision.late())) {
+        var unused = sender.send(new ProducerRecord<>(context.topics().results(), part));
+      }
+      sender.finish();
     }
   }
 

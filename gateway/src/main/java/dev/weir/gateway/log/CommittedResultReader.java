@@ -1,7 +1,6 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.failover.AwaitedReceipts;
-import dev.weir.core.sample.EventBatch;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
@@ -131,19 +130,20 @@ final class CommittedResultReader {
       return;
     }
     AwaitedReceipts receipts = shards.get(shard).receipts();
-    for (EventBatch.Events at = batch.open(); at.next(); ) {
-      long offset = at.offset();
-      batch.numberOf(at, RecordKind.RECEIPT).ifPresent(receipts::wereReadableBefore);
-      try {
-        if (wanted.test(offset)) {
-          batch.numberOf(at, RecordKind.WINDOW).ifPresent(dueMs -> receipts.await(offset, dueMs));
-          parser.read(at.buffer(), at.valueStart(), at.valueLength(), offset);
-        }
-      } catch (IOException e) {
-        // The exception is left out because it quotes the record, which may be confidential.
-        warn(offset, shard, "is not a result");
-      }
-    }
+    batch.forEachUncovered(
+        record -> {
+          long offset = record.offset();
+          RecordKind.RECEIPT.numberIn(record).ifPresent(receipts::wereReadableBefore);
+          try {
+            if (wanted.test(offset)) {
+              RecordKind.WINDOW.numberIn(record).ifPresent(dueMs -> receipts.await(offset, dueMs));
+              parser.read(record);
+            }
+          } catch (IOException e) {
+            // The exception is left out because it quotes the record, which may be confidential.
+            warn(offset, shard, "is not a result");
+          }
+        });
   }
 
   private void warn(long offset, int shard, String trouble) {

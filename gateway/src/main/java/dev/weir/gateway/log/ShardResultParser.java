@@ -6,6 +6,8 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.job.ResultSchedule;
+import dev.weir.core.merge.ResultRows;
+import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.result.ResultRecordReader;
 import dev.weir.engine.result.ShardWindowRecord;
 import dev.weir.gateway.store.GroupKeyValues;
@@ -14,14 +16,18 @@ import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.ShardRows;
+import dev.weir.kafka.BlockHeader;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -126,6 +132,65 @@ public final class ShardResultParser {
   public void read(byte[] buffer, int start, int length, long offset) throws IOException {
     records.offset = offset;
     reader.read(buffer, start, length, records);
+  }
+
+  /** The same, but it takes rows from their block where they have one. */
+  public void read(ConsumerRecord<byte[], byte[]> record) throws IOException {
+    Optional<ByteBuffer> block = BlockHeader.blockIn(record.headers());
+    if (block.isPresent()) {
+      addBlock(
+          ResultBlock.parse(block.get()).orElseThrow(() -> new IOException("Not a block")),
+          record.offset());
+    } else if (!BlockHeader.isCovered(record.headers())) {
+      byte[] value = Objects.requireNonNullElse(record.value(), new byte[0]);
+      read(value, 0, value.length, record.offset());
+    }
+  }
+
+  private void addBlock(ResultBlock block, long offset) throws IOException {
+    String query = block.heading().query();
+    if (!queries.containsKey(query)) {
+      return;
+    }
+    if (!block.fits(job, job.query(query))) {
+      throw new IOException("Not a block of this query");
+    }
+    Begun begun = begun(query, offset);
+    addRows(queries.get(query), block.betweenCuts(), begun.rows);
+    if (block.asCut().isPresent()) {
+      addRows(queries.get(query), block.published(), begun.widened);
+    }
+  }
+
+  private void addRows(Shape shape, ResultBlock.Rows from, ShardRows.Builder to) {
+    ResultRows columns = from.columns();
+    List<List<String>> reasons = from.reasonsByFlagCode();
+    int measures = columns.measures();
+    for (int row = 0; row < columns.size() && to.bytes() <= mostBytes; row++) {
+      List<String> held = columns.names().values(row);
+      String[] values = new String[shape.fields.length];
+      Arrays.setAll(values, i -> shape.groupFields.get(i).literal(held.get(i)));
+      List<ServedBound> bounds = new ArrayList<>(measures);
+      double[] errors = new double[2 * measures];
+      for (int m = 0; m < measures; m++) {
+        errors[m] = columns.standardError(row, m);
+        errors[measures + m] = columns.replicates(row, m);
+        bounds.add(
+            new ServedBound(
+                columns.estimate(row, m),
+                columns.low(row, m),
+                Double.isNaN(columns.high(row, m))
+                    ? Double.POSITIVE_INFINITY
+                    : columns.high(row, m)));
+      }
+      to.add(
+          groups.intern(new GroupKeyValues(values)),
+          bounds,
+          errors,
+          columns.flags(row).basis(),
+          from.uncertain().get(row),
+          reasons.get(columns.flagCode(row)));
+    }
   }
 
   private final class Records implements ResultRecordReader.Handler {

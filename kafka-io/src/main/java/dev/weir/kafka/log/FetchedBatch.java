@@ -1,21 +1,22 @@
 package dev.weir.kafka.log;
 
 import dev.weir.core.sample.EventBatch;
+import dev.weir.kafka.BlockHeader;
 import dev.weir.kafka.JobVersionHeader;
-import dev.weir.kafka.RecordKind;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
@@ -23,11 +24,14 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.record.internal.ControlRecordType;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
+import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 
 /** A Kafka record batch as it came off the wire, still compressed. */
 public final class FetchedBatch implements EventBatch {
+
+  private static final TopicPartition NOWHERE = new TopicPartition("", 0);
 
   private final DefaultRecordBatch header;
   private final ByteBuffer records;
@@ -157,26 +161,30 @@ public final class FetchedBatch implements EventBatch {
   }
 
   /**
-   * The number in the header of the record that is open, if that is of a kind and has one. Only
-   * then is the batch read a second time.
+   * Hands over its records of results, except for the rows that a {@linkplain BlockHeader block}
+   * covers. If the rest of the batch is such rows, they are not even unpacked. The records name no
+   * topic.
    */
-  public OptionalLong numberOf(Events at, RecordKind kind) {
-    if (!kind.isOf(at.buffer(), at.valueStart(), at.valueLength())) {
-      return OptionalLong.empty();
-    }
+  public void forEachUncovered(Consumer<ConsumerRecord<byte[], byte[]>> receiver) {
     try (var all = header.streamingIterator(BufferSupplier.NO_CACHING)) {
-      while (all.hasNext()) {
-        var record = all.next();
-        if (record.offset() == at.offset()) {
-          return Arrays.stream(record.headers())
-              .filter(each -> each.key().equals(kind.header()) && each.value() != null)
-              .map(each -> new String(each.value(), StandardCharsets.US_ASCII))
-              .filter(digits -> digits.matches("\\d{1,18}"))
-              .mapToLong(Long::parseLong)
-              .findFirst();
+      for (Record each = nextOf(all); each != null; each = nextOf(all)) {
+        List<Header> headers = Arrays.asList(each.headers());
+        if (!BlockHeader.isCovered(headers)) {
+          receiver.accept(copyOf(each, NOWHERE));
+        }
+        if (each.offset() + BlockHeader.coveredAfter(headers) >= header.lastOffset()) {
+          return;
         }
       }
-      return OptionalLong.empty();
+    }
+  }
+
+  /** Null at the end, and at a record that is malformed. */
+  private static Record nextOf(Iterator<Record> records) {
+    try {
+      return records.hasNext() ? records.next() : null;
+    } catch (KafkaException malformed) {
+      return null;
     }
   }
 
@@ -184,23 +192,24 @@ public final class FetchedBatch implements EventBatch {
   List<ConsumerRecord<byte[], byte[]>> records(TopicPartition in) {
     List<ConsumerRecord<byte[], byte[]>> all = new ArrayList<>();
     if (visible) {
-      header.forEach(
-          each ->
-              all.add(
-                  new ConsumerRecord<>(
-                      in.topic(),
-                      in.partition(),
-                      each.offset(),
-                      each.timestamp(),
-                      header.timestampType(),
-                      each.keySize(),
-                      each.valueSize(),
-                      Utils.toNullableArray(each.key()),
-                      Utils.toNullableArray(each.value()),
-                      copyOf(each.headers()),
-                      Optional.of(leaderEpoch()))));
+      header.forEach(each -> all.add(copyOf(each, in)));
     }
     return all;
+  }
+
+  private ConsumerRecord<byte[], byte[]> copyOf(Record record, TopicPartition in) {
+    return new ConsumerRecord<>(
+        in.topic(),
+        in.partition(),
+        record.offset(),
+        record.timestamp(),
+        header.timestampType(),
+        record.keySize(),
+        record.valueSize(),
+        Utils.toNullableArray(record.key()),
+        Utils.toNullableArray(record.value()),
+        copyOf(record.headers()),
+        Optional.of(leaderEpoch()));
   }
 
   private static Headers copyOf(Header[] headers) {

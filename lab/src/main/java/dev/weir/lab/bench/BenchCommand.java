@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
       BoundsVersusCpuCommand.class,
       OneReaderCostCommand.class,
       ManyGroupsCostCommand.class,
+      PublishingCostCommand.class,
       PlacementBenchCommand.class,
       UniformShedderCommand.class,
       SubscribersBenchCommand.class,

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
  * The totals that any gateway gives for a job's results and recounts. They are a function of those
@@ -47,9 +48,15 @@ public final class InProcessGatewayTotals {
     this.shards = shards;
   }
 
-  /** Takes the committed records of each partition in order. */
+  /** Takes a record that has no headers. */
   public void add(boolean isRecount, int shard, long offset, byte[] value) {
-    if (value == null || shard >= shards) {
+    add(isRecount, new ConsumerRecord<>("", shard, offset, null, value));
+  }
+
+  /** Takes the committed records of each partition in order. */
+  public void add(boolean isRecount, ConsumerRecord<byte[], byte[]> record) {
+    int shard = record.partition();
+    if (shard >= shards) {
       return;
     }
     ShardResultParser parser =
@@ -57,7 +64,7 @@ public final class InProcessGatewayTotals {
             new Partition(isRecount, shard),
             p -> new ShardResultParser(job, isRecount, shard, groups));
     try {
-      parser.read(value, 0, value.length, offset);
+      parser.read(record);
     } catch (IOException junk) {
       return; // A gateway passes it over too, and the audit reports it as malformed.
     }

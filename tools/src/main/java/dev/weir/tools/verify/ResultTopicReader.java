@@ -3,6 +3,7 @@ package dev.weir.tools.verify;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.SetupException;
+import dev.weir.engine.block.JsonRows;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.tools.verify.audit.ParsedResultRecord;
 import dev.weir.tools.verify.audit.ResultWithCommitTime;
@@ -127,8 +128,9 @@ final class ResultTopicReader implements AutoCloseable {
         progressed = Instant.now();
         if (record.offset() < end && wanted.test(record)) {
           copy.accept(record);
-          records.add(
-              new Appended(parser.parse(record.value()), record.offset(), record.timestamp()));
+          for (byte[] json : JsonRows.of(record)) {
+            records.add(new Appended(parser.parse(json), record.offset(), record.timestamp()));
+          }
         }
       }
       if (Instant.now().isAfter(progressed.plus(STALL_LIMIT))) {

@@ -8,6 +8,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.SchemaArchive;
+import dev.weir.engine.block.JsonRows;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.tools.common.WorkShare;
@@ -221,8 +222,8 @@ public final class Verifier {
         topic,
         each -> version.map(own -> own.owns(each)).orElse(true),
         each -> {
-          totals.add(recounts, each.partition(), each.offset(), each.value());
-          cutMarks.add(each.value());
+          totals.add(recounts, each);
+          JsonRows.of(each).forEach(cutMarks::add);
         });
   }
 

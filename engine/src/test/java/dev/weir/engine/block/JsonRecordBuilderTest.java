@@ -1,4 +1,4 @@
-package dev.weir.engine.merge;
+package dev.weir.engine.block;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,0 +1,180 @@
+package dev.weir.engine.arrow;
+
+import com.google.flatbuffers.FlatBufferBuilder;
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.engine.arrow.ArrowColumn.Reals;
+import dev.weir.engine.arrow.ArrowColumn.Struct;
+import dev.weir.engine.arrow.ArrowColumn.Texts;
+import dev.weir.engine.arrow.ArrowColumn.Units;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Consumer;
+import org.apache.arrow.flatbuf.Buffer;
+import org.apache.arrow.flatbuf.FieldNode;
+import org.apache.arrow.flatbuf.RecordBatch;
+
+/**
+ * Lays out the buffers of one message, and later writes them straight into the stream.
+ *
+ * <p>A message names each buffer by its offset and length, so two columns may name the same bytes.
+ * That gives every block of a query one schema, though an exact measure is stored only once.
+ */
+final class ArrowBody {
+  private record Span(int offset, int length) {}
+
+  private record Node(int nulls, List<Span> buffers) {}
+
+  private record Content(int offset, Consumer<ByteBuffer> writer) {}
+
+  private static final Span ABSENT = new Span(0, 0);
+
+  private final int rows;
+  private final List<Node> nodes = new ArrayList<>();
+  private final List<Content> contents = new ArrayList<>();
+  private final IdentityHashMap<double[], Node> shared = new IdentityHashMap<>();
+  private Span anyReals;
+  private int bytes;
+
+  private ArrowBody(int rows) {
+    this.rows = rows;
+  }
+
+  static ArrowBody none() {
+    return new ArrowBody(0);
+  }
+
+  static ArrowBody ofRows(ArrowTable table) {
+    ArrowBody body = new ArrowBody(table.rows());
+    table.columns().children().forEach(body::add);
+    return body;
+  }
+
+  static ArrowBody ofDictionary(GroupNames values) {
+    ArrowBody body = new ArrowBody(values.size());
+    int length = values.start(values.size());
+    Span starts =
+        body.reserve(
+            Integer.BYTES * (values.size() + 1),
+            out -> {
+              for (int i = 0; i <= values.size(); i++) {
+                out.putInt(values.start(i));
+              }
+            });
+    Span text = body.reserve(length, out -> out.put(values.buffer(), 0, length));
+    body.nodes.add(new Node(0, List.of(ABSENT, starts, text)));
+    return body;
+  }
+
+  private void add(ArrowColumn column) {
+    if (column instanceof Reals reals) {
+      nodes.add(shared.computeIfAbsent(reals.values(), this::reals));
+    } else if (column instanceof Texts texts) {
+      nodes.add(indexes(texts.indexes()));
+    } else if (column instanceof Units units) {
+      nodes.add(node(units.nulls(), units(units)));
+    } else {
+      nodes.add(new Node(0, List.of(ABSENT)));
+      ((Struct) column).children().forEach(this::add);
+    }
+  }
+
+  private Node reals(double[] values) {
+    BitSet nulls = new BitSet();
+    if (values == null) {
+      nulls.set(0, rows); // What lies under a null does not matter.
+      return node(nulls, anyReals == null ? reserve(Double.BYTES * rows, out -> {}) : anyReals);
+    }
+    for (int row = 0; row < rows; row++) {
+      if (Double.isNaN(values[row])) {
+        nulls.set(row);
+      }
+    }
+    anyReals = reserve(Double.BYTES * rows, out -> out.asDoubleBuffer().put(values));
+    return node(nulls, anyReals);
+  }
+
+  private Node indexes(short[] indexes) {
+    BitSet nulls = new BitSet();
+    for (int row = 0; row < rows; row++) {
+      if (indexes[row] == Texts.NULL) {
+        nulls.set(row);
+      }
+    }
+    return node(nulls, reserve(Short.BYTES * rows, out -> out.asShortBuffer().put(indexes)));
+  }
+
+  private Span units(Units column) {
+    long[] values = column.values();
+    return switch (column.type()) {
+      case BOOLEAN -> {
+        BitSet bits = new BitSet();
+        for (int row = 0; row < rows; row++) {
+          bits.set(row, values[row] != 0);
+        }
+        yield bitmap(bits);
+      }
+      case DECIMAL ->
+          reserve(
+              ArrowTable.DECIMAL_BYTES * rows,
+              out -> {
+                for (long value : values) {
+                  out.putLong(value).putLong(value < 0 ? -1 : 0);
+                }
+              });
+      default -> reserve(Long.BYTES * rows, out -> out.asLongBuffer().put(values));
+    };
+  }
+
+  private Node node(BitSet nulls, Span values) {
+    if (nulls.isEmpty()) {
+      return new Node(0, List.of(ABSENT, values));
+    }
+    BitSet valid = (BitSet) nulls.clone();
+    valid.flip(0, rows);
+    return new Node(nulls.cardinality(), List.of(bitmap(valid), values));
+  }
+
+  private Span bitmap(BitSet bits) {
+    return reserve((rows + Byte.SIZE - 1) / Byte.SIZE, out -> out.put(bits.toByteArray()));
+  }
+
+  private Span reserve(int length, Consumer<ByteBuffer> writer) {
+    Span span = new Span(bytes, length);
+    contents.add(new Content(bytes, writer));
+    bytes += aligned(length);
+    return span;
+  }
+
+  static int aligned(int length) {
+    return (length + Long.BYTES - 1) & -Long.BYTES;
+  }
+
+  int bytes() {
+    return bytes;
+  }
+
+  /** Adds Arrow's {@code RecordBatch} table. A flat buffer is built from its end. */
+  int describe(FlatBufferBuilder flat) {
+    RecordBatch.startNodesVector(flat, nodes.size());
+    for (int i = nodes.size() - 1; i >= 0; i--) {
+      FieldNode.createFieldNode(flat, rows, nodes.get(i).nulls);
+    }
+    int nodesAt = flat.endVector();
+    List<Span> spans = nodes.stream().flatMap(node -> node.buffers.stream()).toList();
+    RecordBatch.startBuffersVector(flat, spans.size());
+    for (int i = spans.size() - 1; i >= 0; i--) {
+      Buffer.createBuffer(flat, spans.get(i).offset, spans.get(i).length);
+    }
+    return RecordBatch.createRecordBatch(flat, rows, nodesAt, flat.endVector(), 0, 0);
+  }
+
+  /** Fills the next {@link #bytes} of a buffer, which must be zeros. */
+  void writeTo(ByteBuffer out) {
+    int start = out.position();
+    contents.forEach(content -> content.writer.accept(out.position(start + content.offset)));
+    out.position(start + bytes);
+  }
+}

@@ -1,0 +1,47 @@
+package dev.weir.engine.arrow;
+
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.job.Field;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+
+/** A named column of an {@link ArrowTable}. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+public sealed interface ArrowColumn {
+  String name();
+
+  /**
+   * Float64, with NaN for null. Columns that share an array share their bytes in the stream.
+   *
+   * @param values null if every row is
+   */
+  record Reals(String name, double[] values) implements ArrowColumn {
+    public double get(int row) {
+      return values == null ? Double.NaN : values[row];
+    }
+  }
+
+  /** The units of a field that is not text, as Int64, Decimal128, Bool or Timestamp. */
+  record Units(String name, Field.Type type, int scale, long[] values, BitSet nulls)
+      implements ArrowColumn {}
+
+  /** Utf8, as indexes into a dictionary, with {@link #NULL} for null. */
+  record Texts(String name, GroupNames dictionary, short[] indexes) implements ArrowColumn {
+    public static final short NULL = -1;
+  }
+
+  /** Columns within a column. It is never null. */
+  record Struct(String name, List<ArrowColumn> children) implements ArrowColumn {
+    public <T extends ArrowColumn> Optional<T> find(String child, Class<T> type) {
+      return children.stream()
+          .filter(each -> each.name().equals(child) && type.isInstance(each))
+          .map(type::cast)
+          .findFirst();
+    }
+
+    public <T extends ArrowColumn> T get(String child, Class<T> type) {
+      return find(child, type).orElseThrow(() -> new IllegalArgumentException("No " + child));
+    }
+  }
+}

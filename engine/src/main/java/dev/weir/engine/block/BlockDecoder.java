@@ -1,0 +1,160 @@
+package dev.weir.engine.block;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Field;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
+import dev.weir.engine.arrow.ArrowColumn;
+import dev.weir.engine.arrow.ArrowColumn.Reals;
+import dev.weir.engine.arrow.ArrowColumn.Struct;
+import dev.weir.engine.arrow.ArrowColumn.Texts;
+import dev.weir.engine.arrow.ArrowColumn.Units;
+import dev.weir.engine.arrow.ArrowTable;
+import dev.weir.kafka.TopicNames;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** The reverse of a {@link BlockEncoder}. It throws on anything that no merger would write. */
+final class BlockDecoder {
+  private final int rows;
+  private final ArrowColumn[] group;
+  private final List<String> measures;
+  private final JsonRecordBuilder name = new JsonRecordBuilder();
+
+  private BlockDecoder(int rows, List<ArrowColumn> group, List<String> measures) {
+    this.rows = rows;
+    this.group = group.toArray(ArrowColumn[]::new);
+    this.measures = measures;
+    requireSmall((long) Double.BYTES * rows * measures.size());
+  }
+
+  static ResultBlock decode(ArrowTable table) {
+    Struct columns = table.columns();
+    List<ArrowColumn> group = columns.get("group", Struct.class).children();
+    List<String> measures =
+        columns.get("measures", Struct.class).children().stream().map(ArrowColumn::name).toList();
+    Map<String, String> metadata = table.metadata();
+    var heading =
+        new ResultBlock.Heading(
+            requireNonNull(metadata.get("query")),
+            Long.parseLong(metadata.get("window_start")),
+            Long.parseLong(metadata.get("window_end")),
+            metadata.containsKey("cut_by"),
+            Integer.parseInt(metadata.get("shard")),
+            Double.parseDouble(metadata.get("confidence")),
+            Boolean.parseBoolean(metadata.get("late")),
+            group.stream().map(BlockDecoder::fieldOf).toList(),
+            measures);
+    var decoder = new BlockDecoder(table.rows(), group, measures);
+    return new ResultBlock(
+        heading, decoder.rows(columns), columns.find("as_cut", Struct.class).map(decoder::rows));
+  }
+
+  private static Field fieldOf(ArrowColumn column) {
+    String name = column.name();
+    return switch (column instanceof Texts ? Field.Type.TEXT : ((Units) column).type()) {
+      case TEXT -> Field.text(name);
+      case INTEGER -> Field.integer(name, Long.MIN_VALUE, Long.MAX_VALUE);
+      case DECIMAL -> Field.decimal(name, ((Units) column).scale(), Long.MIN_VALUE, Long.MAX_VALUE);
+      case BOOLEAN -> Field.bool(name);
+      case TIMESTAMP -> Field.timestamp(name);
+    };
+  }
+
+  private ResultBlock.Rows rows(Struct values) {
+    ResultRows columns = new ResultRows(measures.size(), rows);
+    Texts bases = values.get("basis", Texts.class);
+    Texts reasons = values.get("reasons", Texts.class);
+    long[] isUncertain = values.get("uncertain", Units.class).values();
+    BitSet uncertain = new BitSet();
+    for (int row = 0, flagCode = 0; row < rows; row++) {
+      if (row == 0 || changesAt(bases, row) || changesAt(reasons, row)) {
+        flagCode = columns.codeOf(flags(constant(bases, row), constant(reasons, row)));
+      }
+      if (isUncertain[row] != 0) {
+        uncertain.set(row);
+      }
+      spell(row, columns.names().start(row));
+      columns.append(name.buffer(), 0, name.size(), flagCode);
+    }
+    Struct bounds = values.get("measures", Struct.class);
+    for (int measure = 0; measure < measures.size(); measure++) {
+      setBounds(columns, measure, (Struct) bounds.children().get(measure));
+    }
+    return new ResultBlock.Rows(columns, uncertain);
+  }
+
+  private void spell(int row, long bytesBefore) {
+    name.clear();
+    for (ArrowColumn column : group) {
+      if (column instanceof Texts texts && texts.indexes()[row] != Texts.NULL) {
+        GroupNames values = texts.dictionary();
+        int index = texts.indexes()[row];
+        name.raw(values.buffer(), values.start(index), values.length(index)).raw(GroupNames.END);
+      } else if (column instanceof Units units && !units.nulls().get(row)) {
+        name.number(units.values()[row]).raw(GroupNames.END);
+      } else {
+        name.raw(GroupNames.NULL);
+      }
+      requireSmall(bytesBefore + name.size());
+    }
+  }
+
+  /** Dictionaries and shared buffers would let a small stream stand for gigabytes. */
+  private static void requireSmall(long bytes) {
+    if (bytes > TopicNames.LARGEST_RECORD_BYTES) {
+      throw new IllegalArgumentException("The block is too large");
+    }
+  }
+
+  private static boolean changesAt(Texts column, int row) {
+    return column.indexes()[row] != column.indexes()[row - 1];
+  }
+
+  private static String constant(Texts column, int row) {
+    GroupNames values = column.dictionary();
+    int index = column.indexes()[row];
+    return new String(values.buffer(), values.start(index), values.length(index), UTF_8)
+        .toUpperCase(Locale.ROOT);
+  }
+
+  private static ResultRows.Flags flags(String basis, String reasons) {
+    Set<Result.Reason> inOrder = new LinkedHashSet<>();
+    for (String reason : reasons.isEmpty() ? new String[0] : reasons.split(",", -1)) {
+      inOrder.add(Result.Reason.valueOf(reason));
+    }
+    return new ResultRows.Flags(Result.Basis.valueOf(basis), inOrder);
+  }
+
+  private void setBounds(ResultRows columns, int measure, Struct bounds) {
+    Reals estimates = bounds.get("estimate", Reals.class);
+    Reals lows = bounds.get("low", Reals.class);
+    Reals highs = bounds.get("high", Reals.class);
+    Reals errors = bounds.get("std_error", Reals.class);
+    Reals replicates = bounds.get("replicates", Reals.class);
+    boolean isExact = lows.values() == estimates.values() && highs.values() == estimates.values();
+    for (int row = 0; row < rows; row++) {
+      if (isExact && errors.values() == null) {
+        columns.setExact(row, measure, estimates.get(row));
+      } else {
+        columns.setBound(
+            row,
+            measure,
+            new Bound(
+                estimates.get(row),
+                lows.get(row),
+                highs.get(row),
+                errors.get(row),
+                replicates.get(row)));
+      }
+    }
+  }
+}

@@ -1,0 +1,169 @@
+package dev.weir.engine.block;
+
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
+import dev.weir.engine.arrow.ArrowTable;
+import dev.weir.kafka.BlockHeader;
+import java.nio.ByteBuffer;
+import java.util.AbstractList;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+
+/**
+ * Rows of one query in one shard's window, as columns, with all that their JSON says.
+ *
+ * @param published beside an unsound cut, their bounds allow for the doubt
+ * @param asCut then the same groups, in the same order, with what lies between the cuts
+ */
+public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut) {
+  /** So that a block and its JSON rows usually compress into one batch that any broker takes. */
+  private static final int MOST_BYTES = 448 << 10;
+
+  private static final int MOST_ROWS = 8192;
+
+  /** An index, and a place in a dictionary. Other types than text take up to ten more. */
+  private static final int BYTES_PER_FIELD = 6;
+
+  /** What all the rows have in common. Of a field, only the name, type and scale are kept. */
+  public record Heading(
+      String query,
+      long startMs,
+      long endMs,
+      boolean cutByTimestamps,
+      int shard,
+      double confidence,
+      boolean late,
+      List<Field> groupFields,
+      List<String> measures) {}
+
+  /**
+   * Each row's group, bounds and flags.
+   *
+   * @param uncertain those that may or may not pass HAVING, or be in the top N
+   */
+  public record Rows(ResultRows columns, BitSet uncertain) {
+    /** Each row's reasons as results spell them, at the index {@link ResultRows#flagCode}. */
+    public List<List<String>> reasonsByFlagCode() {
+      return columns.distinctFlags().stream()
+          .map(flags -> flags.reasons().stream().map(RowJson::word).toList())
+          .toList();
+    }
+
+    private boolean hasOrderedBounds() {
+      for (int measure = 0; measure < columns.measures(); measure++) {
+        for (int row = 0; row < columns.size(); row++) {
+          double estimate = columns.estimate(row, measure);
+          double low = columns.low(row, measure);
+          double error = columns.standardError(row, measure);
+          boolean isNull = Double.isNaN(estimate) && Double.isNaN(low);
+          if (!(isNull || Double.isFinite(low))
+              || low > columns.high(row, measure)
+              || Double.isInfinite(estimate)
+              || error < 0
+              || Double.isInfinite(error)) {
+            return false;
+          }
+        }
+      }
+      return true;
+    }
+
+    private int bytesPerRow() {
+      int numbers = 0;
+      for (int measure = 0; measure < columns.measures(); measure++) {
+        numbers += columns.isExact(measure) ? 1 : 3;
+        numbers += columns.hasStandardErrors(measure) ? 2 : 0;
+      }
+      return Double.BYTES * numbers;
+    }
+  }
+
+  public int size() {
+    return published.columns.size();
+  }
+
+  /** The rows that totals add up. */
+  public Rows betweenCuts() {
+    return asCut.orElse(published);
+  }
+
+  /** Whether it has a query's columns, and bounds that a merger could have written. */
+  public boolean fits(Job job, Query query) {
+    return heading.measures.equals(query.columns().stream().map(ResultColumn::name).toList())
+        && outline(heading.groupFields).equals(outline(job.groupFields(query.stated())))
+        && published.hasOrderedBounds()
+        && asCut.stream().allMatch(Rows::hasOrderedBounds);
+  }
+
+  private static List<?> outline(List<Field> fields) {
+    return fields.stream()
+        .map(field -> List.of(field.name(), field.type(), field.scale()))
+        .toList();
+  }
+
+  /** Whether any row is not exact between its cuts. */
+  public boolean hasEstimates() {
+    return betweenCuts().columns.distinctFlags().stream()
+        .anyMatch(flags -> flags.basis() != Result.Basis.EXACT);
+  }
+
+  /** As Arrow streams, each small enough for a record. There is none if it has no rows. */
+  public List<byte[]> toArrow() {
+    GroupNames names = published.columns.names();
+    int bytesPerRow =
+        BYTES_PER_FIELD * heading.groupFields.size()
+            + published.bytesPerRow()
+            + asCut.map(Rows::bytesPerRow).orElse(0);
+    var encoder = new BlockEncoder(this);
+    List<byte[]> streams = new ArrayList<>();
+    for (int from = 0, to = 0; from < size(); from = to) {
+      int limit = Math.min(size(), from + MOST_ROWS);
+      long bytes = 0;
+      do {
+        bytes += bytesPerRow + names.length(to++);
+      } while (to < limit && bytes + bytesPerRow + names.length(to) <= MOST_BYTES);
+      streams.add(encoder.encode(from, to).toBytes());
+    }
+    return streams;
+  }
+
+  /** Empty for junk. The buffer is left as it was, and is not needed afterwards. */
+  public static Optional<ResultBlock> parse(ByteBuffer stream) {
+    try {
+      return Optional.of(BlockDecoder.decode(ArrowTable.parse(stream)));
+    } catch (RuntimeException junk) { // Flat buffers check nothing, so it may be of any kind.
+      return Optional.empty();
+    }
+  }
+
+  /** The block that a record carries, if it carries one. */
+  public static Optional<ResultBlock> in(ConsumerRecord<byte[], byte[]> record) {
+    return BlockHeader.blockIn(record.headers()).flatMap(ResultBlock::parse);
+  }
+
+  /** Each row's JSON, which is written when it is asked for. For one thread. */
+  public List<byte[]> jsonRows() {
+    var writer = new RowJson(this);
+    var json = new JsonRecordBuilder();
+    return new AbstractList<>() {
+      @Override
+      public byte[] get(int row) {
+        return writer.write(Objects.checkIndex(row, size()), json).take();
+      }
+
+      @Override
+      public int size() {
+        return ResultBlock.this.size();
+      }
+    };
+  }
+}

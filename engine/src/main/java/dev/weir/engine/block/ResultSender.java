@@ -1,0 +1,77 @@
+package dev.weir.engine.block;
+
+import dev.weir.engine.arrow.ArrowTable;
+import dev.weir.kafka.BlockHeader;
+import dev.weir.kafka.produce.ReadyBatchWriter;
+import java.nio.ByteBuffer;
+import java.util.concurrent.Future;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.header.Header;
+
+/**
+ * Publishes results to one partition, in one transaction. JSON rows exist only here: each is
+ * written from its block straight into a compressed batch, while earlier batches are on their way.
+ *
+ * <p>A large block begins a batch, and its rows end it. So a reader of blocks unpacks only the
+ * batch's first record. One thread owns an instance.
+ */
+public final class ResultSender {
+  /** Smaller blocks share a batch, since each batch costs a round trip and a flush to disk. */
+  private static final int LARGE_BLOCK_BYTES = 64 << 10;
+
+  /** Kafka's default limit on a batch, less some room. */
+  private static final int LARGEST_RECORD_BYTES = 1_000_000;
+
+  private final ReadyBatchWriter out;
+  private final ResultLayout layout;
+  private final JsonRecordBuilder json = new JsonRecordBuilder();
+  private boolean followsLargeBlock;
+
+  public ResultSender(ReadyBatchWriter out, ResultLayout layout) {
+    this.out = out;
+    this.layout = layout;
+  }
+
+  /**
+   * Sends a part of a result: a JSON record as it is, or a block as the layout says, with the
+   * part's headers on each record. It gives the fate of the first record.
+   */
+  public Future<RecordMetadata> send(ProducerRecord<byte[], byte[]> part) {
+    byte[] value = part.value();
+    if (!ArrowTable.isStream(value)) {
+      return out.send(value, part.headers());
+    }
+    if (followsLargeBlock) {
+      out.endBatch();
+    }
+    ResultBlock block = ResultBlock.parse(ByteBuffer.wrap(value)).orElseThrow();
+    if (layout.hasJsonRows()) {
+      followsLargeBlock = layout.hasBlocks() && value.length >= LARGE_BLOCK_BYTES;
+      return sendRows(block, value, part.headers());
+    }
+    RowJson.start(json, "block", block.heading()).member("rows").number(block.size());
+    return out.send(json.raw("}").take(), BlockHeader.carrying(value, part.headers()));
+  }
+
+  private Future<RecordMetadata> sendRows(
+      ResultBlock block, byte[] stream, Iterable<Header> headers) {
+    RowJson rows = new RowJson(block);
+    byte[] firstRow = rows.write(0, json).take();
+    // A record may have no room for a very long name twice. Readers then parse the JSON.
+    boolean carries = layout.hasBlocks() && firstRow.length + stream.length <= LARGEST_RECORD_BYTES;
+    var first =
+        out.send(firstRow, carries ? BlockHeader.carrying(stream, block.size(), headers) : headers);
+    byte[] sharedHeaders = out.encode(carries ? BlockHeader.covered(headers) : headers);
+    for (int row = 1; row < block.size(); row++) {
+      out.add(rows.write(row, json).buffer(), json.size(), sharedHeaders);
+      json.clear();
+    }
+    return first;
+  }
+
+  /** Hands the last batch to the producer. */
+  public void finish() {
+    out.endBatch();
+  }
+}

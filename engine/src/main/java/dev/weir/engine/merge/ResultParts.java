@@ -1,0 +1,318 @@
+package dev.weir.engine.merge;
+
+import dev.weir.core.compose.ComposedWindow;
+import dev.weir.core.edge.CutDoubt;
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
+import dev.weir.core.recount.UnrecountableReason;
+import dev.weir.core.sample.InvalidEvents;
+import dev.weir.core.signed.SignedSumAnswer;
+import dev.weir.engine.block.JsonRecordBuilder;
+import dev.weir.engine.block.ResultBlock;
+import dev.weir.engine.block.ResultSender;
+import dev.weir.engine.block.RowJson;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Turns a result into the parts that a {@link ResultSender} publishes: for each query, its rows as
+ * Arrow streams, and then its {@code window} record.
+ */
+public final class ResultParts {
+
+  private static final String END = "}";
+
+  private final Result result;
+  private final Query query;
+  private final ResultBlock.Heading heading;
+  private final JsonRecordBuilder json = new JsonRecordBuilder();
+
+  private final UncertainCutAnswer doubted;
+  private final boolean isSelective;
+
+  private ResultParts(Job job, Result result, Query query, boolean late) {
+    this(
+        job,
+        result,
+        query,
+        query.measures().stream().map(Measure::name).toList(),
+        result.windowMs() + job.windowLengthMs(),
+        late);
+  }
+
+  private ResultParts(Job job, ComposedWindow window, boolean late) {
+    this(
+        job,
+        window.result(),
+        window.composition().stated(),
+        window.composition().columns().stream().map(ComposedQuery.Column::name).toList(),
+        window.endMs(),
+        late);
+  }
+
+  private ResultParts(
+      Job job, Result result, Query query, List<String> measures, long endMs, boolean late) {
+
+    this.result = result;
+    this.query = query;
+
+    Query ofJob = SignedSumAnswer.stated(job, query);
+    doubted = new UncertainCutAnswer(job, ofJob, result.edges());
+    isSelective = ofJob.isSelective();
+    heading =
+        new ResultBlock.Heading(
+            query.name(),
+            result.windowMs(),
+            endMs,
+            result.edges().byTimestamps(),
+            result.shard(),
+            query.confidence(),
+            late,
+            job.groupFields(query),
+            measures);
+  }
+
+  /**
+   * In the order of publishing. A pane has none.
+   *
+   * @param late for each query, whether its answer is marked late
+   */
+  public static List<byte[]> of(Job job, int shards, Result result, List<Boolean> late) {
+    List<byte[]> records = new ArrayList<>();
+    for (int query = 0; query < result.answers().size(); query++) {
+      records.addAll(of(job, shards, result, result.answers().get(query), late.get(query)));
+    }
+    return records;
+  }
+
+  private static List<byte[]> of(
+      Job job, int shards, Result result, Result.Answer split, boolean late) {
+    if (split.query().composition().isPresent()) {
+      return List.of();
+    }
+    SignedSumAnswer signed = SignedSumAnswer.of(job, split);
+    Result.Answer answer = signed.answer();
+    ResultParts writer = new ResultParts(job, result, answer.query(), late);
+    List<byte[]> records = new ArrayList<>(writer.rows(answer, new BitSet()).toArrow());
+    records.add(writer.last(signed, each -> writer.window(each, shards)));
+    return records;
+  }
+
+  /** Some of a plain query's rows for the recounts topic, where nothing is ever late. */
+  public static ResultBlock recountRows(Job job, Result result, Result.Answer part) {
+    Result.Answer answer = SignedSumAnswer.of(job, part).answer();
+    ResultParts writer = new ResultParts(job, result, answer.query(), false);
+    return writer.rows(answer, new BitSet());
+  }
+
+  /** The record that follows all those rows, given any part of them. */
+  public static byte[] recountWindow(
+      Job job, int shards, Result result, Result.Answer part, int rows) {
+    SignedSumAnswer signed = SignedSumAnswer.of(job, part);
+    ResultParts writer = new ResultParts(job, result, signed.answer().query(), false);
+    return writer.last(signed, each -> writer.window(each, shards, rows));
+  }
+
+  /** A composed query's parts for one window, which has one shard. */
+  public static List<byte[]> composed(Job job, ComposedWindow window, boolean late) {
+    ResultParts writer = new ResultParts(job, window, late);
+    List<byte[]> parts =
+        new ArrayList<>(writer.rows(window.answer(), window.uncertain()).toArrow());
+    parts.add(writer.last(job, window));
+    return parts;
+  }
+
+  private byte[] last(Job job, ComposedWindow window) {
+    var signed = new SignedSumAnswer(window.answer(), window.leastUnlisted());
+    return last(signed, each -> window(job, window, each));
+  }
+
+  /** A {@code window} record, given what writes all of it but its flags. */
+  private byte[] last(SignedSumAnswer signed, Function<SignedSumAnswer, JsonRecordBuilder> body) {
+    return allowingForCuts(
+        () -> {
+          SignedSumAnswer wide = doubted.widen(signed);
+          return flags(body.apply(wide), wide.answer().reasons());
+        },
+        () -> flags(body.apply(signed), signed.answer().reasons()));
+  }
+
+  /**
+   * Beside an unsound cut, a record's bounds allow for the doubt. What lies between the cuts
+   * follows as a whole record of its own, which totals add up. Each supplier leaves its object
+   * open.
+   */
+  private byte[] allowingForCuts(
+      Supplier<JsonRecordBuilder> wide, Supplier<JsonRecordBuilder> asCut) {
+    if (result.edges().isSound()) {
+      return asCut.get().raw(END).take();
+    } else if (!result.edges().isKnown()) {
+      return wide.get().raw(END).take();
+    }
+    wide.get().raw(",\"as_cut\":");
+    return asCut.get().raw(END).raw(END).take();
+  }
+
+  private JsonRecordBuilder window(Job job, ComposedWindow window, SignedSumAnswer signed) {
+    window(signed, 1);
+    if (window.composition().eventTime().isPresent()) {
+      field("events_late").number(window.eventsLate());
+      field("events_wild").number(window.eventsWild());
+      if (window.lateTimes().isPresent()) {
+        field("late_from").number(window.lateTimes().get().fromMs());
+        field("late_to").number(window.lateTimes().get().toMs());
+      }
+      if (window.eventsLateError() > 0) {
+        field("events_late_error").number(window.eventsLateError());
+      }
+    }
+    // A plain query's record says this more precisely, and gateways apply that to every query.
+    if (window.followsStragglers()
+        && job.queries().stream().allMatch(query -> query.composition().isPresent())) {
+      field("stragglers_before").number(1);
+    }
+    return json;
+  }
+
+  /** The same for the recounts topic: the window if it is exact, and otherwise why it is not. */
+  public static List<byte[]> composedRecount(Job job, ComposedWindow window) {
+    if (window.unrecountable().isEmpty()) {
+      return composed(job, window, false);
+    }
+    Map<String, Double> least = new LinkedHashMap<>();
+    for (String sum : window.answer().unlisted().keySet()) {
+      least.put(sum, window.leastUnlisted().containsKey(sum) ? Bound.NO_LOW : 0);
+    }
+    Result nothing = nothing(window.result().windowMs(), 0);
+    ResultParts writer =
+        new ResultParts(
+            job, nothing, window.composition().stated(), List.of(), window.endMs(), false);
+    return List.of(writer.promisingNothing(least, 1, window.unrecountable().get()));
+  }
+
+  /** A window record that has no bounds, and says why there will be no recount. */
+  public static byte[] unrecountable(
+      Job job, int shards, long windowMs, int shard, Query asked, UnrecountableReason why) {
+    Query query = SignedSumAnswer.stated(job, asked);
+    Map<String, Double> least = new LinkedHashMap<>();
+    for (Measure measure : query.measures()) {
+      if (measure.isAdditive()) {
+        least.put(measure.name(), job.isSigned(measure) ? Bound.NO_LOW : 0);
+      }
+    }
+    return new ResultParts(job, nothing(windowMs, shard), query, false)
+        .promisingNothing(least, shards, why);
+  }
+
+  private static Result nothing(long windowMs, int shard) {
+    return new Result(windowMs, shard, 0, 0, 0, OptionalLong.empty(), 0, 0, List.of());
+  }
+
+  /** Takes the least that each sum can be. */
+  private byte[] promisingNothing(Map<String, Double> least, int shards, UnrecountableReason why) {
+    Map<String, Result.Unlisted> open = new LinkedHashMap<>();
+    for (String sum : least.keySet()) {
+      open.put(sum, new Result.Unlisted(Double.POSITIVE_INFINITY, Double.POSITIVE_INFINITY));
+    }
+    var answer = new Result.Answer(query, List.of(), open, Set.of(Result.Reason.MISSING_INPUT));
+    window(new SignedSumAnswer(answer, least), shards);
+    return end(field("unrecountable").string(why.code()), answer.reasons()).take();
+  }
+
+  private ResultBlock rows(Result.Answer answer, BitSet uncertain) {
+    int measures = heading.measures().size();
+    var asCut = new ResultBlock.Rows(ResultRows.of(measures, answer.rows()), uncertain);
+    if (result.edges().isSound()) {
+      return new ResultBlock(heading, asCut, Optional.empty());
+    }
+    BitSet inDoubt = (BitSet) uncertain.clone();
+    inDoubt.set(0, isSelective ? answer.rows().size() : 0);
+    List<Result.Row> widened = answer.rows().stream().map(doubted::widen).toList();
+    return new ResultBlock(
+        heading,
+        new ResultBlock.Rows(ResultRows.of(measures, widened), inDoubt),
+        Optional.of(asCut).filter(any -> result.edges().isKnown()));
+  }
+
+  private JsonRecordBuilder window(SignedSumAnswer signed, int shards) {
+    return window(signed, shards, signed.answer().rows().size());
+  }
+
+  private JsonRecordBuilder window(SignedSumAnswer signed, int shards, int rows) {
+    Result.Answer answer = signed.answer();
+    // Only shard 0 gives the counts of the whole window, so that adding up shards counts them once.
+    boolean first = result.shard() == 0;
+    RowJson.start(json, "window", heading);
+    field("shards").number(shards);
+    field("rows").number(rows);
+    field("events").number(first ? result.events() : 0);
+    field("events_decoded").number(first ? result.eventsDecoded() : 0);
+    field("events_unopened").number(result.eventsUnopened());
+    field("events_missing");
+    result.eventsMissing().ifPresentOrElse(json::number, () -> json.raw("null"));
+    if (result.eventsUnread() > 0) {
+      field("events_unread").number(result.eventsUnread());
+    }
+    if (result.stragglers().before() > 0) {
+      field("stragglers_before").number(result.stragglers().before());
+    }
+    if (result.stragglers().included() > 0) {
+      field("stragglers_included").number(result.stragglers().included());
+    }
+    InvalidEvents.Count invalid = result.invalidIn(answer.query());
+    field("events_invalid").number(invalid.seen());
+    if (Math.round(invalid.estimate()) > invalid.seen()) {
+      field("events_invalid_estimate").number(Math.round(invalid.estimate()));
+    }
+    if (result.edges().isKnown() && !result.edges().isSound()) {
+      doubt(field("start_doubt"), result.edges().start());
+      doubt(field("end_doubt"), result.edges().end());
+    }
+    field("unlisted").raw("{");
+    String comma = "";
+    for (var measure : answer.unlisted().entrySet()) {
+      Result.Unlisted most = measure.getValue();
+      json.raw(comma).string(measure.getKey()).raw(":{\"low\":");
+      json.number(signed.leastUnlisted().getOrDefault(measure.getKey(), 0.0));
+      field("high").number(most.together());
+      if (most.each() < most.together()) {
+        field("each").number(most.each());
+      }
+      if (most.likely() < most.together()) {
+        field("likely").number(most.likely());
+      }
+      json.raw("}");
+      comma = ",";
+    }
+    return json.raw("}");
+  }
+
+  private static void doubt(JsonRecordBuilder to, CutDoubt doubt) {
+    to.raw("{\"before\":").number(doubt.before()).raw(",\"after\":").number(doubt.after()).raw(END);
+  }
+
+  private JsonRecordBuilder field(String name) {
+    return json.member(name);
+  }
+
+  private JsonRecordBuilder end(JsonRecordBuilder text, Set<Result.Reason> reasons) {
+    return flags(text, reasons).raw(END);
+  }
+
+  private JsonRecordBuilder flags(JsonRecordBuilder text, Set<Result.Reason> reasons) {
+    return RowJson.flags(text, heading, reasons);
+  }
+}
