@@ -53,6 +53,8 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   /** A small fetch can unpack to many gigabytes. */
   private static final long LONGEST_DECODING_NS = 5_000_000_000L;
 
+  private static final long LONGEST_WAIT_NS = 10_000_000_000L;
+
   /** The figure is the median of this many measurements. */
   private static final int MEASUREMENTS = 5;
 
@@ -140,11 +142,7 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
   /** Adds a partition's latest batches to the sample, and gives the CPU time of the fetch. */
   private long fetchLatest(int partition, List<EventBatch> sample) {
     InputLog log = input.log();
-    InputLog.Leader leader = log.leaderOf(partition).orElse(null);
-    if (leader == null) {
-      input.exchange(LOOK_MS);
-      return 0;
-    }
+    InputLog.Leader leader = awaitLeader(partition);
     var question = List.of(new Question(partition, leader.epoch(), Long.MAX_VALUE));
     Optional<Place> place =
         input.await(partition, handler -> log.search(leader.broker(), question, handler::accept));
@@ -161,6 +159,18 @@ public final class DecodeCapacityProbe implements WorkerThread.Task {
     fetched.ifPresent(
         read -> read.batches().stream().filter(b -> b.baseOffset() < end).forEach(sample::add));
     return tookNs;
+  }
+
+  /** Each measurement has a new connection, which knows no leader at first. */
+  private InputLog.Leader awaitLeader(int partition) {
+    long giveUpNs = System.nanoTime() + LONGEST_WAIT_NS;
+    while (input.log().leaderOf(partition).isEmpty() && System.nanoTime() - giveUpNs < 0) {
+      input.exchange(LOOK_MS);
+    }
+    return input
+        .log()
+        .leaderOf(partition)
+        .orElseThrow(() -> new TimeoutException("Partition " + partition + " has no leader"));
   }
 
   /** The CPU time of the fastest pass. */
