@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.weir.cli.local.FreePorts;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.log.PartitionCountProbe;
 import java.util.List;
@@ -34,7 +35,7 @@ class PartitionCountIT {
       await().atMost(Site.PATIENCE).pollInSameThread().until(() -> count(probe, broker, id) == 3);
       assertThat(count(probe, broker, "another")).isZero();
 
-      probe.ask(new Node(broker.id(), broker.host(), 1), id);
+      probe.ask(new Node(broker.id() + 1, broker.host(), FreePorts.free()), id);
       assertThatThrownBy(() -> probe.count(100)).isInstanceOf(TimeoutException.class);
     }
   }
