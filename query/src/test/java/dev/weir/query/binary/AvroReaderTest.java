@@ -24,7 +24,9 @@ class AvroReaderTest {
     }
     var parsing =
         new FutureTask<>(() -> AvroReader.parse(List.of(), text.toString().replace('\'', '"')));
-    new Thread(null, parsing, "small", 256 << 10).start();
+    assertThat(AvroReader.parse(List.of(), chainOf(2))).isNotNull(); // Loads the parser's classes.
+    // From a quarter of the usual size up, glibc may hand out an ended thread's whole stack.
+    new Thread(null, parsing, "small", 180 << 10).start();
 
     assertThatThrownBy(parsing::get)
         .cause()
