@@ -1,5 +1,6 @@
 package dev.weir.engine.loss;
 
+import dev.weir.core.loss.BrokerMarks;
 import static dev.weir.kafka.KafkaFutures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -53,6 +54,7 @@ final class InputEndsTopic implements AutoCloseable {
   private final RecordedGaps recorded = new RecordedGaps();
   private InputEnds savedEnds = InputEnds.NONE;
   private InputEnds ends = InputEnds.NONE;
+  private BrokerMarks marks = BrokerMarks.NONE;
 
   InputEndsTopic(KafkaSettings kafka, TopicNames topics) {
     this.kafka = kafka;
@@ -92,6 +94,7 @@ final class InputEndsTopic implements AutoCloseable {
       InputEnds.parse(record.value()).ifPresent(this::takeSaved);
     } else {
       recorded.take(record.value());
+      marks = BrokerMarks.parse(record.value()).orElse(marks);
     }
   }
 
@@ -116,6 +119,16 @@ final class InputEndsTopic implements AutoCloseable {
   /** Those that nobody has accepted, oldest first. */
   List<InputDoubt> doubts() {
     return recorded.gaps().doubts();
+  }
+
+  /** The last that were saved. */
+  BrokerMarks marks() {
+    return marks;
+  }
+
+  /** Starts to save them. If it fails, {@link #marks} does not change. */
+  void saveSoon(BrokerMarks renewed) {
+    var unused = send(ofFindings, "marks", renewed.toBytes());
   }
 
   void note(InputEnds later) {

@@ -91,7 +91,7 @@ public final class InputInspection implements AutoCloseable {
     topic.catchUp();
     long giveUpNs = System.nanoTime() + patience.toNanos();
     while (System.nanoTime() - giveUpNs < 0) {
-      Finding finding = detector.look(topic.ends(), topic.losses());
+      Finding finding = detector.look(topic);
       if (finding.isComplete()) {
         return finding;
       }

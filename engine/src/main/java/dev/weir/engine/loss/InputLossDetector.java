@@ -1,5 +1,8 @@
 package dev.weir.engine.loss;
 
+import java.util.function.Predicate;
+import dev.weir.core.loss.BrokerMarks.Mark;
+import dev.weir.core.loss.BrokerMarks;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -80,6 +83,7 @@ final class InputLossDetector implements AutoCloseable {
   private final BrokerClient brokers;
   private final InputLeaders input;
   private final BrokerUptimes uptimes;
+  private final BrokerMarker marker;
   private final LoneBrokerBoots boots;
   private final LongSupplier clock;
   private final Supplier<Durability> durability;
@@ -110,6 +114,7 @@ final class InputLossDetector implements AutoCloseable {
     brokers = new BrokerClient(kafka, topic);
     input = new InputLeaders(brokers, patience);
     uptimes = new BrokerUptimes(brokers);
+    marker = new BrokerMarker(brokers, clock);
     boots = new LoneBrokerBoots(admin, brokers);
   }
 
@@ -132,6 +137,11 @@ final class InputLossDetector implements AutoCloseable {
     noteAwake();
   }
 
+  /** See {@link BrokerMarker#renew}. */
+  Optional<BrokerMarks> renew(BrokerMarks saved) {
+    return marker.renew(saved, leaders.values());
+  }
+
   private void noteAwake() {
     long nowNs = System.nanoTime();
     awakeSinceNs = nowNs - steppedNs > ASLEEP.toNanos() ? nowNs : awakeSinceNs;
@@ -139,7 +149,8 @@ final class InputLossDetector implements AutoCloseable {
   }
 
   /** Partitions whose leaders do not answer soon are left for the next look. */
-  Finding look(InputEnds known, Collection<InputLoss> losses) {
+  Finding look(InputEndsTopic saved) {
+    InputEnds known = saved.ends();
     witness(known);
     if (System.nanoTime() - refreshedNs > REFRESH.toNanos()) {
       refreshedNs = System.nanoTime();
@@ -153,13 +164,13 @@ final class InputLossDetector implements AutoCloseable {
     Map<Integer, Long> surviving = input.survivingEnds(succeeded);
     now.keySet().removeIf(p -> succeeded.containsKey(p) && !surviving.containsKey(p));
     succeeded.keySet().retainAll(surviving.keySet());
-    Map<Integer, LeaderChange> unexplained = unexplained(succeeded);
+    Map<Integer, LeaderChange> unexplained = unexplained(succeeded, saved.marks());
     surviving.entrySet().removeIf(end -> end.getValue() >= before.get(end.getKey()).offset());
     return new Finding(
         known,
         new InputEnds(topicId, now),
         unexplained,
-        surviving.isEmpty() ? Optional.empty() : Optional.of(date(surviving, before, losses)),
+        surviving.isEmpty() ? Optional.empty() : Optional.of(date(surviving, before, saved.losses())),
         now.keySet().containsAll(before.keySet()));
   }
 
@@ -196,32 +207,35 @@ final class InputLossDetector implements AutoCloseable {
     return succeeded;
   }
 
-  private Map<Integer, LeaderChange> unexplained(Map<Integer, End> succeeded) {
-    succeeded.keySet().stream()
-        .mapToLong(partition -> successors.get(partition).timeNs())
-        .max()
-        .ifPresent(foundNs -> uptimes.confirm(inSync(succeeded.keySet()), foundNs));
+  private Map<Integer, LeaderChange> unexplained(Map<Integer, End> succeeded, BrokerMarks saved) {
+    OptionalLong foundNs =
+        succeeded.keySet().stream().mapToLong(p -> successors.get(p).timeNs()).max();
+    foundNs.ifPresent(timeNs -> uptimes.confirm(inSync(succeeded.keySet()), timeNs));
     noteAwake();
+    // A process that was watching knows better than the marks who was in sync.
+    BrokerMarks marks = succeeded.values().stream().allMatch(this::wasAwake) ? BrokerMarks.NONE : saved;
+    Predicate<Mark> isFound = marker.find(marks, foundNs.orElse(0));
     Map<Integer, LeaderChange> changes = new HashMap<>();
-    succeeded.forEach((partition, old) -> changes.put(partition, changeOf(partition, old)));
+    succeeded.forEach((partition, old) -> changes.put(partition, changeOf(partition, old, marks, isFound)));
     changes.values().removeIf(LeaderChange::isClean);
     // A build that kept no watch gave its word for the log, and an upgrade does not withdraw it.
     changes.keySet().removeIf(partition -> succeeded.get(partition).watchedMs() == 0);
     return changes;
   }
 
-  private LeaderChange changeOf(int partition, End old) {
+  private LeaderChange changeOf(int partition, End old, BrokerMarks marks, Predicate<Mark> isFound) {
     Leader leader = leaders.get(partition);
     Found found = successors.get(partition);
     List<Node> inSync = wereInSync.getOrDefault(partition, List.of());
     long watchedNs = watchedNs(old);
     var witness =
         new Witness(
-            awakeSinceNs - watchedNs <= 0,
+            wasAwake(old),
             inSync.stream().anyMatch(replica -> replica.id() == leader.node().id()),
             leader.inSync().stream()
                 .filter(inSync::contains)
-                .anyMatch(replica -> uptimes.ranThrough(replica, watchedNs, found.timeNs())));
+                .anyMatch(replica -> uptimes.ranThrough(replica, watchedNs, found.timeNs()))
+ || marks.showThatAReplicaStayedUp(old.watchedMs(), leader.inSync().stream().map(Node::id).toList(), isFound));
     Durability settings = durability.get();
     // Within one epoch, new events can hide the loss even of those that were seen.
     boolean mayHideLoss = old.leaderEpoch() == leader.epoch() && !settings.isFlushed();
@@ -252,7 +266,7 @@ final class InputLossDetector implements AutoCloseable {
     Durability settings = durability.get();
     var witness =
         new Witness(
-            awakeSinceNs - watchedNs <= 0,
+            wasAwake(old),
             !inSync.isEmpty() && !settings.allowsUnclean(),
             inSync.stream().anyMatch(replica -> uptimes.mayHaveRunSince(replica, watchedNs)));
     return new LeaderChange(
@@ -261,6 +275,10 @@ final class InputLossDetector implements AutoCloseable {
         settings.allowsUnclean(),
         settings.isFlushed(),
         witness);
+  }
+
+  private boolean wasAwake(End since) {
+    return awakeSinceNs - watchedNs(since) <= 0;
   }
 
   private long watchedNs(End end) {

@@ -148,7 +148,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   }
 
   private void look() {
-    Finding finding = detector.look(topic.ends(), topic.losses());
+    Finding finding = detector.look(topic);
     suspect(finding);
     hasLooked |= finding.isComplete() && finding.loss().isEmpty();
     if (finding.ends().byPartition().isEmpty() || !isSameKafka()) {
@@ -160,6 +160,9 @@ public final class InputLossWatcher implements WorkerThread.Task {
     } else if (savesEnds.getAsBoolean() ? isDue() : hasNewLeader(finding.cleanEnds())) {
       savedMs = topic.ends().watchedMs().orElse(0);
       topic.saveEndsSoon();
+    }
+    if (savesEnds.getAsBoolean() && finding.isComplete() && finding.isClean()) {
+      detector.renew(topic.marks()).ifPresent(topic::saveSoon);
     }
   }
 
@@ -209,7 +212,7 @@ public final class InputLossWatcher implements WorkerThread.Task {
   private void record() {
     // This node may have been paused, while another recorded the same long ago.
     topic.catchUp();
-    Finding finding = detector.look(topic.ends(), topic.losses());
+    Finding finding = detector.look(topic);
     finding.loss().ifPresent(this::report);
     List<InputDoubt> doubts = detector.narrowDoubts(finding);
     topic.save(finding, doubts);

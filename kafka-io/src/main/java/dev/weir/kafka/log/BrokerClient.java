@@ -248,6 +248,11 @@ public final class BrokerClient implements AutoCloseable {
         : new Node(broker.id() ^ (number << 28), broker.host(), broker.port());
   }
 
+  /** Empty if the latest metadata lacks it. */
+  public Optional<Node> broker(int id) {
+    return Optional.ofNullable(metadata.fetch().nodeById(id));
+  }
+
   /** How often it has connected to a broker, or to one such address of it. */
   public int connectionsMadeTo(Node broker) {
     return connectionsMade.getOrDefault(broker.idString(), 0);

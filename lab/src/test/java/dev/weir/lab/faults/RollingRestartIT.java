@@ -1,5 +1,6 @@
 package dev.weir.lab.faults;
 
+import org.apache.kafka.common.ElectionType;
 import static dev.weir.lab.faults.WatchedJob.PATIENCE;
 import static dev.weir.lab.faults.WatchedJob.WINDOW_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,13 +18,21 @@ import org.junit.jupiter.api.io.TempDir;
 class RollingRestartIT {
 
   @Test
-  void noTimeIsInDoubtWhetherTheyAreStoppedOrKilledOrTheNodeIsPaused(@TempDir Path folder)
+  void noTimeIsInDoubtWhetherTheyAreStoppedOrKilledOrTheNodeIsPausedOrDown(@TempDir Path folder)
       throws Exception {
     try (var job = new WatchedJob(folder, 3, false)) {
       List<FaultableHost> brokers = job.cluster.brokers();
       job.startNode();
       long fromMs = WatchedJob.windowOf(System.currentTimeMillis());
       job.awaitResult(job.send());
+
+      job.awaitMarks();
+      job.node.kill();
+      brokers.get(0).stop();
+      rejoin(job, brokers.get(0));
+      electPreferredLeaders(job);
+      assertThat(job.gaps()).as("with no node").isEqualTo(InputGaps.NONE);
+      job.startNode();
 
       brokers.get(0).stop();
       rejoin(job, brokers.get(0));
@@ -39,6 +48,17 @@ class RollingRestartIT {
 
       assertThat(job.gaps()).isEqualTo(InputGaps.NONE);
       assertThat(job.bill(fromMs, toMs)).isEqualTo(6);
+
+      job.node.kill();
+      brokers.forEach(FaultableHost::kill);
+      job.cluster.startBrokers();
+      assertThat(job.gaps().doubts()).as("once all have restarted unwatched").isNotEmpty();
+    }
+  }
+
+  private static void electPreferredLeaders(WatchedJob job) throws Exception {
+    try (Admin admin = job.cluster.kafka().admin()) {
+      admin.electLeaders(ElectionType.PREFERRED, null).partitions().get();
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.lab.faults;
 
+import dev.weir.core.loss.BrokerMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -99,6 +100,14 @@ final class WatchedJob implements AutoCloseable {
             () ->
                 read(TOPICS.inputEnds(), InputEnds::parse).stream()
                     .anyMatch(ends -> ends.watchedMs().orElse(0) > timeMs));
+  }
+
+  /** Waits until every broker has been marked, and the input has been watched since. */
+  void awaitMarks() {
+    await()
+        .atMost(PATIENCE)
+        .until(() -> !read(TOPICS.inputEnds(), BrokerMarks::parse).isEmpty());
+    awaitWatchPast(System.currentTimeMillis());
   }
 
   /** Sends an event to each partition, and gives the window of the last. */
