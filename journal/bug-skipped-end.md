@@ -31,8 +31,10 @@ still gives `events` and the estimates, while `events_missing` and the bounds re
 `DisturbanceStudiesIT`, which slows a broker, passed with its limits unchanged.
 
 Such a window is not closed, so the next one cannot inherit a false start. A start has no useful limit below it, and so is not given until it is confirmed. A standby relays only
-confirmed edges, which leaves its heartbeat as older builds read it. The search sees only up to the last stable offset, so a forged record behind an open transaction, that also
-is not checked in time, can still hide the offsets behind that transaction from the flagged result's bound.
+confirmed edges, which leaves its heartbeat as older builds read it. 
+
+**Behind an open transaction.** The "log's end" of that search was at first the last stable offset. A forged record behind an open transaction can claim an offset before it, and the bound then
+stopped at 20 for a window that reached 40. A fourth request, sent with the search's three, now gives the true end at no further round trip.
 
 **Tests.** `ReaderTest.aWindowThatAFalseOffsetHadItSkipPastIsWithdrawn` and `aReaderThatSkipsEndsItsWindow…`;
 `InputFeedTest.aWindowThatItsLastOwnerSkippedPastIsWithdrawn`; `BillTest.aFalseOffset…`; `WindowOffsetFinderTest`; and `CountingTest.anUnconfirmedEnd…`.

@@ -39,12 +39,22 @@ public interface InputLog {
    *     that no such record can come before
    * @param stampMs that of the record which was found; negative if none was
    * @param isRecorded whether the offset is a recorded cut, and so needs no batch to confirm it
+   * @param logEnd from {@link #search}, the end with what lies behind open transactions
    */
-  record Place(long offset, long stampMs, long logStart, long visibleEnd, boolean isRecorded) {
+  record Place(long offset, long stampMs, long logStart, long visibleEnd, boolean isRecorded, long logEnd) {
+    public Place(long offset, long stampMs, long logStart, long visibleEnd, boolean isRecorded) {
+      this(offset, stampMs, logStart, visibleEnd, isRecorded, visibleEnd);
+    }
+
     /** One that a search by time found. */
     public Place(long offset, long stampMs, long logStart, long visibleEnd) {
       this(offset, stampMs, logStart, visibleEnd, false);
     }
+
+    public Place withLogEnd(long end) {
+      return new Place(offset, stampMs, logStart, visibleEnd, isRecorded, end);
+    }
+
 
     /** Whether it is a cut that the log no longer reaches, and so no place to start reading. */
     boolean wasTruncatedAway() {

@@ -107,7 +107,7 @@ public final class WindowOffsetFinder {
           edges.to(),
           edges.logStart(),
           edges.isStable(),
-          end.isConfirmed() ? 0 : Math.max(edges.to(), end.place().visibleEnd()));
+          end.isConfirmed() ? 0 : Math.max(edges.to(), end.place().logEnd()));
     }
   }
 

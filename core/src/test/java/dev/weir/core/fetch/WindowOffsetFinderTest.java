@@ -84,6 +84,16 @@ class WindowOffsetFinderTest {
   }
 
   @Test
+  void aFalseEndFromBehindAnOpenTransactionIsGivenWithTheEndBehindThat() {
+    append(BEFORE, INSIDE, INSIDE, INSIDE, AFTER);
+    stableEnd = 20;
+    claimedAhead = -25;
+    sendsRecords = false;
+
+    assertThat(find(false)).containsEntry(0, new LeaderWindowOffsets(-1, 15, 0, true, 50));
+  }
+
+  @Test
   void aStartIsFoundIfItIsWanted() {
     append(BEFORE, INSIDE, INSIDE, AFTER);
 
@@ -224,7 +234,7 @@ class WindowOffsetFinderTest {
         answer.put(
             question.partition(),
             switch (method) {
-              case "search" -> search(question.timeMs(), Math.min(end, stableEnd));
+              case "search" -> search(question.timeMs(), Math.min(end, stableEnd)).withLogEnd(end);
               case "locateUncommitted" -> search(question.timeMs(), end);
               default -> broker == FOLLOWER ? InputLog.FOLLOWER : end + replicating;
             });
@@ -237,7 +247,7 @@ class WindowOffsetFinderTest {
 
   private InputLog.Place search(long timeMs, long visibleEnd) {
     return batches.stream()
-        .filter(batch -> batch.baseOffset() >= logStart && batch.baseOffset() < visibleEnd)
+        .filter(batch -> batch.baseOffset() >= logStart)
         .filter(batch -> batch.timestampMs() >= timeMs)
         .findFirst()
         .map(

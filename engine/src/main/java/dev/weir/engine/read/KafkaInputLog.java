@@ -1,5 +1,6 @@
 package dev.weir.engine.read;
 
+import java.util.HashMap;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.BrokerInputConnection;
@@ -88,7 +89,17 @@ final class KafkaInputLog extends BrokerInputConnection implements InputLog {
 
   @Override
   public void search(int broker, List<Question> questions, Consumer<Map<Integer, Place>> handler) {
-    offsets.search(addressForSearches(broker), questions, handler);
+    Map<Integer, Place> places = new HashMap<>();
+    var address = addressForSearches(broker);
+    offsets.search(address, questions, places::putAll);
+    uncommittedOffsets.ends(
+        address,
+        questions,
+        ends -> {
+          places.keySet().retainAll(ends.keySet());
+          places.replaceAll((partition, place) -> place.withLogEnd(ends.get(partition)));
+          handler.accept(places);
+        });
   }
 
   @Override
