@@ -14,22 +14,24 @@ public final class BillShortfalls {
 
   private final List<ExactTotals> parts;
   private final List<Shortfall> shortfalls = new ArrayList<>();
+  private final InvalidEventOwners owners = new InvalidEventOwners();
   private final long events;
 
-  /** The events that pass the query's WHERE, of which the late ones are a share. */
+  /** The valid events that pass the query's WHERE. */
   private long selected;
 
   public BillShortfalls(List<ExactTotals> parts) {
     this.parts = parts;
     events = sum(ExactTotals::events);
     long invalid = sum(ExactTotals::invalid);
+    parts.forEach(part -> owners.absorb(part.invalidOwners()));
     if (invalid > 0) {
       shortfalls.add(
           new Shortfall(
               ShortfallCause.INVALID_INPUT,
               invalid,
-              "%d of the %d events are invalid, and add nothing to sums. The dead letters say why."
-                  .formatted(invalid, events)));
+              "%d of the %d events are invalid, and add nothing to sums.%s The dead letters say why."
+                  .formatted(invalid, events, owners.mostAffected())));
     }
     selected = sum(part -> part.events(EventTiming.COUNTED));
     if (selected == 0) {
@@ -70,6 +72,18 @@ public final class BillShortfalls {
     }
   }
 
+  /** Events that the query does not select hide no shortfall among those that it does. */
+  private double shareOf(Shortfall shortfall) {
+    return switch (shortfall.cause()) {
+      case LATE_INPUT -> shortfall.shareOf(selected);
+      case INVALID_INPUT ->
+          Math.max(
+              shortfall.shareOf(events),
+              owners.selected() / Math.max(1.0, (double) (selected + owners.selected())));
+      default -> shortfall.shareOf(events);
+    };
+  }
+
   public List<Shortfall> all() {
     return List.copyOf(shortfalls);
   }
@@ -83,8 +97,7 @@ public final class BillShortfalls {
         shortfalls.stream().filter(each -> !accepted.contains(each.cause())).toList();
     double share =
         open.stream()
-            .mapToDouble(
-                each -> each.shareOf(each.cause() == ShortfallCause.LATE_INPUT ? selected : events))
+            .mapToDouble(this::shareOf)
             .sum();
     if (share > tolerance) {
       throw new SetupException(

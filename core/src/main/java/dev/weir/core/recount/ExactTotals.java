@@ -1,5 +1,6 @@
 package dev.weir.core.recount;
 
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.aggregate.AggregateFunction;
@@ -93,6 +94,7 @@ public final class ExactTotals {
 
   private long events;
   private long invalid;
+  private final InvalidEventOwners owners = new InvalidEventOwners();
   private String unreadableSchema;
   private final NavigableMap<Long, Long> eventsWithoutSchema = new TreeMap<>();
 
@@ -152,6 +154,7 @@ public final class ExactTotals {
       event.copy(stratumFields, keyFields); // A well-formed key is the authority for its fields.
     }
     if (!valid) {
+      noteOwner(keyed);
       if (compiled.validity().countedAs(rule, event, keyed ? keyFields : null) == null) {
         return;
       }
@@ -175,6 +178,25 @@ public final class ExactTotals {
         }
       }
     }
+  }
+
+  /** Notes whose the invalid event in hand is, as far as its key and its good fields say. */
+  private void noteOwner(boolean keyed) {
+    Predicate<Integer> isKnown =
+        field ->
+            (keyed && compiled.job().strata().contains(field))
+                || (event.hasBadFields() && !event.isBad(field));
+    if (query.where().fields().allMatch(isKnown) && query.where().test(event)) {
+      owners.addSelected();
+      if (groupFields.length > 0 && query.groupBy().stream().allMatch(isKnown)) {
+        spellGroupKey(0);
+        owners.add(valuesAt(groupKey), 1);
+      }
+    }
+  }
+
+  InvalidEventOwners invalidOwners() {
+    return owners;
   }
 
   private List<StateColumn> newStates() {
@@ -218,6 +240,7 @@ public final class ExactTotals {
   public ExactTotals absorb(ExactTotals other) {
     events += other.events;
     invalid += other.invalid;
+    owners.absorb(other.owners);
     unreadableSchema = other.unreadableSchema().orElse(unreadableSchema);
     other.eventsWithoutSchema.forEach(
         (paneMs, more) -> eventsWithoutSchema.merge(paneMs, more, Long::sum));

@@ -115,6 +115,37 @@ class BillShortfallsTest {
                 .anyMatch(each -> each.events() > 1900 && each.explanation().contains(advice)));
   }
 
+  /** One order in 2,000 is the shop rare's, and none of those has a price. */
+  private static BillShortfalls withOneShopUnpriced(String where) {
+    String sql =
+        "SELECT shop, SUM(price) AS revenue FROM orders %s GROUP BY shop, HOP(log_time, INTERVAL '2' SECOND, INTERVAL '8' SECOND)";
+    OrderStream stream = new OrderStream(sql.formatted(where), true, 5, 500, 1);
+    AtomicInteger orders = new AtomicInteger();
+    stream.rewrite =
+        order -> orders.incrementAndGet() % 2000 == 0 ? "rare {\"shop\":\"rare\"}" : order;
+    stream.run(30, pane -> OrderStream.Reading.EXACT);
+    return stream.shortfalls(FROM_MS, TO_MS);
+  }
+
+  @Test
+  void aSmallGroupThatLostEveryEventIsNamedAndOnlyAStricterToleranceRefusesIt() {
+    BillShortfalls bill = withOneShopUnpriced("");
+
+    assertThat(bill.all().get(0).explanation()).contains("They include 7 of [rare].");
+    assertThatNoException().isThrownBy(() -> bill.requireWithin(0.001, List.of()));
+    assertThatThrownBy(() -> bill.requireWithin(0, List.of())).hasMessageContaining("[rare]");
+  }
+
+  @Test
+  void eventsThatAQueryDoesNotSelectHideNoneOfItsInvalidOnes() {
+    BillShortfalls its = withOneShopUnpriced("WHERE shop = 'rare'");
+    BillShortfalls anothers = withOneShopUnpriced("WHERE shop = 's1'");
+
+    assertThatThrownBy(() -> its.requireWithin(0.001, List.of()))
+        .hasMessageContaining("--accept invalid_input.");
+    assertThatNoException().isThrownBy(() -> anothers.requireWithin(0.001, List.of()));
+  }
+
   @Test
   void invalidEventsAreCountedOnceAndRefuseOnlyPastTheTolerance() {
     AtomicInteger orders = new AtomicInteger();
