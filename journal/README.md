@@ -319,6 +319,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A stream outlived its token's key, and ID tokens could pass (GATEWAY-13, KNOWN-29)](bug-withdrawn-key.md)
 - [No recount came while one broker's clock was far behind (INPUT-16)](bug-slow-clock-no-recount.md)
 - [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
+- [An election during a restart of Weir needed an operator](bug-election-while-down.md)
 
 ## Superseded
 
