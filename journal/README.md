@@ -320,6 +320,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [No recount came while one broker's clock was far behind (INPUT-16)](bug-slow-clock-no-recount.md)
 - [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
 - [An election during a restart of Weir needed an operator](bug-election-while-down.md)
+- [Other events hid a bill's invalid ones](bug-diluted-tolerance.md)
 
 ## Superseded
 

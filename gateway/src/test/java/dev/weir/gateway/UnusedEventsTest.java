@@ -84,6 +84,17 @@ class UnusedEventsTest {
   }
 
   @Test
+  void aSmallGroupThatLostEveryEventShowsOnlyInTheCountOfAllGroups() throws Exception {
+    served.add(withInvalid(window(0).row("small", "east", 0), 5).commit());
+
+    JsonNode total = served.get(Served.PACING + "totals?campaign_id=small&" + range(0, 1)).json();
+
+    assertThat(total.at("/rows/0/measures/spend/high").asInt(-1)).isZero();
+    assertThat(total.at("/rows/0/degraded").asBoolean(true)).isFalse();
+    assertThat(total.get("events_invalid").asInt()).isEqualTo(5);
+  }
+
+  @Test
   void aBreakdownThatIsBoundedByItsWholeGroupsAllowsForItsOwnInvalidEvents() throws Exception {
     served.add(
         window(0).commit(), withInvalid(log.window(0, 0).phone("c1", Log.exact(60)), 10).commit());
