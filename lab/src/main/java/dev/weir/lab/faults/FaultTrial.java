@@ -1,5 +1,8 @@
 package dev.weir.lab.faults;
 
+import dev.weir.lab.faults.model.FaultKind;
+import dev.weir.engine.loss.InputInspection;
+import org.apache.kafka.clients.admin.Admin;
 import static dev.weir.lab.faults.FaultSequence.WINDOW_MS;
 
 import dev.weir.core.job.Job;
@@ -156,6 +159,9 @@ final class FaultTrial implements AutoCloseable {
       Wait.until(
           FaultInjector.RECOVERY_PATIENCE, () -> LongStream.of(owed).allMatch(gateways::isPast));
       chores.shutdown();
+      if (injectedFaults.stream().anyMatch(each -> each.fault() == FaultKind.BLACKOUT)) {
+        acceptDoubts();
+      }
       AuditReport report = verifier.finish(toMs, plan.awaitsRecounts(), operator.isPresent());
       try {
         verifier.replay(toMs);
@@ -172,6 +178,14 @@ final class FaultTrial implements AutoCloseable {
           crashes,
           firstAnswers.all(),
           gateways.served(client, verifier.truth(), toMs));
+    }
+  }
+
+  /** As an operator must, once brokers have restarted with no node up. No other fault needs it. */
+  private void acceptDoubts() {
+    try (Admin admin = rig.kafka().admin();
+        var input = new InputInspection(rig.kafka(), admin, plan.job(), System::currentTimeMillis, START_PATIENCE)) {
+      input.accept(0, Long.MAX_VALUE).forEach(doubt -> news.accept("Accepted the time " + doubt));
     }
   }
 
