@@ -2,6 +2,7 @@
 
 **How it showed.** By reading [the rule](unused-events.md), and then in a test. One order in 2,000 was one shop's, and none of those had a price. That is 0.05% of the topic, so a bill of
 `WHERE shop = 'rare'` was within the tolerance with all of its revenue left out. A bill of all shops gave the count, but not whose they were.
+On a real node, 30,000 tombstones hid 10 invalid events of 20 in the same way.
 
 **Cause.** Invalid events were a share of all that was read, since junk cannot be tested against `WHERE`. But an invalid event often has a key, or only one bad field.
 

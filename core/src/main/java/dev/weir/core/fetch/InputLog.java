@@ -41,7 +41,8 @@ public interface InputLog {
    * @param isRecorded whether the offset is a recorded cut, and so needs no batch to confirm it
    * @param logEnd from {@link #search}, the end with what lies behind open transactions
    */
-  record Place(long offset, long stampMs, long logStart, long visibleEnd, boolean isRecorded, long logEnd) {
+  record Place(
+      long offset, long stampMs, long logStart, long visibleEnd, boolean isRecorded, long logEnd) {
     public Place(long offset, long stampMs, long logStart, long visibleEnd, boolean isRecorded) {
       this(offset, stampMs, logStart, visibleEnd, isRecorded, visibleEnd);
     }
@@ -54,7 +55,6 @@ public interface InputLog {
     public Place withLogEnd(long end) {
       return new Place(offset, stampMs, logStart, visibleEnd, isRecorded, end);
     }
-
 
     /** Whether it is a cut that the log no longer reaches, and so no place to start reading. */
     boolean wasTruncatedAway() {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** All that a bill may lack, and the one rule for whether it may be printed nevertheless. */
 public final class BillShortfalls {
@@ -17,7 +18,7 @@ public final class BillShortfalls {
   private final InvalidEventOwners owners = new InvalidEventOwners();
   private final long events;
 
-  /** The valid events that pass the query's WHERE. */
+  /** The events that pass the query's WHERE, of which the late ones are a share. */
   private long selected;
 
   public BillShortfalls(List<ExactTotals> parts) {
@@ -79,9 +80,16 @@ public final class BillShortfalls {
       case INVALID_INPUT ->
           Math.max(
               shortfall.shareOf(events),
-              owners.selected() / Math.max(1.0, (double) (selected + owners.selected())));
+              owners.selected() / Math.max(1.0, (double) (validSelected() + owners.selected())));
       default -> shortfall.shareOf(events);
     };
+  }
+
+  /** Of any time, since an invalid event's time is not known. */
+  private long validSelected() {
+    return Stream.of(EventTiming.values())
+        .mapToLong(timing -> sum(part -> part.events(timing)))
+        .sum();
   }
 
   public List<Shortfall> all() {
@@ -95,10 +103,7 @@ public final class BillShortfalls {
   public void requireWithin(double tolerance, Collection<ShortfallCause> accepted) {
     List<Shortfall> open =
         shortfalls.stream().filter(each -> !accepted.contains(each.cause())).toList();
-    double share =
-        open.stream()
-            .mapToDouble(this::shareOf)
-            .sum();
+    double share = open.stream().mapToDouble(this::shareOf).sum();
     if (share > tolerance) {
       throw new SetupException(
           ("There is no bill, since it may be off by more than the job's tolerance of %s%%. %s"

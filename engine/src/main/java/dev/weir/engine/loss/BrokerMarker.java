@@ -116,7 +116,8 @@ final class BrokerMarker {
               }
             });
     long endNs = System.nanoTime() + PATIENCE.toNanos();
-    while (asked.stream().map(Node::id).anyMatch(saved.byBroker()::containsKey) && System.nanoTime() - endNs < 0) {
+    while (asked.stream().map(Node::id).anyMatch(saved.byBroker()::containsKey)
+        && System.nanoTime() - endNs < 0) {
       client.poll(20);
     }
     return isFound;

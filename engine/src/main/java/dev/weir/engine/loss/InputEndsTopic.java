@@ -1,9 +1,9 @@
 package dev.weir.engine.loss;
 
-import dev.weir.core.loss.BrokerMarks;
 import static dev.weir.kafka.KafkaFutures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.weir.core.loss.BrokerMarks;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputEnds;
 import dev.weir.core.loss.InputLoss;

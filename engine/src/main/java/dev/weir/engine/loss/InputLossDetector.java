@@ -1,11 +1,10 @@
 package dev.weir.engine.loss;
 
-import java.util.function.Predicate;
-import dev.weir.core.loss.BrokerMarks.Mark;
-import dev.weir.core.loss.BrokerMarks;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import dev.weir.core.loss.BrokerMarks;
+import dev.weir.core.loss.BrokerMarks.Mark;
 import dev.weir.core.loss.InputDoubt;
 import dev.weir.core.loss.InputEnds;
 import dev.weir.core.loss.InputEnds.End;
@@ -27,6 +26,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.Node;
@@ -170,7 +170,9 @@ final class InputLossDetector implements AutoCloseable {
         known,
         new InputEnds(topicId, now),
         unexplained,
-        surviving.isEmpty() ? Optional.empty() : Optional.of(date(surviving, before, saved.losses())),
+        surviving.isEmpty()
+            ? Optional.empty()
+            : Optional.of(date(surviving, before, saved.losses())),
         now.keySet().containsAll(before.keySet()));
   }
 
@@ -213,17 +215,20 @@ final class InputLossDetector implements AutoCloseable {
     foundNs.ifPresent(timeNs -> uptimes.confirm(inSync(succeeded.keySet()), timeNs));
     noteAwake();
     // A process that was watching knows better than the marks who was in sync.
-    BrokerMarks marks = succeeded.values().stream().allMatch(this::wasAwake) ? BrokerMarks.NONE : saved;
+    BrokerMarks marks =
+        succeeded.values().stream().allMatch(this::wasAwake) ? BrokerMarks.NONE : saved;
     Predicate<Mark> isFound = marker.find(marks, foundNs.orElse(0));
     Map<Integer, LeaderChange> changes = new HashMap<>();
-    succeeded.forEach((partition, old) -> changes.put(partition, changeOf(partition, old, marks, isFound)));
+    succeeded.forEach(
+        (partition, old) -> changes.put(partition, changeOf(partition, old, marks, isFound)));
     changes.values().removeIf(LeaderChange::isClean);
     // A build that kept no watch gave its word for the log, and an upgrade does not withdraw it.
     changes.keySet().removeIf(partition -> succeeded.get(partition).watchedMs() == 0);
     return changes;
   }
 
-  private LeaderChange changeOf(int partition, End old, BrokerMarks marks, Predicate<Mark> isFound) {
+  private LeaderChange changeOf(
+      int partition, End old, BrokerMarks marks, Predicate<Mark> isFound) {
     Leader leader = leaders.get(partition);
     Found found = successors.get(partition);
     List<Node> inSync = wereInSync.getOrDefault(partition, List.of());
@@ -233,9 +238,10 @@ final class InputLossDetector implements AutoCloseable {
             wasAwake(old),
             inSync.stream().anyMatch(replica -> replica.id() == leader.node().id()),
             leader.inSync().stream()
-                .filter(inSync::contains)
-                .anyMatch(replica -> uptimes.ranThrough(replica, watchedNs, found.timeNs()))
- || marks.showThatAReplicaStayedUp(old.watchedMs(), leader.inSync().stream().map(Node::id).toList(), isFound));
+                    .filter(inSync::contains)
+                    .anyMatch(replica -> uptimes.ranThrough(replica, watchedNs, found.timeNs()))
+                || marks.showThatAReplicaStayedUp(
+                    old.watchedMs(), leader.inSync().stream().map(Node::id).toList(), isFound));
     Durability settings = durability.get();
     // Within one epoch, new events can hide the loss even of those that were seen.
     boolean mayHideLoss = old.leaderEpoch() == leader.epoch() && !settings.isFlushed();

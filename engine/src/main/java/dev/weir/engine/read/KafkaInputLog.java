@@ -1,6 +1,5 @@
 package dev.weir.engine.read;
 
-import java.util.HashMap;
 import dev.weir.core.fetch.InputLog;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.engine.BrokerInputConnection;
@@ -11,6 +10,7 @@ import dev.weir.kafka.log.FetchedBatch;
 import dev.weir.kafka.log.Fetcher;
 import dev.weir.kafka.log.OffsetRequests;
 import dev.weir.kafka.log.WindowStartLocator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -147,6 +147,17 @@ class BillShortfallsTest {
   }
 
   @Test
+  void aShortBillInEventTimeWeighsItsInvalidEventsAgainstAllThatItRead() {
+    AtomicInteger orders = new AtomicInteger();
+    BillShortfalls bill =
+        stream(TUMBLE, order -> orders.incrementAndGet() % 1000 == 0 ? "s1 junk" : order)
+            .shortfalls(FROM_MS, FROM_MS + 4000);
+
+    assertThatNoException()
+        .isThrownBy(() -> bill.requireWithin(0.0012, List.of(ShortfallCause.LATE_INPUT)));
+  }
+
+  @Test
   void invalidEventsAreCountedOnceAndRefuseOnlyPastTheTolerance() {
     AtomicInteger orders = new AtomicInteger();
     BillShortfalls bill =

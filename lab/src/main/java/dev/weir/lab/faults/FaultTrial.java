@@ -1,18 +1,17 @@
 package dev.weir.lab.faults;
 
-import dev.weir.lab.faults.model.FaultKind;
-import dev.weir.engine.loss.InputInspection;
-import org.apache.kafka.clients.admin.Admin;
 import static dev.weir.lab.faults.FaultSequence.WINDOW_MS;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
 import dev.weir.engine.JobManifest;
+import dev.weir.engine.loss.InputInspection;
 import dev.weir.kafka.TopicNames;
 import dev.weir.lab.faults.judge.FaultRunObservations;
 import dev.weir.lab.faults.judge.GatewayResponses;
 import dev.weir.lab.faults.judge.InjectedFault;
 import dev.weir.lab.faults.judge.WindowOutcome;
+import dev.weir.lab.faults.model.FaultKind;
 import dev.weir.lab.faults.rig.CurrentRoles;
 import dev.weir.lab.faults.rig.FaultableHost;
 import dev.weir.lab.faults.rig.NodeCpuMeterAndLimiter;
@@ -36,6 +35,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import org.apache.kafka.clients.admin.Admin;
 
 /** One run: starts a cluster, loads it, breaks it, lets it heal, and writes down what happened. */
 final class FaultTrial implements AutoCloseable {
@@ -184,7 +184,9 @@ final class FaultTrial implements AutoCloseable {
   /** As an operator must, once brokers have restarted with no node up. No other fault needs it. */
   private void acceptDoubts() {
     try (Admin admin = rig.kafka().admin();
-        var input = new InputInspection(rig.kafka(), admin, plan.job(), System::currentTimeMillis, START_PATIENCE)) {
+        var input =
+            new InputInspection(
+                rig.kafka(), admin, plan.job(), System::currentTimeMillis, START_PATIENCE)) {
       input.accept(0, Long.MAX_VALUE).forEach(doubt -> news.accept("Accepted the time " + doubt));
     }
   }

@@ -1,6 +1,5 @@
 package dev.weir.lab.faults;
 
-import org.apache.kafka.common.ElectionType;
 import static dev.weir.lab.faults.WatchedJob.PATIENCE;
 import static dev.weir.lab.faults.WatchedJob.WINDOW_MS;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import dev.weir.lab.faults.rig.FaultableHost;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.ElectionType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

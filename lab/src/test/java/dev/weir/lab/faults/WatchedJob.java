@@ -1,6 +1,5 @@
 package dev.weir.lab.faults;
 
-import dev.weir.core.loss.BrokerMarks;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -12,6 +11,7 @@ import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.watch.CommittedRecordReader;
 import dev.weir.cli.watch.JobStatusSnapshot;
 import dev.weir.cli.watch.RawResultRecord;
+import dev.weir.core.loss.BrokerMarks;
 import dev.weir.core.loss.InputEnds;
 import dev.weir.core.loss.InputGaps;
 import dev.weir.engine.JobHistory;
@@ -104,9 +104,7 @@ final class WatchedJob implements AutoCloseable {
 
   /** Waits until every broker has been marked, and the input has been watched since. */
   void awaitMarks() {
-    await()
-        .atMost(PATIENCE)
-        .until(() -> !read(TOPICS.inputEnds(), BrokerMarks::parse).isEmpty());
+    await().atMost(PATIENCE).until(() -> !read(TOPICS.inputEnds(), BrokerMarks::parse).isEmpty());
     awaitWatchPast(System.currentTimeMillis());
   }
 
