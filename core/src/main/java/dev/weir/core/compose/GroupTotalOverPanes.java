@@ -108,7 +108,8 @@ final class GroupTotalOverPanes {
           bounds.get(ratio.measure()),
           orZero(bounds, ratio.top()),
           orZero(bounds, ratio.bottom()),
-          answer.kindOf(ofPane, ratio.measure()));
+          answer.kindOf(ofPane, ratio.measure()),
+          answer.armOfVariance(bounds.get(ratio.measure())));
     }
   }
 
@@ -129,13 +130,15 @@ final class GroupTotalOverPanes {
    * Adds a pane's ratio. The identity in the class comment holds for any r, so r is taken to be 0
    * where the pane's ratio has no finite bound.
    */
-  private void addRatio(int index, Bound ratio, Bound top, Bound bottom, Kind kind) {
+  private void addRatio(
+      int index, Bound ratio, Bound top, Bound bottom, Kind kind, double ofVariance) {
     boolean isBounded = Double.isFinite(ratio.estimate() + ratio.high());
     double r = isBounded ? ratio.estimate() : 0;
     double low = top.estimate() - bottom.estimate() * (r - ratio.low());
     double high = top.estimate() + bottom.estimate() * (ratio.high() - r);
     Bound term = isBounded ? new Bound(top.estimate(), low, high) : top;
-    table.sums.add(first + columns.ratios.get(index).measure(), term, kind, Double.NaN);
+    double ofTerm = isBounded ? bottom.estimate() * ofVariance : Double.NaN;
+    table.sums.add(first + columns.ratios.get(index).measure(), term, kind, ofTerm);
     double arm = Math.max(bottom.estimate() - bottom.low(), bottom.high() - bottom.estimate());
     table.moments[momentsOf(index)] += arm;
     table.moments[momentsOf(index) + 1] += arm * r;

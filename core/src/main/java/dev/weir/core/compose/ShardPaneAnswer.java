@@ -129,6 +129,11 @@ final class ShardPaneAnswer {
         : Math.sqrt(spread(bound) * ofGroup[measure]);
   }
 
+  /** The same for a ratio. It is NaN if a group's rows in several slots may share a draw. */
+  double armOfVariance(Bound ratio) {
+    return spreads.isEmpty() ? columns.confidence.z() * ratio.standardError() : Double.NaN;
+  }
+
   /**
    * The allowances that every whole starts with. Where the slot is part of the stratum, a whole
    * that was seen in some slots may still have been missed altogether in others.

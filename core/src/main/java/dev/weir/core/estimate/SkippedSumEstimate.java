@@ -265,7 +265,8 @@ public final class SkippedSumEstimate {
     // and phantoms give.
     double doubt = 1 - normality;
     double own = Math.max(reachAbove, Math.max(reachOfOrdinary, reachOfUnseen));
-    double above = confidence.arm(raised, reach) + doubt * Math.max(0, own - reachBelow) / 2;
+    double skew = doubt * Math.max(0, own - reachBelow) / 2;
+    double above = confidence.arm(raised, reach) + skew;
     return new ErrorMargins(
         amount(),
         confidence.arm(raised, doubt * reachBelow),

@@ -257,7 +257,21 @@ final class SkippedRangeBounds {
             ? average(group, measure, top, bottom, confidence)
             : ofTop.over(ofBottom, covariance, denominator.low());
     Bound widest = numerator.over(denominator);
-    return Optional.of(arms.within(widest.low(), widest.high()));
+    double error =
+        averages[measure] ? errorOfAverage(group, measure, top, bottom, confidence) : Double.NaN;
+    return Optional.of(arms.within(widest.low(), widest.high()).withError(error, Double.NaN));
+  }
+
+  /** Its standard error, by which composed windows tell its variance from its phantoms. */
+  private static double errorOfAverage(
+      GroupSums group, int measure, int top, int bottom, ConfidenceConstants confidence) {
+    double mean = group.estimate(top) / group.estimate(bottom);
+    SkippedSumEstimate count = group.extrapolation(bottom);
+    double variance =
+        group.extrapolation(top).varianceAbout(mean, count, group.covariance(measure), confidence)
+            + varianceOfDecoding(group, top, confidence)
+            + mean * mean * varianceOfDecoding(group, bottom, confidence);
+    return Math.sqrt(variance) / group.estimate(bottom);
   }
 
   /**
