@@ -18,7 +18,7 @@ public final class GroupNames {
   public static final byte NULL = (byte) 0xFE;
 
   /** So many bytes can be read from the start of any name, however short. */
-  static final int PADDING = 32;
+  public static final int PADDING = 32;
 
   private byte[] buffer = new byte[PADDING];
   private int[] starts = {0};
@@ -70,6 +70,10 @@ public final class GroupNames {
     System.arraycopy(name, start, buffer, at, length);
     starts[size + 1] = at + length;
     return size++;
+  }
+
+  public byte[] copyOf(int number) {
+    return Arrays.copyOfRange(buffer, starts[number], starts[number + 1]);
   }
 
   public int size() {

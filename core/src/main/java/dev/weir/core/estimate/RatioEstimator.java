@@ -63,6 +63,18 @@ public final class RatioEstimator {
     decodedSize += known;
   }
 
+  /** The same where values may be less than sizes. Their slack is Σx(g − x)/g. */
+  public void addCertain(double values, double sizes, double theirSlack) {
+    value += values;
+    decodedSize += sizes;
+    slack += theirSlack;
+  }
+
+  /** Whether every event was certain to be decoded, and was worth either its size or nothing. */
+  public boolean isPlain() {
+    return shedSize == 0 && reach == 0 && ag == 0 && slack == 0;
+  }
+
   /**
    * Adds events that were not decoded, given their total size and the largest reach of any of them.
    */

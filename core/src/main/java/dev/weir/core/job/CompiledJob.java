@@ -295,15 +295,20 @@ public final class CompiledJob {
     return shard == 0 || !shardFields.isEmpty();
   }
 
-  /** Hashes the fields by which every query groups, so that no group is split between shards. */
+/** The fields by which every query groups, so that no group is split between shards. */
+  List<Integer> shardFields() {
+    return shardFields;
+  }
+
   public int shardOf(Stratum stratum, int shards) {
-    if (shards == 1 || shardFields.isEmpty()) {
-      return 0;
-    }
-    Event event = new Event(job.fields().size());
-    stratum.copyTo(job, event);
-    HashStream64 hash = Hashing.komihash5_0().hashStream();
-    shardFields.forEach(field -> hash.putString(event.text(field)));
-    return Math.floorMod(hash.getAsLong(), shards);
+    return new ShardChooser(this, shards).shardOf(stratum.name(), 0);
+  }
+
+  /**
+   * Whether its small strata are only rows of flat columns. A breakdown needs rows of its own for
+   * every stratum, and nodes that know only format 3 need an estimator for each.
+   */
+  public boolean hasPlainSums() {
+    return divisions.isEmpty() && !job.rules().isBeforeFormat4();
   }
 }

@@ -1,5 +1,8 @@
 package dev.weir.core.job;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 
@@ -16,6 +19,7 @@ public final class Stratum implements Comparable<Stratum> {
   public static final Stratum OVERFLOW = new Stratum(new byte[] {(byte) 0xFE});
 
   private static final byte END = (byte) 0xFF;
+private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] name;
   private final long hash;
@@ -81,7 +85,7 @@ public final class Stratum implements Comparable<Stratum> {
     return end + 1;
   }
 
-  private long numberAt(int start, int end) {
+  private static long numberAt(byte[] name, int start, int end) {
     int sign = name[start] == '-' ? -1 : 1;
     long number = 0;
     for (int digit = sign < 0 ? start + 1 : start; digit < end; digit++) {
@@ -90,22 +94,44 @@ public final class Stratum implements Comparable<Stratum> {
     return sign * number;
   }
 
-  /** Sets an event's stratum fields to this stratum's values. */
+/** Sets an event's stratum fields to this stratum's values. */
   public void copyTo(Job job, Event event) {
-    int start = 0;
-    for (int i = 0; i < job.strata().size(); i++) {
-      int field = job.strata().get(i);
-      int end = start;
-      while (name[end] != END) {
-        end++;
-      }
-      if (!job.fields().get(field).isText()) {
-        event.setNumber(field, numberAt(start, end));
-      } else {
-        event.setText(field, name, start, end - start);
-      }
+    copy(job, name, 0, event);
+  }
+
+  /** The same for a name in a buffer. */
+  public static void copy(Job job, byte[] name, int from, Event event) {
+    for (int i = 0, start = from; i < job.strata().size(); i++) {
+      int end = endOfValue(name, start);
+      copyValue(job, i, name, start, end, event);
       start = end + 1;
     }
+  }
+
+  /** The same for one of the stratum's fields, given where its value lies. */
+  public static void copyValue(Job job, int index, byte[] name, int start, int end, Event event) {
+    int field = job.strata().get(index);
+    if (job.fields().get(field).isText()) {
+      event.setText(field, name, start, end - start);
+    } else {
+      event.setNumber(field, numberAt(name, start, end));
+    }
+  }
+
+  /** Where the byte is that ends one of a name's values. It looks at eight bytes at a time. */
+  public static int endOfValue(byte[] name, int start) {
+    int at = start;
+    for (; at <= name.length - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORD.get(name, at);
+      long ends = (~word - 0x0101010101010101L) & word & 0x8080808080808080L;
+      if (ends != 0) {
+        return at + Long.numberOfTrailingZeros(ends) / Byte.SIZE;
+      }
+    }
+    while (name[at] != END) {
+      at++;
+    }
+    return at;
   }
 
   /** The name itself, which the caller must not change. */

@@ -455,7 +455,7 @@ public final class Merger {
     PendingWindow window = pending.get(draft.result().windowMs());
     int rows = draft.result().answers().stream().mapToInt(answer -> answer.rows().size()).sum();
     if (window != null && ++window.slowFailures > 1 && rows > MOST_ROWS_NEVER_HALVED) {
-      window.lessRoom = Math.max(1, Math.min(draft.sums().room(), draft.sums().roomNeeded()) / 2);
+      window.lessRoom = draft.sums().table().roomForHalf();
       window.draft = null;
     }
   }
@@ -498,7 +498,7 @@ public final class Merger {
         new MergeDecision(
             windowMs,
             shard,
-            MergeDecision.methodOf(result, used),
+            sums.wasCrowded() ? MergeDecision.METHOD : MergeDecision.methodOf(result, used),
             "",
             used,
             ids,

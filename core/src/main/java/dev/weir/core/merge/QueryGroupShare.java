@@ -35,14 +35,12 @@ public final class QueryGroupShare {
     return Math.floorMod(hash, shares) == share;
   }
 
-  /** The stratum that has the sums for this one and its like, if any does yet. */
-  Optional<Stratum> representativeOf(StratumToGroupCache.Member member) {
-    return Optional.ofNullable(representatives.get(likenessOf(member)));
+/** The stratum that has the sums for this one and its like, which is the first of them. */
+  Stratum representativeOf(StratumToGroupCache.Member member) {
+    return representatives.computeIfAbsent(likenessOf(member), first -> member.stratum());
   }
 
-  void represent(StratumToGroupCache.Member member) {
-    representatives.put(likenessOf(member), member.stratum());
-  }
+void forgetRepresentatives() { representatives.clear(); }
 
   /** All that the query sees of a stratum. */
   private String likenessOf(StratumToGroupCache.Member member) {

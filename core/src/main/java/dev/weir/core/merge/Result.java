@@ -119,7 +119,8 @@ public record Result(
     MISSING_INPUT,
     INVALID_INPUT,
     UNCERTAIN_CUT,
-    LATE_INPUT
+    LATE_INPUT,
+TOO_MANY_GROUPS
   }
 
   /** What a row's bounds rest on, from the strongest to the weakest. */

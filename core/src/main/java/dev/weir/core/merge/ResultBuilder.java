@@ -1,5 +1,9 @@
 package dev.weir.core.merge;
 
+import java.util.function.IntFunction;
+import dev.weir.core.estimate.MinMaxBounds;
+import dev.weir.core.aggregate.StateColumn;
+import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.ErrorMargins;
@@ -56,6 +60,7 @@ public final class ResultBuilder {
   private final ConfidenceConstants paired;
   private final Set<Reason> ofWindow;
   private final Set<Reason> ofRowOffTarget;
+private final Set<Reason> ofRowCrowded;
   private final Formula[] formulas;
 
   /** Null if no offset is unread. */
@@ -65,8 +70,14 @@ public final class ResultBuilder {
   private final double[] caps;
   private final double[] worstCases;
 
-  private final List<Result.Row> rows = new ArrayList<>();
+  private final Optional<EvictedAmounts> evicted;
+
+  /** By source: the worst case, with the groups that were evicted. */
+  private final double[] unlistedWorstCases;
+
+  private ResultRows rows;
   private boolean anyRowOffTarget;
+private boolean anyRowCrowded;
 
   private ResultBuilder(
       CompiledJob compiled, CompiledJob.Output output, WindowSums sums, Set<Reason> ofWindow) {
@@ -83,6 +94,16 @@ public final class ResultBuilder {
     formulas = query.measures().stream().map(m -> formula(compiled, m)).toArray(Formula[]::new);
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
     worstCases = output.sources().stream().mapToDouble(s -> sums.worstCase(s.channel())).toArray();
+    evicted = sums.evicted(output);
+    unlistedWorstCases = worstCases.clone();
+    evicted.ifPresent(lost -> Arrays.setAll(unlistedWorstCases, s -> worstCases[s] + lost.unlisted(s)));
+    ofRowCrowded = EnumSet.copyOf(ofRowOffTarget);
+    ofRowCrowded.addAll(reasonForCrowding(compiled));
+  }
+
+  /** Nodes that know only format 3 do not know this reason. */
+  private static Set<Reason> reasonForCrowding(CompiledJob compiled) {
+    return compiled.job().rules().isBeforeFormat4() ? Set.of() : Set.of(Reason.TOO_MANY_GROUPS);
   }
 
   private Formula formula(CompiledJob compiled, Measure measure) {
@@ -115,8 +136,10 @@ public final class ResultBuilder {
           || (sampled && priorEvidence.sawInvalid(compiled.validity().ruleOf(output.query())))) {
         reasons.add(Reason.INVALID_INPUT);
       }
-      answers.add(
-          new ResultBuilder(compiled, output, sums, reasons).answer(priorEvidence, answers.size()));
+      if (sums.table().overflow().events() > 0) {
+        reasons.addAll(reasonForCrowding(compiled));
+      }
+      answers.add(new ResultBuilder(compiled, output, sums, reasons).answer(priorEvidence, answers.size()));
     }
     return new Result(
             windowMs,
@@ -143,8 +166,9 @@ public final class ResultBuilder {
               new SkippedRangeBounds(
                   compiled, output, sums, priorEvidence.histories().get(number)));
     }
-    if (output.breakdown()) {
-      for (BreakdownEstimator.Part part : sums.breakdown(output).parts()) {
+    int headRows = output.breakdown() ? sums.breakdown(output).parts().size() : sums.groups(output).size();
+    rows = new ResultRows(formulas.length, headRows + sums.tail(output).map(TailGroups::rows).orElse(0));
+    if (output.breakdown()) { for (BreakdownEstimator.Part part : sums.breakdown(output).parts()) {
         addRow(part.group(), part.key(), ofPart(part, skipped), tooSmall);
       }
     } else if (skipped.isPresent()) {
@@ -156,7 +180,10 @@ public final class ResultBuilder {
         addRow(group, (source, sure) -> group.estimator(source).bound(sure), tooSmall);
       }
     }
-    boolean offTarget = anyRowOffTarget || mustFlagUnlisted();
+    if (sums.tail(output).isPresent()) {
+ addRows(sums.tail(output).get(), skipped);
+}
+boolean offTarget = anyRowOffTarget || mustFlagUnlisted();
     Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
     for (Measure measure : query.measures()) {
       if (measure.isAdditive()) {
@@ -164,7 +191,8 @@ public final class ResultBuilder {
         unlisted.put(measure.name(), unlisted(source, measure.factor(), skipped));
       }
     }
-    Set<Reason> reasons = offTarget ? ofRowOffTarget : ofWindow;
+    boolean isCrowded = anyRowCrowded || evicted.filter(lost -> lost.unlisted(0) > 0).isPresent();
+    Set<Reason> reasons = reasons(isCrowded, !offTarget);
     return new Result.Answer(query, rows, unlisted, reasons, absentParts(skipped));
   }
 
@@ -178,7 +206,7 @@ public final class ResultBuilder {
     }
     List<Result.Row> absent = new ArrayList<>();
     for (BreakdownEstimator.Part part : sums.breakdown(output).absentParts()) {
-      Sampled sampled = ofPart(part, skipped);
+      Sampled sampled = withLack(ofPart(part, skipped), lackOf(part.group()));
       List<Bound> bounds =
           Arrays.stream(formulas)
               .map(
@@ -230,7 +258,7 @@ public final class ResultBuilder {
     boolean isOfWholes = output.breakdown() ? isPane : skipped.isPresent();
     if (isOfWholes && !hasUnflaggedWorstCase(source)) {
       double skippedAltogether = skipped.map(s -> s.unlisted(source, alone)).orElse(0.0);
-      likely = Math.min(together, skippedAltogether + worstCases[source]);
+      likely = Math.min(together, skippedAltogether + unlistedWorstCases[source]);
     }
     return new Result.Unlisted(
         scale.apply(together, 1), scale.apply(each, 1), scale.apply(likely, 1));
@@ -241,12 +269,12 @@ public final class ResultBuilder {
    * would then treat {@code likely} as a random error, so it must be kept at the worst case.
    */
   private boolean hasUnflaggedWorstCase(int source) {
-    return worstCases[source] > 0 && !ofWindow.contains(Reason.MISSING_INPUT);
+    return unlistedWorstCases[source] > 0 && !ofWindow.contains(Reason.MISSING_INPUT);
   }
 
   /** The most that all unlisted groups can have together, in the worst case. */
   private double unseen(int source) {
-    return skippedEvents.events() * caps[source] + worstCases[source];
+    return skippedEvents.events() * caps[source] + unlistedWorstCases[source];
   }
 
   private void addRow(GroupSums group, Sampled covered, BitSet tooSmall) {
@@ -257,17 +285,94 @@ public final class ResultBuilder {
     addRow(group, group.key(), sampled, tooSmall);
   }
 
-  private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet plannedTooSmall) {
+private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet plannedTooSmall) {
+    EvictedAmounts.Lack lack = lackOf(group);
+    Bound[] bounds = bounds(sampled, i -> formulas[i].extremes().bound(group, key), lack);
+    Set<Reason> reasons = judge(bounds, plannedTooSmall.get(rows.size()), lack);
+    rows.append(new Result.Row(key, Arrays.asList(bounds), basis(bounds), reasons));
+  }
+
+  /** Nearly always the tail's rows are exact, and then they need no objects. */
+  private void addRows(TailGroups tail, Optional<SkippedRangeBounds> skipped) {
+    TailBounds[] bySource = new TailBounds[caps.length];
+    Arrays.setAll(bySource, source -> new TailBounds(compiled, output, source, sums, skipped));
+    List<Measure> measures = query.measures();
+    StateColumn[] states = measures.stream().map(m -> m.isOfSums() ? null : tail.states(m)).toArray(StateColumn[]::new);
+    ExactTailRows exact = new ExactTailRows(compiled, output, tail, states, rows, ofWindow);
+    double unseenEvents = (double) skippedEvents.events() + worstCases[0];
+    GroupNames names = tail.names();
+    rows.names().reserve(0, rows.names().start(rows.size()) + names.start(names.size()));
+    for (int number = 0; number < tail.size(); number++) {
+      int group = number;
+      if (!tail.hasRow(group)) {
+        continue;
+      }
+      EvictedAmounts.Lack lack = evicted.isEmpty() ? null : evicted.get().lackOf(names.buffer(), names.start(group), names.length(group));
+      if (unseenEvents > 0 || lack != null || !exact.append(group)) {
+        Sampled sampled = (source, sure) -> bySource[source].bound(group, sure);
+        IntFunction<Bound> ofState = i -> states[i].bound(group, compiled.job(), measures.get(i), unseenEvents);
+        addRow(names, group, bounds(sampled, ofState, lack), lack);
+      }
+    }
+  }
+
+  private void addRow(GroupNames names, int group, Bound[] bounds, EvictedAmounts.Lack lack) {
+    int flags = rows.codeOf(new ResultRows.Flags(basis(bounds), judge(bounds, false, lack)));
+    int row = rows.append(names.buffer(), names.start(group), names.length(group), flags);
+    for (int measure = 0; measure < bounds.length; measure++) {
+      rows.setBound(row, measure, bounds[measure]);
+    }
+  }
+
+  /** Null if the group has lost nothing to an eviction. */
+  private EvictedAmounts.Lack lackOf(GroupSums group) {
+    if (evicted.isEmpty()) {
+      return null;
+    }
+    byte[] name = GroupNames.spell(group.key());
+    return evicted.get().lackOf(name, 0, name.length);
+  }
+
+  private static Sampled withLack(Sampled held, EvictedAmounts.Lack lack) {
+    return lack == null ? held : (source, sure) -> lack.addTo(held.bound(source, sure), source);
+  }
+
+  /** A row's bounds, given those of its sources and of its measures that are not made of sums. */
+  private Bound[] bounds(Sampled held, IntFunction<Bound> ofExtreme, EvictedAmounts.Lack lack) {
+    Sampled sampled = withLack(held, lack);
     Bound[] bounds = new Bound[formulas.length];
-    boolean onTarget = !plannedTooSmall.get(rows.size());
     for (int i = 0; i < bounds.length; i++) {
-      GroupMinMaxBounds extremes = formulas[i].extremes();
-      bounds[i] = extremes == null ? bound(formulas[i], sampled) : extremes.bound(group, key);
-      onTarget &= bounds[i].meetsTarget(query.measures().get(i), query.target());
+      if (formulas[i].extremes() == null) {
+        bounds[i] = bound(formulas[i], sampled);
+      } else if (lack == null || !lack.hasAny(formulas[i].top())) {
+        bounds[i] = ofExtreme.apply(i);
+      } else {
+        Measure measure = query.measures().get(i);
+        Bound unseen = MinMaxBounds.unseen(compiled.job(), measure);
+        bounds[i] = MinMaxBounds.combine(measure.numerator().kind(), ofExtreme.apply(i), unseen);
+      }
+    }
+    return bounds;
+  }
+
+  /** A row's reasons, which it also notes for the window. */
+  private Set<Reason> judge(Bound[] bounds, boolean plannedTooSmall, EvictedAmounts.Lack lack) {
+    boolean onTarget = !plannedTooSmall;
+    boolean isCrowded = lack != null && lack.perhaps()[0] > 0;
+    for (int i = 0; i < bounds.length; i++) {
+      onTarget = onTarget && bounds[i].meetsTarget(query.measures().get(i), query.target());
+      isCrowded |= lack != null && formulas[i].extremes() != null && !bounds[i].isExact();
     }
     anyRowOffTarget |= !onTarget;
-    Set<Reason> reasons = onTarget ? ofWindow : ofRowOffTarget;
-    rows.add(new Result.Row(key, Arrays.asList(bounds), basis(bounds), reasons));
+    anyRowCrowded |= isCrowded;
+    return reasons(isCrowded, onTarget);
+  }
+
+  private Set<Reason> reasons(boolean isCrowded, boolean onTarget) {
+    if (isCrowded) {
+      return ofRowCrowded;
+    }
+    return onTarget ? ofWindow : ofRowOffTarget;
   }
 
   private Result.Basis basis(Bound[] bounds) {

@@ -157,7 +157,7 @@ public final class SamplePlanner {
       int channel = output.sources().get(source).channel();
       double need = output.breakdown() ? compiled.job().rowsPerStratum() : capacity;
       for (StratumSums stratum : group.strata()) {
-        if (group.addsTo(stratum, source)) {
+        if (stratum.number() >= 0 && group.addsTo(stratum, source)) {
           double[] claimed = claims.get(stratum.number()).capacities;
           claimed[channel] = Math.max(claimed[channel], need);
         }

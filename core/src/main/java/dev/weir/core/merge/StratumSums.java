@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.sample.PlainSums;
 import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
@@ -9,7 +10,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
 
-/** One stratum's sums for a window, over all partitions. */
+/** The sums of one stratum of a window's {@linkplain WindowStrata head}, over all partitions. */
 public final class StratumSums {
 
   private static final int NAME_BYTES_PER_ROW = 256;
@@ -28,9 +29,9 @@ public final class StratumSums {
   private static final MinMaxTable[] NO_EXTREMES = {};
 
   private final StratumToGroupCache.Member member;
-  private final byte[] name;
+  
   private final boolean[][] addsTo;
-  private final int number;
+  private int number = -1;
   private final RatioEstimator[] estimators;
   private final BreakdownRowReservoir[] rows;
   private final MinMaxTable[] extremes;
@@ -52,18 +53,14 @@ public final class StratumSums {
   /** Σc(c − 1)/n over its cells, each with c of the n events that its partial read. */
   private double pairs;
 
-  /** The stratum that is most likely to come next in a partial. */
-  StratumSums next;
-
   StratumSums(
       CompiledJob compiled,
       StratumToGroupCache.Member member,
-      int number,
       BreakdownRowReservoir.Capacity rowCapacity) {
     this.member = member;
-    name = member.stratum().name();
+    
     addsTo = member.addsTo();
-    this.number = number;
+    
     estimators = new RatioEstimator[compiled.terms().size()];
     Arrays.setAll(estimators, term -> new RatioEstimator());
     rows =
@@ -80,7 +77,7 @@ public final class StratumSums {
     }
   }
 
-  /**
+/**
    * Adds a reader's cell.
    *
    * @param place the partial's index among those of the window
@@ -89,24 +86,46 @@ public final class StratumSums {
     for (RatioEstimator estimator : estimators) {
       estimator.add(cell);
     }
-    double added = estimators[0].size() - events;
-    events += added;
-    pairs += added * (added - 1) / (double) Math.max(1, partial.counts().eventsRead());
     for (BreakdownRowReservoir reservoir : rows) {
       reservoir.add(cell);
     }
     for (MinMaxTable table : extremes) {
       table.merge(cell);
     }
-    int partition = cell.integer();
-    double votes = (double) cell.number();
+    locate(cell.integer(), (double) cell.number(), cell, partial, place);
+  }
+
+  /** The same for one of a partial's plain sums, whose blocks are next in a reader. */
+  void add(PlainSums cells, int cell, WireReader itsBlocks, Partial partial, int place) {
+    cells.addTo(cell, estimators, extremes);
+    locate(cells.home(cell), (double) cells.eventsAtHome(cell), itsBlocks, partial, place);
+  }
+
+  /** Adds what a stratum had in the tail, where it was not noted which reader sent what. */
+  void add(PlainSums tail, int stratum) {
+    tail.addTo(stratum, estimators, extremes);
+    double votes = (double) tail.eventsAtHome(stratum);
+    events += tail.events(stratum);
+    vote(tail.home(stratum), votes);
+    tally.add(tail.home(stratum), votes, tail.events(stratum) - votes, stratum, -stratum);
+  }
+
+  /** Notes where the events of the cell just added were. */
+  private void locate(int partition, double votes, WireReader itsBlocks, Partial partial, int place) {
+    double added = estimators[0].size() - events;
+    events += added;
+    pairs += added * (added - 1) / (double) Math.max(1, partial.counts().eventsRead());
     vote(partition, votes);
     tally.add(partition, votes, added - votes, partial.header().source(), place);
     if (!partial.ranges().isEmpty()) {
-      eventsSkipped += cell.shortReal();
-      int length = cell.count();
-      keep(place, cell.skip(length), length);
+      addSkipped(itsBlocks.shortReal());
+      int length = itsBlocks.count();
+      keep(place, itsBlocks.skip(length), length);
     }
+  }
+
+  void addSkipped(double moreEvents) {
+    eventsSkipped += moreEvents;
   }
 
   /**
@@ -122,8 +141,9 @@ public final class StratumSums {
     }
   }
 
-  private void keep(int place, int start, int length) {
-    if (length > 0 && number >= 0) {
+  /** Notes where a cell's block estimates are in its partial. */
+void keep(int place, int start, int length) {
+    if (length > 0) {
       int at = COLUMNS * cellsWithBlocks++;
       if (at == blocks.length) {
         blocks = Arrays.copyOf(blocks, 2 * at + COLUMNS);
@@ -160,19 +180,16 @@ public final class StratumSums {
     return member;
   }
 
-  /** Whether a cell, whose name's length has been read, is of this stratum. */
-  boolean isNamedBy(WireReader cell, int length) {
-    return cell.isAt(name, length);
-  }
+
 
   boolean addsTo(int query, int source) {
     return addsTo[query][source];
   }
 
-  /** Its index among its window's strata. */
-  int number() {
-    return number;
-  }
+/** Its index in its window's head. It is negative for a pool of strata from the tail. */
+  int number() { return number; }
+
+  void numbered(int index) { number = index; }
 
   public RatioEstimator estimator(int term) {
     return estimators[term];

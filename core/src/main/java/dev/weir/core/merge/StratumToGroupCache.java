@@ -70,7 +70,9 @@ final class StratumToGroupCache {
    */
   private static final int NAME_BYTES_PER_ROOM = 1024;
 
-  private final CompiledJob compiled;
+  private static final int FEW_MEMBERS = 2048;
+
+private final CompiledJob compiled;
   private final int room;
   private final Event fields;
   private final Map<Stratum, Member> members = new HashMap<>();
@@ -83,6 +85,16 @@ final class StratumToGroupCache {
     this.compiled = compiled;
     this.room = room;
     fields = new Event(compiled.job().fields().size());
+  }
+
+  /** Forgets all but a window's strata, if many others have come and gone. */
+  void forgetAllBut(List<StratumSums> strata) {
+    if (members.size() > FEW_MEMBERS + 2 * strata.size()) {
+      members.clear();
+      keys.clear();
+      strata.forEach(sums -> members.put(sums.stratum(), sums.member()));
+      roomUsed = members.values().stream().mapToLong(this::roomFor).sum();
+    }
   }
 
   Member memberFor(Stratum stratum) {

@@ -69,7 +69,7 @@ final class UnreadInputEstimator {
   }
 
   /** The estimate may pass the upper end, until the worst case is added to that. */
-  private static Bound plus(Bound covered, double worth) {
+  static Bound plus(Bound covered, double worth) {
     return new Bound(covered.estimate() + worth, covered.low(), covered.high());
   }
 }

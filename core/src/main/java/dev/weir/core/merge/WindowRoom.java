@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.sample.PlainSums;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.GroupKey;
 import java.util.ArrayList;
@@ -8,7 +9,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * How much of its room a window's sums have used. The unit is an ordinary stratum. One of a job
+ * How much of its room a window's sums have used. The unit is the heap of an ordinary stratum of the {@linkplain WindowStrata head}, which holds about ten of the tail. One of a job
  * with many sums or queries takes more, since each query in which it begins a group gets a row. It
  * depends only on the job and on the order of the strata, so replay repeats it.
  */
@@ -28,7 +29,13 @@ public final class WindowRoom {
   /** A breakdown's row, with the result that it may become, takes about a quarter of a unit. */
   private static final int BREAKDOWN_ROWS_PER_UNIT = 4;
 
+  // In the tail, apart from names: a stratum's slots and columns, and those of a group and its row.
+  private static final int TAIL_STRATUM_BYTES = 32;
+  private static final int TAIL_GROUP_BYTES = 32;
+  private static final int TAIL_MEASURE_BYTES = 3 * Double.BYTES;
+
   private final int units;
+  private final long tailBytes;
   private final int stratumBytes;
   private final int[] rowBytes;
   private final double unitsPerBreakdownRow;
@@ -36,10 +43,13 @@ public final class WindowRoom {
   /** By query. Empty if the rows of this job are not charged for. */
   private final List<Set<GroupKey>> groups = new ArrayList<>();
 
-  private long usedBytes;
+  // Of the head.
+private long usedBytes;
+private long nameBytes;
 
   WindowRoom(CompiledJob compiled, int units) {
     this.units = units;
+    tailBytes = TAIL_STRATUM_BYTES + new PlainSums(compiled).bytesEach() + compiled.outputs().stream().mapToLong(WindowRoom::bytesOfTailGroup).sum();
     stratumBytes = STRATUM_BYTES + TERM_BYTES * compiled.terms().size();
     rowBytes = new int[compiled.outputs().size()];
     long mostBytes = stratumBytes;
@@ -63,42 +73,49 @@ public final class WindowRoom {
         Math.max(1.0 / BREAKDOWN_ROWS_PER_UNIT, (double) widestDivision / 2 / BYTES_PER_UNIT);
   }
 
+  private static long bytesOfTailGroup(CompiledJob.Output output) {
+    return TAIL_GROUP_BYTES + (long) Double.BYTES * output.sources().size() + (long) TAIL_MEASURE_BYTES * output.query().measures().size();
+  }
+
   /** The heap for a row with short names, and for its JSON. */
   public static int bytesOfRow(int measures) {
     return ROW_BYTES + MEASURE_BYTES * measures;
   }
 
-  /** Charges for a new stratum, whose name alone makes it count as so many. */
+  /** Charges for a new stratum of the head, whose name alone makes it count as so many. */
   void enter(StratumToGroupCache.Member member, int unitsForName) {
-    long bytes = stratumBytes;
+    nameBytes += member.stratum().name().length;
+long bytes = stratumBytes;
     for (int query = 0; query < groups.size(); query++) {
       bytes += groups.get(query).add(member.key(query)) ? rowBytes[query] : 0;
     }
     usedBytes += Math.max(bytes, BYTES_PER_UNIT) + (unitsForName - 1L) * BYTES_PER_UNIT;
   }
 
-  boolean isFull() {
-    return used() >= units;
-  }
+void clear() {
+ usedBytes = nameBytes = 0;
+ groups.forEach(Set::clear);
+}
 
-  boolean isInLastQuarter() {
-    return used() >= units - units / 4;
+/** The units used with a tail of so many strata, given the length of all names, the head's too. */
+  long usedWith(int tailStrata, long allNameBytes) {
+    long ofNames = (allNameBytes - nameBytes) * (1 + rowBytes.length);
+    return (usedBytes + tailStrata * tailBytes + ofNames) / BYTES_PER_UNIT;
   }
 
   boolean isExceededBy(long breakdownRows) {
     return (double) breakdownRows * unitsPerBreakdownRow > units;
   }
 
-  /** The least room that holds its strata, and so many rows of breakdowns. */
-  int neededWith(long breakdownRows) {
-    return (int) Math.max(used(), (long) ((double) breakdownRows * unitsPerBreakdownRow));
-  }
+long neededFor(long breakdownRows) {
+ return (long) ((double) breakdownRows * unitsPerBreakdownRow);
+}
 
-  int units() {
+  double tailStrataPerUnit() { return BYTES_PER_UNIT / (double) tailBytes; }
+
+int units() {
     return units;
   }
 
-  private long used() {
-    return usedBytes / BYTES_PER_UNIT;
-  }
+
 }

@@ -29,32 +29,24 @@ import java.util.function.Consumer;
  */
 public final class WindowSums {
 
-  private static final int SEVERAL_EVENTS = 3;
+  
 
   private final CompiledJob compiled;
   private final StratumToGroupCache groupCache;
-  private final StrataByName strata = new StrataByName();
+  private final WindowStrata strata;
+private final IdentityHashMap<CompiledJob.Output, TailGroups> tails = new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, List<GroupSums>> groups =
       new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, BreakdownEstimator> breakdowns =
       new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, double[]> runLengths = new IdentityHashMap<>();
-  private final StratumSums overflow;
-
-  /** Takes the cells of the groups that are not in the share. Nothing reads it. */
-  private final StratumSums unwanted;
-
-  private final WindowRoom room;
   private final List<Partial> partials = new ArrayList<>();
   private final IdentityHashMap<StratumSums, PastStratumRates.Rate> pastRates =
       new IdentityHashMap<>();
   private EventCounts counts = EventCounts.NONE;
   private InvalidEvents invalidHere = InvalidEvents.NONE;
-  private long rowsHeld;
-  private Capacity rowCapacity;
-  private Optional<QueryGroupShare> share = Optional.empty();
-
-  // Set by {@link #close}.
+  
+// Set by {@link #close}.
   private OffsetCoverage coverage;
   private KeyPartitioningDetector partitioning;
   private PastStratumRates past;
@@ -85,14 +77,15 @@ public final class WindowSums {
     close(used, past);
   }
 
-  /** Sums to which no partial has been added yet. */
+/** Sums to which no partial has been added yet. */
   WindowSums(CompiledJob compiled, StratumToGroupCache groupCache, int room) {
+    this(compiled, groupCache, room, Optional.empty());
+  }
+
+  private WindowSums(CompiledJob compiled, StratumToGroupCache groupCache, int room, Optional<QueryGroupShare> share) {
     this.compiled = compiled;
     this.groupCache = groupCache;
-    rowCapacity = new Capacity(compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum());
-    overflow = new StratumSums(compiled, StratumToGroupCache.overflow(), -1, Capacity.LEAST);
-    unwanted = new StratumSums(compiled, StratumToGroupCache.overflow(), -1, Capacity.LEAST);
-    this.room = new WindowRoom(compiled, room);
+    strata = new WindowStrata(compiled, groupCache, room, share);
   }
 
   /**
@@ -105,8 +98,7 @@ public final class WindowSums {
       int room,
       Optional<QueryGroupShare> share,
       Consumer<Consumer<Partial>> partials) {
-    WindowSums sums = new WindowSums(compiled, new StratumToGroupCache(compiled, room), room);
-    sums.share = share;
+    WindowSums sums = new WindowSums(compiled, new StratumToGroupCache(compiled, room), room, share);
     partials.accept(
         partial -> {
           sums.add(partial);
@@ -120,17 +112,10 @@ public final class WindowSums {
   void add(Partial partial) {
     counts = counts.plus(partial.counts());
     invalidHere = invalidHere.plus(partial.invalidHere());
-    WireReader in;
     try {
-      in = partial.sums();
-      for (int i = 0; i < partial.strata(); i++) {
-        addCell(in, partial);
-      }
+      strata.add(partial, partials.size());
     } catch (RuntimeException malformed) {
       throw new UnreadablePartialException(partial, malformed);
-    }
-    if (in.remaining() > 0) {
-      throw new UnreadablePartialException(partial, null);
     }
     partials.add(partial);
   }
@@ -141,94 +126,44 @@ public final class WindowSums {
    */
   void close(List<MergeDecision.Used> used, PastStratumRates known) {
     coverage = new OffsetCoverage(partials, used, compiled.job().bounds() == Job.Bounds.LEARNED);
-    partitioning = new KeyPartitioningDetector(strata.all(), coverage);
+    strata.studyLargest();
+partitioning = new KeyPartitioningDetector(strata.head(), coverage);
     past = known.neededBy(coverage);
     for (PastStratumRates.Rate rate : past.strata()) {
-      StratumSums sums = strata.get(rate.stratum());
-      if (sums != null || !room.isFull()) {
-        pastRates.put(sums != null ? sums : enter(rate.stratum()), rate);
+      StratumSums sums = strata.expect(rate.stratum());
+      if (sums != null) {
+        pastRates.put(sums, rate);
       }
     }
-  }
-
-  private void addCell(WireReader cell, Partial partial) {
-    StratumSums sums = strata.find(cell);
-    if (sums == null) {
-      Stratum stratum = strata.unknown();
-      sums =
-          share.isEmpty() || stratum.equals(Stratum.OVERFLOW)
-              ? admit(stratum, cell)
-              : fold(stratum, cell);
-    }
-    rowsHeld -= sums.rowsHeld();
-    sums.add(cell, partial, partials.size());
-    rowsHeld += sums.rowsHeld();
-    while (hasTooManyRows() && !rowCapacity.equals(Capacity.LEAST)) {
-      halveReservoirs();
-    }
-  }
-
-  private boolean hasTooManyRows() {
-    return room.isExceededBy(rowsHeld);
-  }
-
-  private StratumSums admit(Stratum stratum, WireReader cell) {
-    if (!hasRoomFor(cell) || hasTooManyRows() || stratum.equals(Stratum.OVERFLOW)) {
-      return overflow;
-    }
-    return enter(stratum);
-  }
-
-  private StratumSums fold(Stratum stratum, WireReader cell) {
-    QueryGroupShare wanted = share.orElseThrow();
-    StratumToGroupCache.Member member = groupCache.memberFor(stratum);
-    if (!wanted.has(member)) {
-      return unwanted;
-    }
-    StratumSums sums =
-        wanted.representativeOf(member).map(strata::get).orElseGet(() -> admit(stratum, cell));
-    if (sums.stratum().equals(stratum)) {
-      wanted.represent(member);
-    }
-    return sums;
-  }
-
-  private StratumSums enter(Stratum stratum) {
-    var sums =
-        new StratumSums(compiled, groupCache.memberFor(stratum), strata.all().size(), rowCapacity);
-    strata.add(sums);
-    room.enter(sums.member(), groupCache.roomFor(sums.member()));
-    return sums;
+    groupCache.forgetAllBut(strata.head());
   }
 
   /**
-   * The last quarter of the room is kept for strata with several events. Otherwise a flood of
-   * one-off keys in the first partition would leave none for the real groups in all the others.
-   */
-  private boolean hasRoomFor(WireReader cell) {
-    if (!room.isInLastQuarter()) {
-      return true;
-    }
-    RatioEstimator count = new RatioEstimator();
-    count.add(cell.ahead());
-    return !room.isFull() && count.size() >= SEVERAL_EVENTS;
-  }
-
-  private void halveReservoirs() {
-    rowCapacity = rowCapacity.halved();
-    rowsHeld = overflow.rowsHeld() + unwanted.rowsHeld();
-    for (StratumSums sums : strata.all()) {
-      sums.shrinkRowsTo(rowCapacity);
-      rowsHeld += sums.rowsHeld();
-    }
-  }
-
-  /**
-   * A query's groups that have, or may have, events among the offsets that were read, or that
+   * A query's groups in the head that have, or may have, events among the offsets that were read, or that
    * earlier windows lead it to expect among the unread ones.
    */
   List<GroupSums> groups(CompiledJob.Output output) {
     return groups.computeIfAbsent(output, this::group);
+  }
+
+  /** A query's other groups, if the window has a tail. */
+  Optional<TailGroups> tail(CompiledJob.Output output) {
+    groups(output);
+    return Optional.ofNullable(tails.get(output));
+  }
+
+  /** What a query's groups have lost, if the window outgrew its room. */
+  Optional<EvictedAmounts> evicted(CompiledJob.Output output) {
+    return strata.evicted.stream().skip(compiled.outputs().indexOf(output)).findFirst();
+  }
+
+  /** Whether it came near the end of its room, where older methods gave other results. */
+  public boolean wasCrowded() {
+    return strata.wasCrowded();
+  }
+
+  WindowStrata table() {
+    return strata;
   }
 
   /** By source, how many events come together. Only for a window that {@link #skipsAny}. */
@@ -244,9 +179,9 @@ public final class WindowSums {
 
   private List<GroupSums> group(CompiledJob.Output output) {
     int query = compiled.outputs().indexOf(output);
-    Map<GroupKey, GroupSums> byKey = new HashMap<>(2 * strata.all().size());
+    Map<GroupKey, GroupSums> byKey = new HashMap<>(2 * strata.head().size());
     List<GroupSums> all = new ArrayList<>();
-    for (StratumSums sums : strata.all()) {
+    for (StratumSums sums : strata.head()) {
       GroupKey key = sums.member().key(query);
       GroupSums group = byKey.get(key);
       if (group == null) {
@@ -255,6 +190,10 @@ public final class WindowSums {
         all.add(group);
       }
       group.add(sums);
+    }
+    if (strata.hasTail()) {
+      tails.put(output, new TailGroups(compiled, output, strata));
+      tails.get(output).complete(sums -> byKey.get(sums.member().key(query)));
     }
     all.removeIf(group -> !group.total(output.sources()) && !isExpected(group));
     for (int number = 0; number < all.size(); number++) {
@@ -298,12 +237,10 @@ public final class WindowSums {
   }
 
   int room() {
-    return room.units();
+    return strata.room.units();
   }
 
-  int roomNeeded() {
-    return room.neededWith(rowsHeld);
-  }
+
 
   /** In the order in which they were added. */
   List<Partial> partials() {
@@ -328,8 +265,9 @@ public final class WindowSums {
     return pastRates.isEmpty() ? null : pastRates.get(stratum);
   }
 
-  public Collection<StratumSums> strata() {
-    return strata.all();
+  /** Those of the {@linkplain WindowStrata head}. */
+public Collection<StratumSums> strata() {
+    return strata.head();
   }
 
   public EventCounts counts() {
@@ -370,7 +308,7 @@ public final class WindowSums {
             : Double.POSITIVE_INFINITY;
     double unreadable =
         counts.invalid().unreadable() * compiled.cap(channel) / unopened().leastKeep();
-    double overflowed = overflow.estimator(channel).most() / unopened().leastKeep();
+    double overflowed = strata.overflow().estimator(channel).most() / unopened().leastKeep();
     // It is what other groups really had, and tokens that do not cover those will read it.
     return missing + unreadable + PowerOfTen.aboveUnlessZero(overflowed);
   }

@@ -51,6 +51,7 @@ public final class BatchScanner {
   private final BreakdownRowSampler rows;
   private final EventSampler sampler;
   private final SkippedBlockSums blockSums;
+private final ShareWriter writer;
   private final Map<Integer, EventsAwaitingWeights> openRanges = new HashMap<>();
   private final List<EventsAwaitingWeights> spareRanges = new ArrayList<>();
 
@@ -64,7 +65,7 @@ public final class BatchScanner {
   private long eventsRead;
   private boolean sampledAny;
   private int block;
-  private long blockBytes;
+  
   private double firstLevel;
 
   // The events that it read in the window before this one, and in this one's earlier partials.
@@ -81,6 +82,7 @@ public final class BatchScanner {
     rows = new BreakdownRowSampler(compiled);
     sampler = new EventSampler(setup, gates, strata, rows);
     blockSums = new SkippedBlockSums(terms);
+writer = new ShareWriter(compiled, setup.shards(), strata, blockSums);
   }
 
   /**
@@ -95,7 +97,7 @@ public final class BatchScanner {
 
   /** About how much heap each of a job's strata takes while it is held. */
   public static long heapBytesOfStratum(CompiledJob compiled) {
-    return 400 + 200L * compiled.terms().size() + 60L * compiled.channels();
+    return StratumTable.heapBytesOfRoom(compiled);
   }
 
   /**
@@ -106,7 +108,7 @@ public final class BatchScanner {
     double known = (double) (eventsInLastWindow + eventsBefore);
     if (events > (double) eventsBefore && known > 0) {
       firstLevel = events;
-      strata.headStart(events / known);
+      strata.cells.headStart(events / known);
     }
   }
 
@@ -132,8 +134,7 @@ public final class BatchScanner {
   }
 
   private void reset(long newWindowMs, int newRoom) {
-    if (isInBlock()) {
-      blockSums.clear();
+    if (!ranges.isEmpty()) { blockSums.clear();
     }
     eventsBefore += eventsRead;
     if (newWindowMs != windowMs) {
@@ -149,7 +150,7 @@ public final class BatchScanner {
     unknownSchemas.clear();
     schemas.clear();
     rows.reset();
-    eventsRead = blockBytes = sampler.decoded = 0;
+    eventsRead = sampler.decoded = 0;
     sampler.invalid.clear();
     block = 0;
     sampledAny = false;
@@ -235,7 +236,7 @@ public final class BatchScanner {
     EventsAwaitingWeights events = openRanges.remove(partition);
     if (events != null) {
       if (skipped > 0) {
-        blockSums.reserve(strata.cells().size());
+        blockSums.reserve(strata.names.size());
         events.addTo(blockSums, range.odds());
       }
       rows.offerAll(events.rows, ((long) partition << 48) ^ from, range.keep());
@@ -251,7 +252,7 @@ public final class BatchScanner {
   public void endBlock() {
     if (isInBlock()) {
       steps.add(new SamplingRecord.EndOfBlock());
-      blockBytes += blockSums.end(block++, strata.cells());
+      blockSums.end(block++);
     }
   }
 
@@ -274,7 +275,7 @@ public final class BatchScanner {
   }
 
   public int strata() {
-    return strata.entered();
+    return strata.size();
   }
 
   /** How much of the partial's room is taken. A long name takes that of several strata. */
@@ -284,7 +285,7 @@ public final class BatchScanner {
 
   /** About how many bytes of rows and of blocks the partial holds. */
   public long detailBytes() {
-    return rows.bytes() + blockBytes;
+    return rows.bytes() + blockSums.bytes();
   }
 
   /** Ends the partial, whose ranges must all have ended. Call {@code begin} before reading more. */
@@ -301,13 +302,13 @@ public final class BatchScanner {
     var counts = new EventCounts(eventsRead + skipped.events(), sampler.decoded, invalid, skipped);
     List<SampledRange> sampled = List.copyOf(ranges);
     List<Partial> partials =
-        strata.shares(sampler.invalid, !sampled.isEmpty()).stream()
+        writer.shares(sampler.invalid, !sampled.isEmpty()).stream()
             .map(share -> new Partial(header, counts, sampled, share))
             .toList();
     // Replay needs the reservoirs' states only if an event was sampled or invalid, or if rows were
     // limited.
-    boolean isNeeded = sampledAny || invalid.seen() > 0 || strata.shrankRows();
-    byte[] reservoirs = isNeeded ? strata.record() : new byte[0];
+    boolean isNeeded = sampledAny || invalid.seen() > 0 || strata.cells.shrankRows();
+    byte[] reservoirs = strata.record(isNeeded);
     return new Output(
         new SamplingRecord(
             header,

@@ -1,5 +1,6 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.job.Stratum;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
@@ -17,6 +18,7 @@ final class EventSampler {
   private final ThresholdCache gates;
   private final StratumTable strata;
   private final BreakdownRowSampler rows;
+private final MinMaxRecorder extremes;
   private final CompiledJob.Term[] terms;
   private final int[] channelOfTerm;
   private final int[] fieldOfChannel;
@@ -33,6 +35,7 @@ final class EventSampler {
   // The current event: its fields, and its size in each channel.
   private final Event event;
   private final double[] sizes;
+private final long[] plainValues;
 
   /** What the current event is to a query for which it is invalid: only its key. */
   private final Event key;
@@ -78,6 +81,8 @@ final class EventSampler {
     views = new EventViews(compiled.validity(), event);
     sizes = new double[compiled.channels()];
     sizes[0] = 1;
+plainValues = new long[terms.length];
+extremes = new MinMaxRecorder(compiled);
   }
 
   /**
@@ -120,8 +125,7 @@ final class EventSampler {
         continue;
       }
       int number = numberOfKey(at);
-      if (gates.decodesNext(number)) {
-        decodeOne(at, number);
+      if (gates.decodesNext(strata.gateOf(number)) || strata.isSmall(number)) { decodeOne(at, number);
       } else {
         sampleOne(at, number);
       }
@@ -142,43 +146,52 @@ final class EventSampler {
     if (valid && valuesAreSizes) {
       takeSizes();
       int number = at.keyLength() > 0 ? numberOfKey : strata.numberOfFields(event);
-      if (gates.decodesNext(number)) {
-        gates.pass(number, sizes, partition);
+      if (gates.decodesNext(strata.gateOf(number))) {
+        gates.pass(strata.gateOf(number), sizes, partition);
         noteWhole(number);
+        return;
+      } else if (strata.isSmall(number)) {
+        addPlain(number, at.keyLength() > 0, true);
         return;
       }
     }
-    addUnpeeked(cellOfKey(at, numberOfKey), valid, at.offset());
+    addUnpeeked(enterKey(at, numberOfKey), valid, at.offset());
   }
 
   private void sampleOne(EventBatch.Events at, int numberOfKey) {
-    boolean keyed = numberOfKey != StratumTable.UNKNOWN || cellOfKey(at, numberOfKey) != null;
-    int number = numberOfKey;
-    if (keyed) {
+    int number = enterKey(at, numberOfKey);
+    boolean keyed = number != StratumTable.NO_KEY;
+    if (keyed && strata.isSmall(number)) {
+      addPlain(number, true, decode(at));
+      return;
+    } else if (keyed) {
       decoder.peekSizes(at.buffer(), at.valueStart(), at.valueLength(), event);
     } else if (decoder.peek(at.buffer(), at.valueStart(), at.valueLength(), event)) {
-      number = strata.numberOfFields(event);
-    } else {
-      // An event whose group is unknown is always decoded.
-      addUnpeeked(null, decode(at), at.offset());
+      number = strata.enterFields(event, partition);
+    } else { // An event whose group is unknown is always decoded.
+      addUnpeeked(StratumTable.NO_KEY, decode(at), at.offset());
       return;
     }
     takeSizes();
     double rank = SamplingStage.rank(decodeStream, at.offset());
-    if (gates.sheds(number, sizes, rank)) {
-      gates.pass(number, sizes, partition);
+    if (gates.sheds(strata.gateOf(number), sizes, rank)) {
+      gates.pass(strata.gateOf(number), sizes, partition);
       noteShed(number, keyed);
     } else {
-      draw(at, keyed, rank);
+      draw(at, number, keyed, rank);
     }
   }
 
   /** Decodes or sheds a peeked event that the cached thresholds did not shed. */
-  private void draw(EventBatch.Events at, boolean keyed, double rank) {
-    StratumCell cell = keyed ? cellOfKey(at, numberOfKey(at)) : strata.ofFields(event, partition);
+  private void draw(EventBatch.Events at, int number, boolean keyed, double rank) {
+    StratumCell cell = strata.cellOf(number);
+    if (cell == null) {
+      addPlain(number, keyed, decode(at));
+      return;
+    }
     if (cell.sheds(sizes, rank)) {
       cell.shed(sizes, sizes, keyed);
-      noteShed(cell.number, keyed);
+      noteShed(number, keyed);
     } else {
       cell.fill(sizes);
       add(cell, keyed, decode(at), cell.keep(sizes), at.offset());
@@ -187,12 +200,18 @@ final class EventSampler {
   }
 
   /** Adds an event that was certain to be decoded. Sizes are what a peek would have found. */
-  private void addUnpeeked(StratumCell ofKey, boolean valid, long offset) {
-    if (ofKey == null && !valid && !isValidForSome()) {
+  private void addUnpeeked(int ofKey, boolean valid, long offset) {
+    boolean keyed = ofKey != StratumTable.NO_KEY;
+    if (!keyed && !valid && !isValidForSome()) {
       invalid.add(0, event, 1, partition, range != null);
       return;
     }
-    StratumCell cell = ofKey != null ? ofKey : strata.ofFields(event, partition);
+    int number = keyed ? ofKey : strata.enterFields(event, partition);
+    StratumCell cell = strata.cellOf(number);
+    if (cell == null) {
+      addPlain(number, keyed, valid);
+      return;
+    }
     for (int channel = 1; channel < sizes.length; channel++) {
       if (!compiled.job().peek()) {
         sizes[channel] = compiled.cap(channel);
@@ -202,7 +221,7 @@ final class EventSampler {
       }
     }
     cell.fill(sizes);
-    add(cell, ofKey != null, valid, 1, offset);
+    add(cell, keyed, valid, 1, offset);
     leave(cell);
   }
 
@@ -217,7 +236,7 @@ final class EventSampler {
 
   /** Called once a cell has taken an event. It caches the cell's thresholds for the next ones. */
   private void leave(StratumCell cell) {
-    if (strata.isOverflow(cell)) {
+    if (cell.entry == StratumTable.UNKNOWN) {
       return;
     }
     cell.eventsAtHome += cell.home == partition ? 1 : 0;
@@ -232,8 +251,8 @@ final class EventSampler {
     return strata.numberOfKey(at.buffer(), at.keyStart(), at.keyLength());
   }
 
-  private StratumCell cellOfKey(EventBatch.Events at, int number) {
-    return strata.ofKey(number, at.buffer(), at.keyStart(), at.keyLength(), partition);
+private int enterKey(EventBatch.Events at, int number) {
+    return number != StratumTable.UNKNOWN ? number : strata.enterKey(at.buffer(), at.keyStart(), at.keyLength(), partition);
   }
 
   private void takeSizes() {
@@ -255,32 +274,55 @@ final class EventSampler {
     return reason == null;
   }
 
-  private void add(StratumCell cell, boolean keyed, boolean valid, double keep, long offset) {
-    boolean anyGroup = strata.isOverflow(cell);
+private void add(StratumCell cell, boolean keyed, boolean valid, double keep, long offset) {
+    judge(cell.entry, keyed, valid, keep);
+    for (int term = 0; term < terms.length; term++) {
+      addTerm(cell, term, (double) valueIn(term), keyed && terms[term].knownFromKey() ? 1 : keep);
+    }
+    if (testsFields && cell.entry != StratumTable.UNKNOWN) {
+      rows.offer(cell, views, keep, SamplingStage.rank(rowStream, offset), range);
+    }
+  }
+
+  /** Adds a decoded event to a stratum that has no cell. */
+  private void addPlain(int number, boolean keyed, boolean valid) {
+    judge(number, keyed, valid, 1);
+    for (int term = 0; term < terms.length; term++) {
+      plainValues[term] = valueIn(term);
+      if (range != null) {
+        range.set(term, (double) plainValues[term], 0);
+      }
+    }
+    strata.plain.add(number, plainValues, partition);
+    extremes.offer(strata.plain, number, views);
+  }
+
+  /** Works out what a decoded event counts as in each query, and begins its entry in the range. */
+  private void judge(int number, boolean keyed, boolean valid, double keep) {
     if (!valid) {
-      invalid.add(cell.shard, event, keep, partition, range != null);
+      invalid.add(strata.shardOf(number), event, keep, partition, range != null);
       key.clear();
     }
-    if (keyed && testsFields && !anyGroup) {
+    if (keyed && testsFields && number != StratumTable.UNKNOWN) {
       // The key overrides the value for the stratum's fields.
-      cell.stratum.copyTo(compiled.job(), event);
+      Stratum.copy(compiled.job(), strata.names.buffer(), strata.names.start(number), event);
       if (!valid) {
         key.copy(stratumFields, event);
       }
     }
     views.judge(valid, keyed ? key : null);
     if (range != null) {
-      range.add(cell.number);
+      range.add(number);
     }
-    for (int term = 0; term < terms.length; term++) {
-      Event counted = views.by(terms[term].rule());
-      boolean passes = counted != null && (!testsFields || terms[term].residual().test(counted));
-      double value = passes ? value(counted, channelOfTerm[term]) : 0;
-      addTerm(cell, term, value, keyed && terms[term].knownFromKey() ? 1 : keep);
+  }
+
+  /** What the event that was last judged adds to a term. */
+  private long valueIn(int term) {
+    Event counted = views.by(terms[term].rule());
+    if (counted == null || (testsFields && !terms[term].residual().test(counted))) {
+      return 0;
     }
-    if (testsFields && !anyGroup) {
-      rows.offer(cell, views, keep, SamplingStage.rank(rowStream, offset), range);
-    }
+    return channelOfTerm[term] == 0 ? 1 : counted.number(fieldOfChannel[channelOfTerm[term]]);
   }
 
   private void addTerm(StratumCell cell, int term, double value, double keep) {

@@ -8,7 +8,7 @@ import java.util.List;
  * The events read so far in one sampled range. Their keep probability is not known until reading
  * stops, so they are noted here and weighted then.
  *
- * <p>An entry is a cell's number and, for each term, the value that was decoded and the size that
+ * <p>An entry is a stratum's number and, for each term, the value that was decoded and the size that
  * was not. These are the X and G − Ĝ of a {@link dev.weir.core.estimate.SkippedBlockEstimateCodec},
  * before the weight. They are floats, which is precise enough for an estimate and halves the
  * memory.
@@ -23,7 +23,7 @@ final class EventsAwaitingWeights {
   final List<PendingRow> rows = new ArrayList<>();
 
   private final int width;
-  private int[] cells = new int[FIRST_ENTRIES];
+  private int[] strata = new int[FIRST_ENTRIES];
   private float[] amounts;
   private int size;
 
@@ -33,12 +33,12 @@ final class EventsAwaitingWeights {
   }
 
   /** Starts an entry. Each of its terms must then be {@linkplain #set set}. */
-  void add(int cell) {
-    if (size == cells.length) {
-      cells = Arrays.copyOf(cells, 2 * size);
+  void add(int stratum) {
+    if (size == strata.length) {
+      strata = Arrays.copyOf(strata, 2 * size);
       amounts = Arrays.copyOf(amounts, 2 * size * width);
     }
-    cells[size++] = cell;
+    strata[size++] = stratum;
   }
 
   void set(int term, double value, double undecodedSize) {
@@ -47,10 +47,10 @@ final class EventsAwaitingWeights {
     amounts[at + 1] = (float) undecodedSize;
   }
 
-  /** Adds each entry, times a weight, to its cell's sums. */
+  /** Adds each entry, times a weight, to its stratum's sums. */
   void addTo(SkippedBlockSums sums, double weight) {
     for (int entry = 0; entry < size; entry++) {
-      sums.add(cells[entry], amounts, entry * width, weight);
+      sums.add(strata[entry], amounts, entry * width, weight);
     }
   }
 

@@ -30,7 +30,7 @@ final class MinMaxRecorder {
     for (int i = 0; i < extremes.length; i++) {
       Aggregate aggregate = extremes[i].aggregate();
       Event event = views.by(extremes[i].rule());
-      if (event != null && event.has(aggregate.field()) && aggregate.filter().test(event)) {
+      if (hasValue(aggregate, event)) {
         MinMaxTable table = cell.extremes[i];
         long before = table.size();
         label.spell(labelFields[i], event, longestLabelBytes);
@@ -39,5 +39,19 @@ final class MinMaxRecorder {
       }
     }
     return bytes;
+  }
+
+/** The same for a stratum without a cell. */
+  void offer(PlainSums sums, int stratum, EventViews views) {
+    for (int i = 0; i < extremes.length; i++) {
+      Event event = views.by(extremes[i].rule());
+      if (hasValue(extremes[i].aggregate(), event)) {
+        sums.extreme(i).add(stratum, event.number(extremes[i].aggregate().field()));
+      }
+    }
+  }
+
+  private static boolean hasValue(Aggregate aggregate, Event event) {
+    return event != null && event.has(aggregate.field()) && aggregate.filter().test(event);
   }
 }

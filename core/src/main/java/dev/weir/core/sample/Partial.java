@@ -37,17 +37,25 @@ public final class Partial {
     }
   }
 
+  /** One shard's part of what a reader read. */
+  @SuppressWarnings("ArrayRecordComponent") // Only carried to the partial.
+  record Share(InvalidEvents invalid, int strata, byte[] sums, boolean hasLargeSum) {
+    Share(InvalidEvents invalid, int strata, WireWriter sums) {
+      this(invalid, strata, sums.toBytes(), sums.hasLargeWhole());
+    }
+  }
+
   private static final int VERSION = 6;
 
   private final Header header;
   private final EventCounts counts;
   private final List<SampledRange> ranges;
-  private final StratumTable.Share share;
+  private final Share share;
 
   /** Gives the sums, which are the share's unless they have been moved out of memory. */
   private final Supplier<byte[]> sums;
 
-  Partial(Header header, EventCounts counts, List<SampledRange> ranges, StratumTable.Share share) {
+  Partial(Header header, EventCounts counts, List<SampledRange> ranges, Share share) {
     this(header, counts, ranges, share, share::sums);
   }
 
@@ -55,7 +63,7 @@ public final class Partial {
       Header header,
       EventCounts counts,
       List<SampledRange> ranges,
-      StratumTable.Share share,
+      Share share,
       Supplier<byte[]> sums) {
     this.sums = sums;
     this.header = header;
@@ -74,7 +82,7 @@ public final class Partial {
         Header.read(in),
         EventCounts.read(in),
         in.list(SampledRange::read),
-        new StratumTable.Share(
+        new Share(
             InvalidEvents.read(in),
             in.integer(),
             in.compressed(),
@@ -136,18 +144,19 @@ public final class Partial {
     return share.strata();
   }
 
-  /**
-   * For each stratum, in the order of their names: its name, an estimator for each term, rows for
-   * each division, a table for each extreme, its home partition and, if there are any {@link
-   * #ranges}, its worth in each block.
+/**
+   * A <i>cell</i> for each stratum: its name, an estimator for each term, rows for each division, a
+   * table for each extreme, its home partition and, if there are any {@link #ranges}, its worth in
+   * each block.
+   *
+   * <p>If the job has plain sums, only sampled strata have such cells, after the number of shards
+   * and of those cells. The others follow in columns: names, {@link PlainSums}, and blocks.
    */
-  public WireReader sums() {
-    return new WireReader(sums.get());
-  }
+  public WireReader sums() { return new WireReader(sums.get()); }
 
   /** The same partial with its sums handed to a store, which says how to get them back. */
   public Partial withSumsIn(Function<byte[], Optional<Supplier<byte[]>>> store) {
-    var empty = new StratumTable.Share(share.invalid(), strata(), new byte[0], share.hasLargeSum());
+    var empty = new Share(share.invalid(), strata(), new byte[0], share.hasLargeSum());
     return store
         .apply(sums.get())
         .map(stored -> new Partial(header, counts, ranges, empty, stored))
@@ -157,7 +166,7 @@ public final class Partial {
   /** Only what it says of offsets and counts, which takes little memory. */
   public Partial withoutSums() {
     return new Partial(
-        header, counts, ranges, new StratumTable.Share(share.invalid(), 0, new byte[0], false));
+        header, counts, ranges, new Share(share.invalid(), 0, new byte[0], false));
   }
 
   /** About how much memory it takes. */

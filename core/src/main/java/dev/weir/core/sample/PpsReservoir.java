@@ -94,7 +94,10 @@ public final class PpsReservoir {
     return sizeSoFar == 0 ? 0 : Math.floor(capacities * capacity - eventsSoFar);
   }
 
-  double typicalSize() {
+  /** The events that it has really seen in its window. */
+double events() { return eventsSoFar - assumedEvents; }
+
+double typicalSize() {
     return Math.floor(sizeSoFar / Math.max(1, eventsSoFar));
   }
 

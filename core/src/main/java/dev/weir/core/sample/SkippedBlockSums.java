@@ -1,70 +1,109 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.estimate.SkippedBlockEstimateCodec;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
-import java.util.List;
 
 /**
- * Each cell's Horvitz-Thompson estimate for the offsets that the current block has skipped. A block
- * is the sampled ranges, of all a scanner's partitions, that end in one stretch of time. So the
- * cost of ending one follows the number of strata, and not the number of partitions.
+ * Each stratum's Horvitz-Thompson estimates for the offsets that a partial's blocks have skipped. A
+ * block is the sampled ranges, of all a scanner's partitions, that end in one stretch of time. So
+ * the cost of ending one follows the number of strata, and not the number of partitions.
+ *
+ * <p>A finished block appends an <i>entry</i> to one log for each stratum that it saw: its number,
+ * and each term's worth. A stratum's entries are linked, and are numbered from 1.
  */
 final class SkippedBlockSums {
-
   private final int width;
 
-  /** By cell, as in {@link EventsAwaitingWeights}. */
+  // By stratum: the current block's sums, as in EventsAwaitingWeights, and a bit if it has any.
   private double[] sums = {};
+  private long[] touched = {};
 
-  private boolean[] touched = {};
+  // By stratum, over the finished blocks.
+  private double[] eventsSkipped = {};
+  private int[] firstEntries = {};
+  private int[] lastEntries = {};
+
+  private final WireWriter log = new WireWriter();
+  private int[] entryEnds = {0};
+  private int[] nextEntries = {0};
+  private int entries;
 
   SkippedBlockSums(int terms) {
     width = 2 * terms;
   }
 
-  /** Makes sure that the cells numbered below this have sums. */
-  void reserve(int cells) {
-    if (touched.length < cells) {
-      touched = Arrays.copyOf(touched, 2 * cells);
-      sums = Arrays.copyOf(sums, 2 * cells * width);
-    }
+  /** Makes sure that the strata numbered below this have sums. */
+  void reserve(int strata) {
+    sums = FlatArrays.reserve(sums, strata * width);
+    touched = FlatArrays.reserve(touched, strata / Long.SIZE + 1);
+    eventsSkipped = FlatArrays.reserve(eventsSkipped, strata);
+    firstEntries = FlatArrays.reserve(firstEntries, strata);
+    lastEntries = FlatArrays.reserve(lastEntries, strata);
   }
 
-  void add(int cell, float[] amounts, int from, double weight) {
-    touched[cell] = true;
+  void add(int stratum, float[] amounts, int from, double weight) {
+    touched[stratum / Long.SIZE] |= 1L << stratum;
     for (int i = 0; i < width; i++) {
-      sums[cell * width + i] += weight * amounts[from + i];
+      sums[stratum * width + i] += weight * amounts[from + i];
     }
   }
 
-  /** Moves the sums into their cells, and gives the bytes that they take there. */
-  long end(int block, List<StratumCell> cells) {
-    long bytes = 0;
-    for (int number = 0; number < Math.min(touched.length, cells.size()); number++) {
-      if (touched[number]) {
-        bytes += moveTo(cells.get(number), block);
+  /** Moves the current block's sums into the log. */
+  void end(int block) {
+    for (int word = 0; word < touched.length; word++) {
+      for (; touched[word] != 0; touched[word] &= touched[word] - 1) {
+        append(word * Long.SIZE + Long.numberOfTrailingZeros(touched[word]), block);
       }
     }
-    return bytes;
   }
 
-  private int moveTo(StratumCell cell, int block) {
-    int row = cell.number * width;
-    WireWriter out = cell.blocks();
-    int before = out.size();
-    out.number(block);
-    cell.eventsSkipped += sums[row] + sums[row + 1];
+  private void append(int stratum, int block) {
+    int row = stratum * width;
+    log.number(block);
+    eventsSkipped[stratum] += sums[row] + sums[row + 1];
     for (int at = row; at < row + width; at += 2) {
-      SkippedBlockEstimateCodec.write(out, sums[at], sums[at + 1]);
+      SkippedBlockEstimateCodec.write(log, sums[at], sums[at + 1]);
       sums[at] = sums[at + 1] = 0;
     }
-    touched[cell.number] = false;
-    return out.size() - before;
+    if (++entries == entryEnds.length) {
+      entryEnds = Arrays.copyOf(entryEnds, 2 * entries);
+      nextEntries = Arrays.copyOf(nextEntries, 2 * entries);
+    }
+    entryEnds[entries] = log.size();
+    nextEntries[entries] = 0;
+    if (firstEntries[stratum] == 0) {
+      firstEntries[stratum] = entries;
+    } else {
+      nextEntries[lastEntries[stratum]] = entries;
+    }
+    lastEntries[stratum] = entries;
+  }
+
+  /** What the finished blocks add to a partial. */
+  long bytes() {
+    return log.size();
+  }
+
+  /** Writes a stratum's estimated events among the skipped offsets, and then its entries. */
+  void write(int stratum, WireWriter out) {
+    int length = 0;
+    for (int entry = firstEntries[stratum]; entry != 0; entry = nextEntries[entry]) {
+      length += entryEnds[entry] - entryEnds[entry - 1];
+    }
+    out.shortReal((float) eventsSkipped[stratum]).number(length);
+    for (int entry = firstEntries[stratum]; entry != 0; entry = nextEntries[entry]) {
+      out.append(log, entryEnds[entry - 1], entryEnds[entry]);
+    }
   }
 
   void clear() {
     Arrays.fill(sums, 0);
-    Arrays.fill(touched, false);
+    Arrays.fill(touched, 0);
+    Arrays.fill(eventsSkipped, 0);
+    Arrays.fill(firstEntries, 0);
+    log.cutTo(0);
+    entries = 0;
   }
 }

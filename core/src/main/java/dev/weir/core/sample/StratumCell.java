@@ -7,10 +7,10 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
 
-/** What one scanner knows of one stratum's keyed events, or of its unkeyed ones. */
+/** What one scanner needs to sample a stratum's keyed events, or its unkeyed ones. */
 final class StratumCell {
 
-  private static final int FIRST_BLOCK_BYTES = 64;
+  
 
   /**
    * Peeking saves CPU only if fewer than about half of the events are then decoded. That is so once
@@ -33,7 +33,7 @@ final class StratumCell {
   /** Its index among its scanner's cells. */
   int number;
 
-  /** Its index among the cells of the current partial, in the order of their first events. */
+  /** Its stratum's number in the current partial. */
   int entry;
 
   /** Whether it has events in the current partial. */
@@ -43,12 +43,6 @@ final class StratumCell {
   int home;
 
   long eventsAtHome;
-
-  /** For each block of the partial in which it had events: its number, and each term's worth. */
-  private WireWriter blocks;
-
-  /** Its estimated events among the offsets that the partial skipped. */
-  double eventsSkipped;
 
   long windowMs;
 
@@ -142,16 +136,19 @@ final class StratumCell {
     }
   }
 
-  /** Where the worth of each block in which it has events is written. */
-  WireWriter blocks() {
-    if (blocks == null) {
-      blocks = new WireWriter(FIRST_BLOCK_BYTES);
+/** Whether {@link PlainSums} can hold all that it knows, since it sampled nothing. */
+  boolean isPlain() {
+    for (int term = 0; term < estimators.length; term++) {
+      double whole = estimators[terms.get(term).channel()].decodedValue();
+      if (!estimators[term].isPlain() || estimators[term].decodedSize() != whole || whole >= 0x1p53) {
+        return false;
+      }
     }
-    return blocks;
+    return sizesArePeeked || reservoirs.length == 1;
   }
 
   /** Writes its share of a partial, as the merger's {@code StratumSums} reads it. */
-  void write(WireWriter out, boolean withBlocks) {
+  void write(WireWriter out) {
     out.bytes(stratum.name());
     for (RatioEstimator estimator : estimators) {
       estimator.write(out);
@@ -163,10 +160,7 @@ final class StratumCell {
       table.write(out);
     }
     out.number(home).number(eventsAtHome);
-    if (withBlocks) {
-      out.shortReal((float) eventsSkipped).number(blocks().size()).append(blocks);
     }
-  }
 
   void leavePartial() {
     for (RatioEstimator estimator : estimators) {
@@ -174,11 +168,9 @@ final class StratumCell {
     }
     Arrays.fill(rows, null);
     Arrays.fill(extremes, null);
-    if (blocks != null) {
-      blocks.cutTo(0);
-    }
+    
     inPartial = false;
     eventsAtHome = 0;
-    eventsSkipped = 0;
+    
   }
 }

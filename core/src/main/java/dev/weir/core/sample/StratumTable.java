@@ -1,167 +1,121 @@
 package dev.weir.core.sample;
 
+import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.ShardChooser;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
-import java.util.List;
-import java.util.function.Predicate;
-import java.util.stream.IntStream;
+import java.util.BitSet;
 
 /**
- * A scanner's cells: finds the one for an event, and admits a bounded number to each partial.
+ * The strata of the partial that a scanner is building, numbered in the order in which they came.
+ * It finds the one for an event, admits a bounded number, and forgets them all with the partial.
  *
- * <p>Cells outlive partials, so a steady stream allocates nothing. Replay starts with no cells, so
- * nothing may depend on which ones exist: admission counts only those in the current partial, and
- * the state that a cell carries into a partial is written down as it enters.
- *
- * <p>The overflow cell has the number {@link #UNKNOWN}, and its gate is never opened. So an unknown
- * name needs no test of its own: it finds a closed gate.
+ * <p>A stratum begins as a row of {@link PlainSums}, and all its events are decoded. Only one that
+ * proves large gets a {@link StratumCell}, which can sample. Replay starts with no cells, so it is
+ * recorded which strata had one from their first event.
  */
 final class StratumTable {
-
-  /** One shard's part of a partial. */
-  @SuppressWarnings("ArrayRecordComponent") // Only carried to the partial.
-  record Share(InvalidEvents invalid, int strata, byte[] sums, boolean hasLargeSum) {
-    Share(InvalidEvents invalid, int strata, WireWriter sums) {
-      this(invalid, strata, sums.toBytes(), sums.hasLargeWhole());
-    }
-  }
-
-  /** The number that an unknown key or name has. */
+  /**
+   * The number of the overflow stratum, which an unknown key has too. It finds a gate that is never
+   * opened, as a stratum without a cell does, so neither needs a test of its own.
+   */
   static final int UNKNOWN = 0;
 
-  /** A key is kept whole but charged as its name, and a decimal may have any number of zeros. */
+  static final int NO_KEY = -1;
+
+  /** Sampling fewer events than this would save less than a cell costs. */
+  private static final int EVENTS_WORTH_A_CELL = 32;
+
+  /** A cell takes about the heap of this many strata without one. */
+  private static final int ROOM_OF_A_CELL = 3;
+
+  /** A key is kept whole, and a decimal in it may have any number of zeros. */
   private static final int MOST_KEY_PADDING = 256;
 
   private static final int NAME_BYTES_PER_ROOM = 64;
 
-  /**
-   * With fewer names than this, the table and the gates fit in the CPU's cache without prefetching.
-   */
+  /** With fewer names than this, the table and the gates fit in the CPU's cache. */
   private static final int MANY = 2048;
 
   private static final int AHEAD = 64;
 
-  /**
-   * Two cells can have the same name, so the order must not depend on which is older, or replay
-   * would differ.
-   */
-  private static final Comparator<StratumCell> BY_NAME =
-      (one, other) -> {
-        int byName = Arrays.compareUnsigned(one.stratum.name(), other.stratum.name());
-        return byName != 0 ? byName : Integer.compare(one.entry, other.entry);
-      };
+  final GroupNames names = new GroupNames();
+  final PlainSums plain;
+  final StratumCells cells;
 
   private final CompiledJob compiled;
+  private final boolean hasPlainSums;
   private final Decoder decoder;
-  private final int shards;
+  private final ShardChooser shards;
   private final int[] stratumFields;
-
-  /** Each cell's key or, for events without one, its name. Only a name ends as names do. */
-  private final GroupDictionary keys = new GroupDictionary();
-
   private final ThresholdCache gates;
-  private final StratumCell overflow;
   private final Event keyFields;
   private final byte[] name;
 
-  /** Indexed by cell number. */
-  private final List<StratumCell> cells = new ArrayList<>();
+  /** Each stratum's key or, for events without one, its name. Only a name ends as names do. */
+  private final GroupDictionary keys = new GroupDictionary();
 
-  /** Kept in the order of the last sort, so that sorting again takes one pass. */
-  private final List<StratumCell> byName = new ArrayList<>();
+  /** By stratum; 0 for one without a cell. */
+  private int[] cellNumbers = {0};
 
-  private final List<StratumCell> entered = new ArrayList<>();
+  private BitSet beganWithCell = new BitSet();
 
   private final int[] startsAhead = new int[AHEAD];
   private final int[] lengthsAhead = new int[AHEAD];
   private final int[] numbersAhead = new int[AHEAD];
 
-  /** Written only so that the compiler cannot drop the loads of {@link #prefetch}. */
+  /** Written only so that the compiler cannot drop the loads of {@link #findKeys}. */
   @SuppressWarnings("unused")
   private long touched;
 
-  private long windowMs;
-  private long earlierWindowMs;
-  private double headStart;
+  private int room;
   private int roomLeft;
-  private boolean shrankRows;
-  private SampleAllocation allocation;
-  private WireReader recorded;
-  private WireWriter record = new WireWriter();
+  private boolean isReplay;
 
   StratumTable(CompiledJob compiled, Decoder decoder, int shards, ThresholdCache gates) {
-    keys.add(Stratum.OVERFLOW.name());
     this.compiled = compiled;
     this.decoder = decoder;
-    this.shards = shards;
+    this.shards = new ShardChooser(compiled, shards);
     this.gates = gates;
+    hasPlainSums = compiled.hasPlainSums();
+    plain = new PlainSums(compiled);
+    cells = new StratumCells(compiled, gates, hasPlainSums ? EVENTS_WORTH_A_CELL : 0);
     name = new byte[compiled.longestStratumBytes() + Decoder.PADDING];
     stratumFields = compiled.job().strata().stream().mapToInt(Integer::intValue).toArray();
-    overflow = register(new StratumCell(compiled, Stratum.OVERFLOW, 0, false));
     keyFields = new Event(compiled.job().fields().size());
+  }
+
+  /** About how much heap one unit of room takes. */
+  static long heapBytesOfRoom(CompiledJob compiled) {
+    long ofCell = 400 + 200L * compiled.terms().size() + 60L * compiled.channels();
+    return compiled.hasPlainSums() ? ofCell / ROOM_OF_A_CELL : ofCell;
   }
 
   /** Reservoirs are sized by {@code allocation}, or restored from {@code recorded} if not null. */
   void beginPartial(long windowMs, int room, SampleAllocation allocation, WireReader recorded) {
-    gates.closeAll();
-    entered.forEach(StratumCell::leavePartial);
-    entered.clear();
-    long lastWindowMs = this.windowMs;
-    if (cells.size() > room + 1) {
-      retain(cell -> false);
-    } else if (windowMs > lastWindowMs) {
-      retain(cell -> cell.windowMs >= lastWindowMs);
-    }
-    earlierWindowMs = windowMs == lastWindowMs ? earlierWindowMs : lastWindowMs;
-    headStart = 0;
-    this.windowMs = windowMs;
-    this.roomLeft = room;
-    this.allocation = allocation;
-    this.recorded = recorded;
-    record.cutTo(0);
-    shrankRows = false;
-  }
-
-  /** Sets the factor for {@link PpsReservoir#pad}, before any cell has entered the partial. */
-  void headStart(double factor) {
-    headStart = factor;
+    this.room = room;
+    roomLeft = room;
+    isReplay = recorded != null;
+    beganWithCell = isReplay && hasPlainSums ? BitSet.valueOf(recorded.bytes()) : new BitSet();
+    cells.beginPartial(windowMs, hasPlainSums ? room / ROOM_OF_A_CELL : room, allocation, recorded);
+    Arrays.fill(cellNumbers, 0);
+    keys.clear();
+    names.clear();
+    plain.clear();
+    byte[] overflow = Stratum.OVERFLOW.name();
+    keys.add(overflow);
+    plain.begin(names.add(overflow, 0, overflow.length), 0);
   }
 
   /**
-   * Drops the cells that are not wanted, if there are enough of them to justify rebuilding the
-   * tables.
-   */
-  private void retain(Predicate<StratumCell> wanted) {
-    List<StratumCell> kept =
-        cells.stream().filter(cell -> cell == overflow || wanted.test(cell)).toList();
-    if (kept.size() < cells.size() * 3 / 4) {
-      keys.retain(number -> number == UNKNOWN || wanted.test(cells.get(number)));
-      cells.clear();
-      byName.clear();
-      kept.forEach(this::register);
-    }
-  }
-
-  private StratumCell register(StratumCell cell) {
-    cell.number = cells.size();
-    cells.add(cell);
-    byName.add(cell);
-    gates.reserve(cells.size());
-    return cell;
-  }
-
-  /**
-   * Brings the slots and gates of the next events' keys into the cache. Java has no prefetch, but
-   * in loops this short the processor waits for all their loads at once.
+   * Brings what the next events' keys will touch into the cache.
    *
    * @return how many events to take before calling again
    */
@@ -170,24 +124,34 @@ final class StratumTable {
       return AHEAD;
     }
     int count = at.keysAhead(startsAhead, lengthsAhead);
-    keys.findAll(at.buffer(), startsAhead, lengthsAhead, count, numbersAhead);
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += gates.touch(Math.max(UNKNOWN, numbersAhead[i]));
-    }
-    touched = sum;
+    findKeys(at.buffer(), startsAhead, lengthsAhead, count, numbersAhead);
     return count;
   }
 
-  /** The number of a key's cell, or {@link #UNKNOWN}. */
-  int numberOfKey(byte[] buffer, int start, int length) {
-    return length > 0 && buffer[start + length - 1] != GroupNames.END
-        ? find(buffer, start, length)
-        : UNKNOWN;
+  /**
+   * Does {@link #numberOfKey} for a block of keys, and loads their gates or sums into the cache. A
+   * number holds until the partial ends, but an unknown key may come to have one.
+   */
+  void findKeys(byte[] buffer, int[] starts, int[] lengths, int count, int[] numbers) {
+    keys.findAll(buffer, starts, lengths, count, numbers);
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      numbers[i] = mayBeKey(buffer, starts[i], lengths[i]) ? Math.max(UNKNOWN, numbers[i]) : UNKNOWN;
+      sum += gates.touch(gateOf(numbers[i]));
+    }
+    for (int i = 0; i < count; i++) {
+      sum += plain.touch(gateOf(numbers[i]) == 0 ? numbers[i] : UNKNOWN);
+    }
+    touched = sum;
   }
 
-  private int find(byte[] buffer, int start, int length) {
-    return Math.max(UNKNOWN, keys.find(buffer, start, length));
+  /** The number of a key's stratum, or {@link #UNKNOWN}. */
+  int numberOfKey(byte[] buffer, int start, int length) {
+    return mayBeKey(buffer, start, length) ? find(buffer, start, length) : UNKNOWN;
+  }
+
+  private static boolean mayBeKey(byte[] buffer, int start, int length) {
+    return length > 0 && buffer[start + length - 1] != GroupNames.END;
   }
 
   /** The same for an event without a key, whose stratum fields have been read. */
@@ -196,127 +160,110 @@ final class StratumTable {
     return length >= 0 ? find(name, 0, length) : UNKNOWN;
   }
 
-  /**
-   * The cell for a key, up to date, or null if the key is not well formed.
-   *
-   * @param number what {@link #numberOfKey} gave
-   */
-  StratumCell ofKey(int number, byte[] buffer, int start, int length, int partition) {
-    if (number != UNKNOWN) {
-      return known(cells.get(number), partition);
-    }
-    if (length == 0 || !decoder.readKey(buffer, start, length, keyFields)) {
-      return null;
-    }
-    int nameLength = spell(keyFields);
-    if (length > nameLength + MOST_KEY_PADDING || !takeRoom(nameLength)) {
-      return overflow();
-    }
-    StratumCell cell = create(nameLength, true);
-    keys.add(buffer, start, length);
-    return enter(cell, partition);
-  }
-
-  /** The cell for an event without a key, whose stratum fields have been read. */
-  StratumCell ofFields(Event event, int partition) {
-    int length = spell(event);
-    int number = length < 0 ? UNKNOWN : find(name, 0, length);
-    if (number != UNKNOWN) {
-      return known(cells.get(number), partition);
-    }
-    if (!takeRoom(length)) {
-      return overflow();
-    }
-    StratumCell cell = create(length, false);
-    keys.add(name, 0, length);
-    return enter(cell, partition);
+  private int find(byte[] buffer, int start, int length) {
+    return Math.max(UNKNOWN, keys.find(buffer, start, length));
   }
 
   private int spell(Event event) {
     return Stratum.spell(stratumFields, event, name, name.length - Decoder.PADDING);
   }
 
-  private StratumCell known(StratumCell cell, int partition) {
-    if (cell.inPartial) {
-      gates.collect(cell);
-      return cell;
+  /**
+   * Gives an unknown key a stratum, which is the overflow if there is no room.
+   *
+   * @return {@link #NO_KEY} if the key is not well formed
+   */
+  int enterKey(byte[] buffer, int start, int length, int partition) {
+    if (length == 0 || !decoder.readKey(buffer, start, length, keyFields)) {
+      return NO_KEY;
     }
-    return takeRoom(cell.stratum.name().length) ? enter(cell, partition) : overflow();
+    int nameLength = spell(keyFields);
+    return length > nameLength + MOST_KEY_PADDING
+        ? UNKNOWN
+        : enter(buffer, start, length, nameLength, partition);
   }
 
-  private boolean takeRoom(int nameLength) {
-    int needed = 1 + nameLength / NAME_BYTES_PER_ROOM;
+  /** The stratum of an event without a key, whose stratum fields have been read. */
+  int enterFields(Event event, int partition) {
+    int length = spell(event);
+    int known = length < 0 ? UNKNOWN : find(name, 0, length);
+    return known != UNKNOWN ? known : enter(name, 0, length, length, partition);
+  }
+
+  private int enter(byte[] key, int start, int length, int nameLength, int partition) {
+    int needed = 1 + (hasPlainSums ? Math.max(length, nameLength) : nameLength) / NAME_BYTES_PER_ROOM;
     if (nameLength < 0 || needed > roomLeft) {
-      return false;
+      return UNKNOWN;
     }
     roomLeft -= needed;
-    return true;
+    int stratum = keys.add(key, start, length);
+    names.add(name, 0, nameLength);
+    plain.begin(stratum, partition);
+    if (stratum == cellNumbers.length) {
+      cellNumbers = FlatArrays.reserve(cellNumbers, stratum + 1);
+    }
+    if (!hasPlainSums) {
+      giveCell(stratum);
+    } else if (hasRoomForCell()
+        && (isReplay ? beganWithCell.get(stratum) : cells.find(keys.names(), stratum) != null)) {
+      beganWithCell.set(stratum);
+      giveCell(stratum);
+    }
+    return stratum;
   }
 
-  private StratumCell create(int nameLength, boolean hasKey) {
-    Stratum stratum = new Stratum(Arrays.copyOf(name, nameLength));
-    return register(new StratumCell(compiled, stratum, compiled.shardOf(stratum, shards), hasKey));
+  /** A stratum without a cell only costs decodes, so cells never take the last half of the room. */
+  private boolean hasRoomForCell() {
+    return roomLeft - ROOM_OF_A_CELL >= room / 2;
   }
 
-  private StratumCell overflow() {
-    return overflow.inPartial ? overflow : enter(overflow, 0);
+  private void giveCell(int stratum) {
+    GroupNames ofKeys = keys.names();
+    StratumCell cell = cells.find(ofKeys, stratum);
+    if (cell == null) {
+      byte[] own = names.copyOf(stratum);
+      boolean keyed = mayBeKey(ofKeys.buffer(), ofKeys.start(stratum), ofKeys.length(stratum));
+      cell = new StratumCell(compiled, new Stratum(own), shardOf(stratum), keyed);
+      cells.add(ofKeys, stratum, cell);
+    }
+    cells.enter(cell, stratum, plain);
+    cellNumbers[stratum] = cell.number;
+    roomLeft -= hasPlainSums ? ROOM_OF_A_CELL : 0;
   }
 
-  private StratumCell enter(StratumCell cell, int partition) {
-    for (int channel = 0; channel < compiled.channels(); channel++) {
-      PpsReservoir reservoir = cell.reservoirs[channel];
-      if (recorded == null) {
-        if (cell.windowMs != windowMs) {
-          reservoir.empty(cell.windowMs == earlierWindowMs);
-        }
-        reservoir.pad(headStart);
-        allocation.size(reservoir, cell.stratum, cell.shard, channel, cell.keyed);
-      } else if (recorded.remaining() > 0) {
-        reservoir.read(recorded);
+  int shardOf(int stratum) {
+    return stratum == UNKNOWN ? 0 : shards.shardOf(names.buffer(), names.start(stratum));
+  }
+
+  /** The number of a stratum's gate in the {@link ThresholdCache}. */
+  int gateOf(int stratum) {
+    return cellNumbers[stratum];
+  }
+
+  /** Whether a stratum's next event is sure to go to its plain sums. */
+  boolean isSmall(int stratum) {
+    return cellNumbers[stratum] == 0
+        && stratum != UNKNOWN
+        && plain.events(stratum) < EVENTS_WORTH_A_CELL;
+  }
+
+  /** The cell that takes a stratum's next event, up to date; null if its plain sums do. */
+  StratumCell cellOf(int stratum) {
+    if (stratum == UNKNOWN) {
+      if (!cells.overflow.inPartial) {
+        cells.enter(cells.overflow, UNKNOWN, plain);
       }
-      reservoir.write(record);
+      return cells.overflow;
     }
-    for (int division = 0; division < cell.rows.length; division++) {
-      cell.rows[division] =
-          new BreakdownRowReservoir(
-              new BreakdownRowReservoir.Capacity(compiled.job().labelsPerStratum(), rowCapacity()));
+    if (cellNumbers[stratum] == 0) {
+      if (isSmall(stratum) || !hasRoomForCell()) {
+        return null;
+      }
+      giveCell(stratum);
     }
-    for (int extreme = 0; extreme < cell.extremes.length; extreme++) {
-      cell.extremes[extreme] =
-          new MinMaxTable(
-              new BreakdownRowReservoir.Capacity(
-                  compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum()));
-    }
-    cell.windowMs = windowMs;
-    cell.home = partition;
-    cell.inPartial = true;
-    cell.entry = entered.size();
-    entered.add(cell);
+    StratumCell cell = cells.get(cellNumbers[stratum]);
+    gates.collect(cell);
     return cell;
-  }
-
-  private int rowCapacity() {
-    int rows = compiled.job().rowsPerStratum();
-    if (recorded == null) {
-      rows =
-          Math.max(
-              BreakdownRowReservoir.Capacity.LEAST.rows(), (int) (rows * allocation.rowShare()));
-    } else if (recorded.remaining() > 0) {
-      rows = recorded.integer();
-    }
-    shrankRows |= rows != compiled.job().rowsPerStratum();
-    record.number(rows);
-    return rows;
-  }
-
-  /** Whether the partial's reservoirs of rows are smaller than the job asks for. */
-  boolean shrankRows() {
-    return shrankRows;
-  }
-
-  /** Every cell, by number. */
-  List<StratumCell> cells() {
-    return cells;
   }
 
   /** How many more strata the current partial admits, if their names are short. */
@@ -324,43 +271,17 @@ final class StratumTable {
     return roomLeft;
   }
 
-  /** How many cells the current partial has. */
-  int entered() {
-    return entered.size();
+  /** How many strata the current partial has. */
+  int size() {
+    return names.size() - (cells.overflow.inPartial ? 0 : 1);
   }
 
-  /**
-   * Each shard's cells. All shards get the overflow. They are in the order of their names, which
-   * compresses well and lets a merger pass through its own strata in step with them.
-   */
-  List<Share> shares(InvalidEventTally invalid, boolean withBlocks) {
-    gates.closeAll();
-    WireWriter[] sums =
-        IntStream.range(0, shards).mapToObj(shard -> new WireWriter()).toArray(WireWriter[]::new);
-    int[] strata = new int[shards];
-
-    byName.sort(BY_NAME);
-    for (StratumCell cell : byName) {
-      if (!cell.inPartial) {
-        continue;
-      }
-
-      int last = isOverflow(cell) ? shards - 1 : cell.shard;
-      for (int shard = cell.shard; shard <= last; shard++) {
-        cell.write(sums[shard], withBlocks);
-        strata[shard]++;
-      }
+  /** What replay needs. That includes the reservoirs' states only if something rests on them. */
+  byte[] record(boolean withReservoirs) {
+    WireWriter out = new WireWriter();
+    if (hasPlainSums) {
+      out.bytes(beganWithCell.toByteArray());
     }
-    return IntStream.range(0, shards)
-        .mapToObj(shard -> new Share(invalid.ofShard(shard), strata[shard], sums[shard]))
-        .toList();
-  }
-
-  byte[] record() {
-    return record.toBytes();
-  }
-
-  boolean isOverflow(StratumCell cell) {
-    return cell == overflow;
+    return (withReservoirs ? out.append(cells.record()) : out).toBytes();
   }
 }

@@ -26,12 +26,7 @@ public final class WireReader {
     this.bytes = bytes;
   }
 
-  /** A second reader at the same position. Reading from it does not move this one. */
-  public WireReader ahead() {
-    WireReader ahead = new WireReader(bytes);
-    ahead.position = position;
-    return ahead;
-  }
+
 
   /**
    * A reader of a message that ends with a checksum; empty if it is null or the checksum is wrong.
@@ -145,11 +140,7 @@ public final class WireReader {
     return Arrays.copyOfRange(bytes, start, start + length);
   }
 
-  /** Whether the next bytes, whose number has been read already, are these. It does not move. */
-  public boolean isAt(byte[] expected, int length) {
-    return length == expected.length
-        && Arrays.equals(bytes, position, position + length, expected, 0, length);
-  }
+
 
   /** Reads what {@link WireWriter#compressed} wrote. */
   public byte[] compressed() {

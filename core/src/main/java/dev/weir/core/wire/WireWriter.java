@@ -104,6 +104,11 @@ public final class WireWriter {
     return copy(other.bytes, 0, other.size);
   }
 
+  /** The same for what lies between two of its earlier sizes. */
+  public WireWriter append(WireWriter other, int from, int to) {
+    return copy(other.bytes, from, to - from);
+  }
+
   /** Writes bytes with no length before them. */
   public WireWriter copy(byte[] buffer, int start, int length) {
     reserve(length);

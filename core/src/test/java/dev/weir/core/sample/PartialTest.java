@@ -20,7 +20,7 @@ class PartialTest {
 
   private static byte[] withSum(double sum) {
     Partial like = Toy.partial(1, Toy.window(0), new OffsetSpan(0, 0, 1, true, true, false));
-    var share = new StratumTable.Share(InvalidEvents.NONE, 1, new WireWriter().whole(sum));
+    var share = new Partial.Share(InvalidEvents.NONE, 1, new WireWriter().whole(sum));
     return new Partial(like.header(), like.counts(), List.of(), share).toBytes();
   }
 

@@ -92,7 +92,7 @@ class ThresholdCacheTest {
   private static byte[] written(List<StratumCell> cells) {
     WireWriter out = new WireWriter();
     for (StratumCell cell : cells) {
-      cell.write(out, false);
+      cell.write(out);
       cell.reservoirs[0].write(out);
       cell.reservoirs[1].write(out);
     }

@@ -1,0 +1,64 @@
+package dev.weir.core.job;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
+
+/** Finds a stratum's shard from its name. It allocates only for text that is not ASCII. */
+public final class ShardChooser {
+  private static final Hasher64 HASHER = Hashing.komihash5_0();
+
+
+  private final boolean[] isHashed;
+  private final int shards;
+
+/** The values as hash4j streams strings: their UTF-16 units, and then how many there were. */
+private byte[] stream = {};
+
+  public ShardChooser(CompiledJob compiled, int shards) {
+    this.shards = compiled.shardFields().isEmpty() ? 1 : shards;
+    isHashed = new boolean[compiled.job().strata().size()];
+    compiled.shardFields().forEach(field -> isHashed[compiled.job().strata().indexOf(field)] = true);
+  }
+
+  public int shardOf(byte[] name, int start) {
+    if (shards == 1) {
+      return 0;
+    }
+    int length = 0;
+    int from = start;
+    for (boolean wanted : isHashed) {
+      int end = Stratum.endOfValue(name, from);
+      if (wanted) {
+        length = put(name, from, end, length);
+      }
+      from = end + 1;
+    }
+    return Math.floorMod(HASHER.hashBytesToLong(stream, 0, length), shards);
+  }
+
+private int put(byte[] text, int from, int end, int start) {
+    int most = start + 2 * (end - from) + Integer.BYTES;
+    stream = most <= stream.length ? stream : Arrays.copyOf(stream, 2 * most);
+    int at = start;
+    int next = from;
+    while (next < end && text[next] >= 0) {
+      at = putUnit(text[next++], at);
+    }
+    if (next < end) {
+      for (int unit : new String(text, next, end - next, UTF_8).chars().toArray()) {
+        at = putUnit(unit, at);
+      }
+    }
+    int units = (at - start) / 2;
+    return putUnit(units >>> Character.SIZE, putUnit(units, at));
+  }
+
+  private int putUnit(int unit, int at) {
+    stream[at] = (byte) unit;
+    stream[at + 1] = (byte) (unit >>> Byte.SIZE);
+    return at + 2;
+  }
+}

@@ -1,0 +1,116 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Condition;
+import dev.weir.core.job.Event;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Stratum;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * For one query, the group of each of a window's strata and the sources that it adds to, as flat
+ * columns. A group's name has null for the fields outside the stratum.
+ */
+final class StratumGroups {
+  private static final int NAMES_IN_A_BLOCK = 64;
+
+  final GroupDictionary groups = new GroupDictionary();
+
+  private final int[] groupOf;
+
+  /** By source and stratum. Null for a source that takes every stratum. */
+  private final boolean[][] passes;
+
+  private final Condition[] conditions;
+  private final Job job;
+  private final Event fields;
+
+  // Indexes among the stratum's fields: of each GROUP BY field or -1, and of those that are tested.
+  private final int[] grouped;
+  private final int[] tested;
+
+  /** Where each field of the stratum in hand begins, and then where the next name would. */
+  private final int[] fieldStarts;
+
+  private byte[] block = {};
+
+  StratumGroups(CompiledJob compiled, CompiledJob.Output output, GroupNames strata) {
+    job = compiled.job();
+    List<Integer> ofStratum = job.strata();
+    fields = new Event(job.fields().size());
+    fieldStarts = new int[ofStratum.size() + 1];
+    grouped = output.query().groupBy().stream().mapToInt(ofStratum::indexOf).toArray();
+    conditions = output.sources().stream().map(CompiledJob.Source::strata).toArray(Condition[]::new);
+    tested = Arrays.stream(conditions).flatMap(Condition::fields).distinct().mapToInt(ofStratum::indexOf).toArray();
+    passes = new boolean[conditions.length][];
+    Arrays.setAll(passes, s -> conditions[s].equals(Condition.ALWAYS) ? null : new boolean[strata.size()]);
+    groupOf = new int[strata.size()];
+
+    int[] starts = new int[NAMES_IN_A_BLOCK];
+    int[] lengths = new int[NAMES_IN_A_BLOCK];
+    int[] numbers = new int[NAMES_IN_A_BLOCK];
+    for (int first = WindowStrata.FIRST; first < strata.size(); first += NAMES_IN_A_BLOCK) {
+      int count = Math.min(NAMES_IN_A_BLOCK, strata.size() - first);
+      spellBlock(strata, first, count, starts, lengths);
+      groups.addAll(block, starts, lengths, count, numbers);
+      System.arraycopy(numbers, 0, groupOf, first, count);
+    }
+  }
+
+  private void spellBlock(GroupNames strata, int first, int count, int[] starts, int[] lengths) {
+    int most = (strata.start(first + count) - strata.start(first) + count) * grouped.length;
+    if (block.length < most + GroupNames.PADDING) {
+      block = new byte[most + GroupNames.PADDING];
+    }
+    for (int i = 0, at = 0; i < count; i++) {
+      split(strata.buffer(), strata.start(first + i));
+      test(strata.buffer(), first + i);
+      starts[i] = at;
+      at = spell(strata.buffer(), at);
+      lengths[i] = at - starts[i];
+    }
+  }
+
+  private void split(byte[] name, int start) {
+    fieldStarts[0] = start;
+    for (int field = 1; field < fieldStarts.length; field++) {
+      fieldStarts[field] = Stratum.endOfValue(name, fieldStarts[field - 1]) + 1;
+    }
+  }
+
+  private void test(byte[] name, int stratum) {
+    for (int field : tested) {
+      Stratum.copyValue(job, field, name, fieldStarts[field], fieldStarts[field + 1] - 1, fields);
+    }
+    for (int source = 0; source < passes.length; source++) {
+      if (passes[source] != null) {
+        passes[source][stratum] = conditions[source].test(fields);
+      }
+    }
+  }
+
+  private int spell(byte[] name, int from) {
+    int at = from;
+    for (int field : grouped) {
+      if (field < 0) {
+        block[at++] = GroupNames.NULL;
+      } else {
+        int length = fieldStarts[field + 1] - fieldStarts[field];
+        System.arraycopy(name, fieldStarts[field], block, at, length);
+        at += length;
+      }
+    }
+    return at;
+  }
+
+  int groupOf(int stratum) {
+    return groupOf[stratum];
+  }
+
+  boolean addsTo(int stratum, int source) {
+    return passes[source] == null || passes[source][stratum];
+  }
+}

@@ -1,0 +1,115 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.aggregate.FlatArrays;
+import dev.weir.core.aggregate.GroupColumn;
+import dev.weir.core.estimate.SkippedBlockEstimateCodec;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.SampledRange;
+import dev.weir.core.wire.WireReader;
+
+/**
+ * What the strata of a window's tail are estimated to have in skipped offsets, as flat columns. It
+ * also notes where each cell's blocks are in its partial, in case its stratum joins the head.
+ */
+final class TailBlocks implements GroupColumn {
+  // The columns of a cell. Cells are numbered from 1, and each links to its stratum's one before.
+  private static final int PLACE = 0;
+  private static final int START = 1;
+  private static final int LENGTH = 2;
+  private static final int EARLIER = 3;
+  private static final int COLUMNS = 4;
+
+  private final int terms;
+  private final SkippedBlockEstimateCodec worth = new SkippedBlockEstimateCodec();
+
+  /** By stratum and term: the estimate, and then its variance. */
+  private double[] sums = {};
+
+  private int[] lastCells = {};
+  private int[] cells = {};
+  private int cellCount;
+
+  TailBlocks(int terms) {
+    this.terms = terms;
+  }
+
+  /** For each of a partial's blocks, the mean odds of skipping over its skipped offsets. */
+  static double[] oddsByBlock(Partial partial) {
+    int blocks = partial.ranges().stream().mapToInt(SampledRange::block).max().orElse(-1) + 1;
+    double[] odds = new double[blocks];
+    double[] skipped = new double[blocks];
+    partial.ranges().forEach(range -> skipped[range.block()] += (double) range.skipped());
+    for (SampledRange range : partial.ranges()) {
+      odds[range.block()] += range.odds() * (double) range.skipped() / skipped[range.block()];
+    }
+    return odds;
+  }
+
+  @Override
+  public void reserve(int strata) {
+    sums = FlatArrays.reserve(sums, 2 * terms * strata);
+    lastCells = FlatArrays.reserve(lastCells, strata);
+  }
+
+  /**
+   * Adds the blocks of one cell. A block that was worth y, at odds a, adds a·y to the estimate and
+   * a(a + 1)·y² to the variance. Nothing is taken off for what was to be expected, which is right
+   * for a stratum that most blocks lack, and cautious for any other.
+   */
+  void add(int stratum, WireReader in, int place, double[] oddsByBlock) {
+    in.shortReal();
+    int length = in.count();
+    if (length == 0) {
+      return;
+    }
+    link(stratum, place, in.skip(0), length);
+    for (int end = in.remaining() - length; in.remaining() > end; ) {
+      double odds = oddsByBlock[in.integer()];
+      for (int term = 0; term < terms; term++) {
+        worth.read(in);
+        double amount = worth.at(1);
+        // Each event adds its own odds to the count, so those cannot be more than it.
+        odds = term == 0 && amount > 0 ? Math.min(odds, amount) : odds;
+        sums[2 * (stratum * terms + term)] += amount;
+        sums[2 * (stratum * terms + term) + 1] += amount * amount * (1 + 1 / odds);
+      }
+    }
+  }
+
+  private void link(int stratum, int place, int start, int length) {
+    int at = COLUMNS * ++cellCount;
+    cells = FlatArrays.reserve(cells, at + COLUMNS);
+    cells[at + PLACE] = place;
+    cells[at + START] = start;
+    cells[at + LENGTH] = length;
+    cells[at + EARLIER] = lastCells[stratum];
+    lastCells[stratum] = cellCount;
+  }
+
+  double amount(int stratum, int term) {
+    return sums[2 * (stratum * terms + term)];
+  }
+
+  double variance(int stratum, int term) {
+    return sums[2 * (stratum * terms + term) + 1];
+  }
+
+  void addTo(int stratum, StratumSums head) {
+    head.addSkipped(amount(stratum, 0));
+    for (int at = COLUMNS * lastCells[stratum]; at > 0; at = COLUMNS * cells[at + EARLIER]) {
+      head.keep(cells[at + PLACE], cells[at + START], cells[at + LENGTH]);
+    }
+  }
+
+  @Override
+  public void retain(int[] kept) {
+    FlatArrays.retain(sums, 2 * terms, kept);
+    FlatArrays.retain(lastCells, 1, kept);
+  }
+
+  @Override
+  public long bytes() {
+    return (long) Double.BYTES * sums.length
+        + (long) Integer.BYTES * (lastCells.length + cells.length);
+  }
+}

@@ -1,0 +1,338 @@
+package dev.weir.core.merge;
+
+import dev.weir.core.aggregate.FlatArrays;
+import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.aggregate.NameColumns;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Stratum;
+import dev.weir.core.sample.BreakdownRowReservoir.Capacity;
+import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.PlainSums;
+import dev.weir.core.wire.WireReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+
+/**
+ * One shard's strata in one window, numbered in the order in which they came, in bounded room.
+ *
+ * <p>The <i>head</i> is those that are studied one by one, each with its {@link StratumSums}: all
+ * that a reader sampled, the first few thousand, and at the close the largest. Plans and what is
+ * learned come from the head alone. The <i>tail</i> is the rest, which are only rows of flat
+ * columns. A job with few strata has no tail.
+ */
+final class WindowStrata {
+  /** The numbers below this are those of the overflow, and of what is added and never read. */
+  static final int FIRST = 2;
+
+  private static final int UNWANTED = 1;
+
+  /** How many strata, in all shards, are in the head for having come first. */
+  private static final int FIRST_COMERS = 1 << 14;
+
+  /** A shard's bounds need at least this many to learn from. */
+  private static final int FEWEST_FIRST_COMERS = 512;
+
+  private static final int NAMES_IN_A_BLOCK = 64;
+
+  /** What the groups of evicted strata have lost, by query. Empty until any is evicted. */
+  final List<EvictedAmounts> evicted = new ArrayList<>();
+
+  final PlainSums plain;
+  final TailBlocks blocks;
+  final WindowRoom room;
+
+  private final CompiledJob compiled;
+  private final StratumToGroupCache groupCache;
+  private final Optional<QueryGroupShare> share;
+  private final GroupDictionary names = new GroupDictionary();
+
+  /** The sums of the numbers below {@link #FIRST}, and then the head. */
+  private final List<StratumSums> studied = new ArrayList<>();
+
+  /** By stratum, its index in that list plus one, or 0 if it is in the tail. */
+  private int[] places = {};
+
+  private int firstComers = Integer.MAX_VALUE;
+  private boolean hasBlocks;
+  private double leastKeep = 1;
+private boolean wasCrowded;
+  private long rowsHeld;
+  private Capacity rowCapacity;
+
+  WindowStrata(
+      CompiledJob compiled, StratumToGroupCache groupCache, int room, Optional<QueryGroupShare> share) {
+    this.compiled = compiled;
+    this.groupCache = groupCache;
+    this.share = share;
+    this.room = new WindowRoom(compiled, room);
+    plain = new PlainSums(compiled);
+    blocks = new TailBlocks(compiled.terms().size());
+    rowCapacity = new Capacity(compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum());
+    names.add(Stratum.OVERFLOW.name());
+    names.add(new byte[] {GroupNames.NULL, GroupNames.NULL});
+    reserve();
+    while (studied.size() < FIRST) {
+      studied.add(new StratumSums(compiled, StratumToGroupCache.overflow(), Capacity.LEAST));
+      places[studied.size() - 1] = studied.size();
+    }
+  }
+
+  private void reserve() {
+    places = FlatArrays.reserve(places, size());
+    plain.reserve(size());
+    blocks.reserve(hasBlocks ? size() : 0);
+  }
+
+  /** Adds a partial, given its index among those of the window. */
+  void add(Partial partial, int place) {
+    WireReader in = partial.sums();
+    hasBlocks |= !partial.ranges().isEmpty();
+leastKeep = Math.min(leastKeep, partial.counts().unopened().leastKeep());
+    reserve();
+    int cells = partial.strata();
+    if (compiled.hasPlainSums()) {
+      firstComers = Math.max(FEWEST_FIRST_COMERS, Math.min(FIRST_COMERS / in.integer(), room.units() / 2));
+      cells = Objects.checkIndex(in.integer(), partial.strata() + 1);
+    }
+    for (int i = 0; i < cells; i++) {
+      addCell(in, partial, place);
+    }
+    if (cells < partial.strata()) {
+      addColumns(Objects.checkIndex(partial.strata() - cells, in.remaining()), in, partial, place);
+    }
+    if (in.remaining() > 0) {
+      throw new IllegalArgumentException("More follows its last stratum");
+    }
+  }
+
+  private void addCell(WireReader cell, Partial partial, int place) {
+    byte[] name = cell.bytes();
+    int stratum = share.isEmpty() ? names.add(name) : fold(name);
+    reserve();
+    StratumSums sums = study(stratum);
+    rowsHeld -= sums.rowsHeld();
+    sums.add(cell, partial, place);
+    rowsHeld += sums.rowsHeld();
+    while (room.isExceededBy(rowsHeld) && !rowCapacity.equals(Capacity.LEAST)) {
+      rowCapacity = rowCapacity.halved();
+      head().forEach(each -> each.shrinkRowsTo(rowCapacity));
+      countRows();
+    }
+    fitInRoom();
+  }
+
+  private void countRows() {
+    rowsHeld = studied.stream().mapToLong(StratumSums::rowsHeld).sum();
+  }
+
+  private void addColumns(int count, WireReader in, Partial partial, int place) {
+    int[] strata = numbersOf(new NameColumns.Speller(compiled.job().strata().size(), in), count);
+    reserve();
+    PlainSums cells = PlainSums.read(compiled, count, in);
+    double[] odds = TailBlocks.oddsByBlock(partial);
+    for (int i = 0; i < count; i++) {
+      if (!isInTail(strata[i]) || studied.size() - FIRST < firstComers) {
+        study(strata[i]).add(cells, i, in, partial, place);
+        strata[i] = UNWANTED;
+      } else if (odds.length > 0) {
+        blocks.add(strata[i], in, place, odds);
+      }
+    }
+    plain.merge(strata, cells);
+    fitInRoom();
+  }
+
+  private int[] numbersOf(NameColumns.Speller speller, int count) {
+    int[] strata = new int[count];
+    int[] starts = new int[NAMES_IN_A_BLOCK];
+    int[] lengths = new int[NAMES_IN_A_BLOCK];
+    int[] numbers = new int[NAMES_IN_A_BLOCK];
+    for (int done = 0; done < count; done += NAMES_IN_A_BLOCK) {
+      int more = Math.min(NAMES_IN_A_BLOCK, count - done);
+      byte[] block = speller.next(more, starts, lengths);
+      if (share.isEmpty()) {
+        names.addAll(block, starts, lengths, more, numbers);
+      } else {
+        for (int i = 0; i < more; i++) {
+          numbers[i] = fold(Arrays.copyOfRange(block, starts[i], starts[i] + lengths[i]));
+        }
+      }
+      System.arraycopy(numbers, 0, strata, done, more);
+    }
+    return strata;
+  }
+
+  /** The stratum that has the sums for a name and its like, as far as the share wants them. */
+  private int fold(byte[] name) {
+    int known = names.find(name);
+    if (known != GroupDictionary.ABSENT) {
+      return known;
+    }
+    QueryGroupShare wanted = share.orElseThrow();
+    StratumToGroupCache.Member member = groupCache.memberFor(new Stratum(name));
+    return wanted.has(member) ? names.add(wanted.representativeOf(member).name()) : UNWANTED;
+  }
+
+  /** A stratum's sums. It joins the head if it was in the tail. */
+  private StratumSums study(int stratum) {
+    if (isInTail(stratum)) {
+      StratumSums sums = newSums(stratum);
+      addTailTo(stratum, sums);
+      enlist(stratum, sums);
+    }
+    return sumsOf(stratum);
+  }
+
+  private void enlist(int stratum, StratumSums sums) {
+    sums.numbered(studied.size() - FIRST);
+    studied.add(sums);
+    places[stratum] = studied.size();
+    room.enter(sums.member(), groupCache.roomFor(sums.member()));
+  }
+
+  /** The sums of a stratum that may have had no event; null if it is new and there is no room. */
+  StratumSums expect(Stratum stratum) {
+    if (names.find(stratum.name()) == GroupDictionary.ABSENT && roomUsed() >= room.units()) {
+      return null;
+    }
+    int number = names.add(stratum.name());
+    reserve();
+    return study(number);
+  }
+
+  /** Empty sums under a stratum's name, which are no part of the head. */
+  StratumSums newSums(int stratum) {
+    var member = groupCache.memberFor(new Stratum(names().copyOf(stratum)));
+    return new StratumSums(compiled, member, rowCapacity);
+  }
+
+  /** Adds a stratum of the tail to some sums. */
+  void addTailTo(int stratum, StratumSums sums) {
+    if (plain.events(stratum) > 0) {
+      sums.add(plain, stratum);
+      if (hasBlocks) {
+        blocks.addTo(stratum, sums);
+      }
+    }
+  }
+
+  /** Moves the window's largest strata into the head. Sizes are classed by powers of 2. */
+  void studyLargest() {
+    if (!hasTail()) {
+      return;
+    }
+    int[] wanted = new int[Long.SIZE + 1];
+    for (int stratum = FIRST; stratum < size(); stratum++) {
+      wanted[sizeClass(stratum)]++;
+    }
+    for (int sizeClass = 0, left = firstComers / 2; sizeClass < wanted.length; sizeClass++) {
+      wanted[sizeClass] = Math.min(left, wanted[sizeClass]);
+      left -= wanted[sizeClass];
+    }
+    for (int stratum = FIRST; stratum < size(); stratum++) {
+      if (wanted[sizeClass(stratum)]-- > 0) {
+        study(stratum);
+      }
+    }
+  }
+
+  private int sizeClass(int stratum) {
+    return Long.numberOfLeadingZeros((long) estimatedEvents(stratum));
+  }
+
+double estimatedEvents(int stratum) {
+    return isInTail(stratum) ? estimatedWorth(stratum, 0) : sumsOf(stratum).estimatedEvents();
+  }
+
+  /** What a stratum of the tail adds to a term, among the offsets that were read or skipped. */
+  double estimatedWorth(int stratum, int term) {
+    return plain.value(stratum, term) + (hasBlocks ? blocks.amount(stratum, term) : 0);
+  }
+
+  double decodedValue(int stratum, int term) {
+    return isInTail(stratum) ? plain.value(stratum, term) : sumsOf(stratum).estimator(term).decodedValue();
+  }
+
+  /** The most that a stratum's events can stand for. */
+  double mostValue(int stratum, int term) {
+    return (isInTail(stratum) ? plain.value(stratum, term) : sumsOf(stratum).estimator(term).most()) / leastKeep;
+  }
+
+  private void fitInRoom() {
+    wasCrowded |= roomUsed() >= room.units() - room.units() / 4 || room.isExceededBy(rowsHeld);
+    while ((roomUsed() > room.units() || room.isExceededBy(rowsHeld)) && size() > FIRST + 1) {
+      double keptShare = 0.75 * Math.min(1, (double) room.units() / (double) roomUsed());
+      evict(Math.max(1, (int) (keptShare * (size() - FIRST))));
+    }
+  }
+
+  private void evict(int keeping) {
+    var eviction = new Eviction(compiled, this, keeping);
+    int[] kept = names.retain(stratum -> stratum < FIRST || eviction.keeps(stratum));
+    plain.retain(kept);
+    blocks.retain(hasBlocks ? kept : new int[0]);
+    FlatArrays.retain(places, 1, kept);
+    List<StratumSums> before = List.copyOf(studied);
+    head().clear();
+    room.clear();
+    for (int stratum = FIRST; stratum < size(); stratum++) {
+      if (!isInTail(stratum)) {
+        enlist(stratum, before.get(places[stratum] - 1));
+      }
+    }
+    countRows();
+    share.ifPresent(QueryGroupShare::forgetRepresentatives);
+  }
+
+  private long roomUsed() {
+    return room.usedWith(size() - studied.size(), names().start(size()) - names().start(FIRST));
+  }
+
+/** A room that holds about half of it. The head of a small room takes half the units. */
+  int roomForHalf() {
+    long needed = Math.min(room.units(), Math.max(roomUsed(), room.neededFor(rowsHeld)));
+    double perTwoUnits = compiled.hasPlainSums() ? 1 + room.tailStrataPerUnit() : 0;
+    return (int) Math.max(1, Math.min((double) needed / 2, (size() - FIRST) / perTwoUnits));
+  }
+
+  /** Whether it ever came near the end of its room, where older methods turned strata away. */
+  boolean wasCrowded() {
+    return wasCrowded;
+  }
+
+  /** One more than the last stratum's number. */
+  int size() {
+    return names.size();
+  }
+
+  GroupNames names() {
+    return names.names();
+  }
+
+  boolean hasTail() {
+    return size() > studied.size();
+  }
+
+  boolean isInTail(int stratum) {
+    return places[stratum] == 0;
+  }
+
+  /** Only for a stratum of the head. */
+  StratumSums sumsOf(int stratum) {
+    return studied.get(places[stratum] - 1);
+  }
+
+  /** In the order in which they joined it. */
+  List<StratumSums> head() {
+    return studied.subList(FIRST, studied.size());
+  }
+
+  /** The events that readers had no room for. They might belong to any group. */
+  StratumSums overflow() {
+    return studied.get(0);
+  }
+}

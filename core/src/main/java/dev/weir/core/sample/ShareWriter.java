@@ -1,0 +1,112 @@
+package dev.weir.core.sample;
+
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.aggregate.NameColumns;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.ShardChooser;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Divides a finished {@link StratumTable} among the shards, as {@link Partial#sums} describes. */
+final class ShareWriter {
+  private static final int NO_SHARD = -1;
+
+  private final CompiledJob compiled;
+  private final int shards;
+  private final ShardChooser chooser;
+  private final StratumTable strata;
+  private final SkippedBlockSums blocks;
+
+  ShareWriter(CompiledJob compiled, int shards, StratumTable strata, SkippedBlockSums blocks) {
+    this.compiled = compiled;
+    this.shards = shards;
+    this.strata = strata;
+    this.blocks = blocks;
+    chooser = new ShardChooser(compiled, shards);
+  }
+
+  /** Each shard's strata. All shards get the overflow. The table is of no more use afterwards. */
+  List<Partial.Share> shares(InvalidEventTally invalid, boolean withBlocks) {
+    if (withBlocks) {
+      blocks.reserve(strata.names.size());
+    }
+    int[] shardOfPlain = new int[strata.names.size()];
+    shardOfPlain[StratumTable.UNKNOWN] = NO_SHARD;
+    List<List<StratumCell>> cells = cellsByShard(shardOfPlain);
+    int[][] plain = plainByShard(shardOfPlain);
+    List<Partial.Share> shares = new ArrayList<>();
+    for (int shard = 0; shard < shards; shard++) {
+      WireWriter out = new WireWriter();
+      if (compiled.hasPlainSums()) {
+        out.number(shards).number(cells.get(shard).size());
+      }
+      writeCells(cells.get(shard), withBlocks, out);
+      if (plain[shard].length > 0) {
+        writeColumns(plain[shard], withBlocks, out);
+      }
+      int count = cells.get(shard).size() + plain[shard].length;
+      shares.add(new Partial.Share(invalid.ofShard(shard), count, out));
+    }
+    return shares;
+  }
+
+  /** Leaves each stratum's events all in its cell or all in its plain sums, and marks which. */
+  private List<List<StratumCell>> cellsByShard(int[] shardOfPlain) {
+    List<List<StratumCell>> byShard = new ArrayList<>();
+    while (byShard.size() < shards) {
+      byShard.add(new ArrayList<>());
+    }
+    StratumCells all = strata.cells;
+    for (StratumCell cell : compiled.hasPlainSums() ? all.entered() : all.enteredByName()) {
+      if (cell.entry == StratumTable.UNKNOWN) {
+        byShard.forEach(ofShard -> ofShard.add(cell));
+      } else if (compiled.hasPlainSums() && cell.isPlain()) {
+        strata.plain.add(cell.entry, cell);
+      } else {
+        strata.plain.addTo(cell.entry, cell.estimators, cell.extremes);
+        cell.eventsAtHome += strata.plain.eventsAtHome(cell.entry);
+        byShard.get(cell.shard).add(cell);
+        shardOfPlain[cell.entry] = NO_SHARD;
+      }
+    }
+    return byShard;
+  }
+
+  private int[][] plainByShard(int[] shardOfPlain) {
+    GroupNames names = strata.names;
+    int[] counts = new int[shards];
+    for (int stratum = 0; stratum < shardOfPlain.length; stratum++) {
+      if (shardOfPlain[stratum] != NO_SHARD) {
+        shardOfPlain[stratum] = chooser.shardOf(names.buffer(), names.start(stratum));
+        counts[shardOfPlain[stratum]]++;
+      }
+    }
+    int[][] byShard = Arrays.stream(counts).mapToObj(int[]::new).toArray(int[][]::new);
+    for (int stratum = shardOfPlain.length - 1; stratum >= 0; stratum--) {
+      int shard = shardOfPlain[stratum];
+      if (shard != NO_SHARD) {
+        byShard[shard][--counts[shard]] = stratum;
+      }
+    }
+    return byShard;
+  }
+
+  private void writeCells(List<StratumCell> cells, boolean withBlocks, WireWriter out) {
+    for (StratumCell cell : cells) {
+      cell.write(out);
+      if (withBlocks) {
+        blocks.write(cell.entry, out);
+      }
+    }
+  }
+
+  private void writeColumns(int[] numbers, boolean withBlocks, WireWriter out) {
+    NameColumns.write(strata.names, compiled.job().strata().size(), numbers, out);
+    strata.plain.write(numbers, out);
+    for (int i = 0; withBlocks && i < numbers.length; i++) {
+      blocks.write(numbers[i], out);
+    }
+  }
+}
