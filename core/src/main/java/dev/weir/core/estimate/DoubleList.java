@@ -15,9 +15,7 @@ public final class DoubleList {
     values[size++] = value;
   }
 
-  public int size() { return size; }
-
-public void addAll(DoubleList other) {
+  void addAll(DoubleList other) {
     values = Arrays.copyOf(values, values.length + other.size);
     System.arraycopy(other.values, 0, values, size, other.size);
     size += other.size;

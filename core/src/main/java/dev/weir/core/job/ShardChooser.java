@@ -1,12 +1,17 @@
 package dev.weir.core.job;
 
+import java.nio.charset.CodingErrorAction;
+import java.nio.charset.CharsetDecoder;
+import java.nio.CharBuffer;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
 
-/** Finds a stratum's shard from its name. It allocates only for text that is not ASCII. */
+/** Finds a stratum's shard from its name, without allocating. */
 public final class ShardChooser {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
@@ -16,6 +21,11 @@ public final class ShardChooser {
 
 /** The values as hash4j streams strings: their UTF-16 units, and then how many there were. */
 private byte[] stream = {};
+
+  // For text that is not ASCII.
+  private final CharsetDecoder decoder = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
+  private ByteBuffer bytes = ByteBuffer.allocate(0);
+  private CharBuffer chars = CharBuffer.allocate(0);
 
   public ShardChooser(CompiledJob compiled, int shards) {
     this.shards = compiled.shardFields().isEmpty() ? 1 : shards;
@@ -48,9 +58,9 @@ private int put(byte[] text, int from, int end, int start) {
       at = putUnit(text[next++], at);
     }
     if (next < end) {
-      for (int unit : new String(text, next, end - next, UTF_8).chars().toArray()) {
-        at = putUnit(unit, at);
-      }
+      for (decode(text, next, end); chars.hasRemaining(); ) {
+        at = putUnit(chars.get(), at);
+}
     }
     int units = (at - start) / 2;
     return putUnit(units >>> Character.SIZE, putUnit(units, at));
@@ -60,5 +70,14 @@ private int put(byte[] text, int from, int end, int start) {
     stream[at] = (byte) unit;
     stream[at + 1] = (byte) (unit >>> Byte.SIZE);
     return at + 2;
+  }
+
+private void decode(byte[] text, int from, int end) {
+    if (bytes.capacity() < end - from) {
+      bytes = ByteBuffer.allocate(2 * (end - from));
+      chars = CharBuffer.allocate(bytes.capacity());
+    }
+    decoder.reset().decode(bytes.clear().put(text, from, end - from).flip(), chars.clear(), true);
+    chars.flip();
   }
 }

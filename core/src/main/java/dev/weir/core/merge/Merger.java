@@ -222,7 +222,7 @@ public final class Merger {
     if (windowMs > replacedMs) {
       inputHas(partial.header().partitions());
     }
-    Partial held = spills(windowMs) ? partial.withSumsIn(spool::add) : partial;
+    Partial held = spills(partial) ? partial.withSumsIn(spool::add) : partial;
     boolean isNew = pending(windowMs).add(held, offset, partitions);
     pending(windowMs).heardMs = nowMs;
     bytesHeld += isNew ? held.bytes() : 0;
@@ -265,10 +265,7 @@ public final class Merger {
   }
 
   /** Half of the oldest window's extra memory is kept for the offsets of spilled partials. */
-  private boolean spills(long windowMs) {
-    return settings.waitsForAll()
-        && windowMs == ledger.settledBeforeMs()
-        && bytesHeld > settings.maxBytes() + settings.maxBytes() / 4;
+  private boolean spills(Partial partial) { return settings.waitsForAll() && partial.windowMs() == ledger.settledBeforeMs() && bytesHeld + partial.bytes() > settings.maxBytes() + settings.maxBytes() / 4;
   }
 
   /**

@@ -220,7 +220,7 @@ final class SkippedRangeBounds {
   }
 
   /** Rounds up, to keep results short. */
-  private static double withFewDigits(double error) {
+  static double withFewDigits(double error) {
     return error < 100 ? Math.ceil(8 * error) / 8 : Math.ceil(error);
   }
 

@@ -1,5 +1,7 @@
 package dev.weir.core.merge;
 
+import java.util.stream.Stream;
+import java.util.ArrayList;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.DoubleList;
@@ -31,6 +33,9 @@ final class TailBounds {
   /** A group's mean event is shrunk towards its peers', which has the weight of this many. */
   private static final double TYPICAL_EVENTS = 1;
 
+  /** What the head's groups of one class have, as a rule. */
+  private record Peers(double reach, double meanEvent, double deviation) {}
+
   private final TailGroups tail;
   private final int source;
   private final boolean learned;
@@ -42,11 +47,9 @@ final class TailBounds {
   private double[] skipped;
   private double[] deviations;
 
-  // By class.
-  private final double[] reaches = new double[CLASSES];
-  private final double[] meanEvents = new double[CLASSES];
+  private final Peers[] peersByClass = new Peers[CLASSES];
 
-  TailBounds(
+TailBounds(
       CompiledJob compiled,
       CompiledJob.Output output,
       int source,
@@ -77,34 +80,38 @@ final class TailBounds {
         : (double) coverage.unread() / (double) Math.max(1, coverage.covered());
   }
 
-  private void borrow(List<GroupSums> head, SkippedRangeBounds bounds) {
-    DoubleList[] ofPeers = new DoubleList[CLASSES];
-    DoubleList[] eventsOfPeers = new DoubleList[CLASSES];
-    Arrays.setAll(ofPeers, any -> new DoubleList());
-    Arrays.setAll(eventsOfPeers, any -> new DoubleList());
+private void borrow(List<GroupSums> head, SkippedRangeBounds bounds) {
+    List<List<GroupSums>> byClass = Stream.<List<GroupSums>>generate(ArrayList::new).limit(CLASSES).toList();
     for (GroupSums group : head) {
       // One whose partitions were read in full says nothing of the others.
       if (group.extrapolation(source).exposure() > 0) {
-        int sizeClass = classOf(group.events(source));
-        ofPeers[sizeClass].add(bounds.reach(group, source));
-        eventsOfPeers[sizeClass].add(group.extrapolation(source).eventWorth());
+        byClass.get(classOf(group.events(source))).add(group);
       }
     }
+    Peers last = new Peers(Double.POSITIVE_INFINITY, 1, 0);
     for (int sizeClass = 0; sizeClass < CLASSES; sizeClass++) {
-      DoubleList own = ofPeers[sizeClass];
-      for (int next = sizeClass + 1; next < CLASSES && own.size() < ENOUGH_PEERS; next++) {
-        own.addAll(ofPeers[next]);
-        eventsOfPeers[sizeClass].addAll(eventsOfPeers[next]);
+      List<GroupSums> peers = byClass.get(sizeClass);
+      for (int next = sizeClass + 1; next < CLASSES && peers.size() < ENOUGH_PEERS; next++) {
+        peers.addAll(byClass.get(next));
       }
-      boolean hasPeers = own.size() > 0;
-      reaches[sizeClass] = hasPeers ? own.sorted()[(int) (BORROWED * own.size())] : grown(sizeClass);
-      meanEvents[sizeClass] = hasPeers ? eventsOfPeers[sizeClass].sorted()[own.size() / 2] : Math.max(1, meanEvents[Math.max(0, sizeClass - 1)]);
+      last = peers.isEmpty() ? new Peers(2 * last.reach(), last.meanEvent(), last.deviation()) : describe(peers, bounds);
+      peersByClass[sizeClass] = last;
     }
   }
 
-  /** The reach of a class above all of the head's. With no head at all, nothing is known. */
-  private double grown(int sizeClass) {
-    return sizeClass == 0 ? Double.POSITIVE_INFINITY : 2 * reaches[sizeClass - 1];
+private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
+    DoubleList reaches = new DoubleList();
+    DoubleList meanEvents = new DoubleList();
+    double variances = 0;
+    for (GroupSums peer : peers) {
+      reaches.add(bounds.reach(peer, source));
+      meanEvents.add(peer.extrapolation(source).eventWorth());
+      variances += peer.extrapolation(source).varianceForTotals();
+    }
+    return new Peers(
+        reaches.sorted()[(int) (BORROWED * peers.size())],
+        meanEvents.sorted()[peers.size() / 2],
+        Math.sqrt(variances / peers.size()));
   }
 
   private static int classOf(double events) {
@@ -119,14 +126,16 @@ final class TailBounds {
 
   private Bound extrapolated(int group, ConfidenceConstants confidence) {
     double value = tail.value(group, source);
-    int sizeClass = classOf(events[group]);
-    double dearness = (value / meanEvents[sizeClass] + TYPICAL_EVENTS) / (events[group] + TYPICAL_EVENTS);
-    double reach = reaches[sizeClass] * (learned ? Math.max(1, dearness) : 1);
+    Peers peers = peersByClass[classOf(events[group])];
+    double dearness = (value / peers.meanEvent() + TYPICAL_EVENTS) / (events[group] + TYPICAL_EVENTS);
+    double reach = peers.reach() * (learned ? Math.max(1, dearness) : 1);
     double variance = deviations[group] * deviations[group];
     double below = learned ? confidence.arm(variance, 0) : skipped[group];
     // A sum of few events is skewed to the right.
     double above = confidence.arm(variance, reach) + reach / 2;
     Bound bound = new ErrorMargins(value + skipped[group], below, above).within(value, value + mostSkipped);
-    return learned ? bound.withStandardError(Math.ceil(8 * deviations[group]) / 8) : bound;
+    // Over many windows some events do escape, though no row of theirs shows a variance.
+  double error = Math.max(deviations[group], dearness * peers.deviation());
+  return learned ? bound.withError(SkippedRangeBounds.withFewDigits(error), Double.NaN) : bound;
   }
 }

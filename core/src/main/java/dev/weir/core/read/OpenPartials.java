@@ -58,6 +58,9 @@ final class OpenPartials {
 
   private static final long MOST_DETAIL_BYTES = 4 << 20;
 
+/** A smaller table overflows instead, or a flood would cost a partial for every few batches. */
+private static final int LEAST_ROOM_WORTH_SENDING = 1 << 13;
+
   private static final class Window {
     final List<OffsetSpan> spans = new ArrayList<>();
     BatchScanner scanner;
@@ -218,12 +221,16 @@ final class OpenPartials {
   boolean mustBeSent() {
     for (Window window : windows.values()) {
       if (window.scanner != null
-          && scanners.sizeLimit.isNear(window.scanner)
-          && cutsNoSampleShort()) {
+          && (isAboutToOverflow(window.scanner) || (scanners.sizeLimit.isNear(window.scanner) && cutsNoSampleShort()))) {
         return true;
       }
     }
     return windows.size() > MOST_WINDOWS;
+  }
+
+  /** An overflow widens every row, whereas a merger that is short of room keeps the largest. */
+  private boolean isAboutToOverflow(BatchScanner scanner) {
+    return scanner.roomUsed() > Math.max(LEAST_ROOM_WORTH_SENDING, scanners.room * 7L / 8);
   }
 
   private boolean cutsNoSampleShort() {

@@ -232,7 +232,7 @@ final class StratumTable {
   }
 
   int shardOf(int stratum) {
-    return stratum == UNKNOWN ? 0 : shards.shardOf(names.buffer(), names.start(stratum));
+    return stratum == UNKNOWN || cellNumbers[stratum] != 0 ? cells.get(cellNumbers[stratum]).shard : shards.shardOf(names.buffer(), names.start(stratum));
   }
 
   /** The number of a stratum's gate in the {@link ThresholdCache}. */

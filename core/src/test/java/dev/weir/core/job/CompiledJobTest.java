@@ -1,5 +1,7 @@
 package dev.weir.core.job;
 
+import dev.weir.core.aggregate.GroupNames;
+import com.dynatrace.hash4j.hashing.Hashing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -88,6 +90,17 @@ class CompiledJobTest {
 
     assertThat(IntStream.range(0, 100).map(site -> compiled.shardOf(stratum("s" + site, "hit"), 4)))
         .containsOnly(0);
+  }
+
+  @Test
+  void aStratumIsInTheShardWhereEarlierBuildsPutIt() {
+    CompiledJob compiled =  compiled(query(List.of(SITE, KIND), SUM), query(List.of(SITE), SUM));
+    for (String site : List.of("", "a", "Zürich", "ø", "x😀y", "long".repeat(100))) {
+      long hash = Hashing.komihash5_0().hashStream().putString(site).getAsLong();
+      Stratum stratum = new Stratum(GroupNames.spell(List.of(site, "hit")));
+
+      assertThat(compiled.shardOf(stratum, 1000)).isEqualTo(Math.floorMod(hash, 1000));
+    }
   }
 
   private static Stratum stratum(String site, String kind) {

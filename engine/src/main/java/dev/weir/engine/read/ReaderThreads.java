@@ -39,7 +39,7 @@ public final class ReaderThreads implements AutoCloseable {
 
   // Strata in one partial: bounded by the heap, and by the size of a Kafka record.
   private static final int LEAST_ROOM = 1024;
-  private static final int MOST_ROOM = 1 << 18;
+  private static final int MOST_ROOM = 1 << 20;
   private static final int MOST_PARTIAL_BYTES = 10 << 20;
 
   private final NodeContext context;
@@ -175,7 +175,7 @@ public final class ReaderThreads implements AutoCloseable {
     CompiledJob compiled = context.compiled();
     int shards = context.manifest().shards();
     long heapBytesEach = BatchScanner.heapBytesOfStratum(compiled);
-    long wireBytesEach = 80 + 110L * compiled.terms().size();
+    long wireBytesEach = 80 + (compiled.hasPlainSums() ? 15L : 110L) * compiled.terms().size();
     long byHeap = context.heapFor(HeapShare.READERS_STRATA) / (2L * readerThreads) / heapBytesEach;
     long most = Math.min(MOST_ROOM, MOST_PARTIAL_BYTES / wireBytesEach * Math.max(1, shards / 2));
     return (int) Math.max(LEAST_ROOM, Math.min(most, byHeap));

@@ -172,6 +172,10 @@ public final class Replay implements AutoCloseable {
               .map(id -> partials.get(id).orElseThrow().get(decision.shard()))
               .toList();
       var sums = new WindowSums(compiled, added, decision.used(), decision.past(), decision.room());
+      if (sums.wasCrowded() && decision.method() < MergeDecision.METHOD) {
+        listener.impossible(windowMs, "another version of Weir chose which of its groups fitted");
+        continue;
+      }
       Result result =
           ResultBuilder.result(compiled, windowMs, decision.shard(), sums, decision.priorEvidence())
               .withEdges(decision.edges())

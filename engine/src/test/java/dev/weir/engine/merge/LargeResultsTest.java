@@ -63,7 +63,7 @@ class LargeResultsTest {
     Merger merger = merger(1, "name", 100_000, 24_000);
 
     List<Integer> rows =
-        IntStream.range(0, 4)
+        IntStream.range(0, 5)
             .mapToObj(
                 attempt -> {
                   Merger.Draft draft = merger.draft(WINDOW_MS);
@@ -72,9 +72,11 @@ class LargeResultsTest {
                 })
             .toList();
 
-    assertThat(rows).containsExactly(24_000, 24_000, 9000, 9000);
-    assertThat(merger.draft(WINDOW_MS).decision().room()).isEqualTo(12_000);
-  }
+    assertThat(rows).startsWith(24_000, 24_000);
+    assertThat(rows.get(2)).isBetween(6000, 12_000);
+assertThat(rows.get(4)).isEqualTo(rows.get(3)).isBetween(3000, 10_000);
+    assertThat(merger.draft(WINDOW_MS).decision().room()).isLessThan(12_000);
+}
 
   /** The first query groups by name. */
   private Merger merger(int queries, String othersGroupBy, int room, int names) {

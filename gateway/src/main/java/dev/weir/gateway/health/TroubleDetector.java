@@ -78,7 +78,8 @@ public final class TroubleDetector {
     }
     troubles.addAll(InputTroubleDetector.of(job, evidence));
     checkDeadLetters();
-    evidence
+checkRoom();
+evidence
         .unused()
         .forEach(
             (query, lately) -> lately.trouble(query, job.tolerance()).ifPresent(troubles::add));
@@ -279,13 +280,30 @@ public final class TroubleDetector {
         .orElse("");
   }
 
+  private static boolean hasTooManyGroups(WindowHealth window) {
+    return window.reasons().contains(Cause.TOO_MANY_GROUPS.label());
+  }
+
+  private void checkRoom() {
+    if (latest().filter(TroubleDetector::hasTooManyGroups).isPresent()) {
+      add(
+          Cause.TOO_MANY_GROUPS,
+          Severity.WARNING,
+          "",
+          "There are more groups than fit in memory",
+          "In the latest window the smallest groups have no rows, and rows that may have lost events have wider bounds.",
+          "Give the mergers more memory, add mergers and shards, or group by less. More readers will not help."
+              + " If every row is flagged, look for group values of over 1 KB.");
+    }
+  }
+
   private void checkOverload(KafkaHealthReport.Input input) {
     List<ClusterState.Member> live = evidence.nodes().stream().filter(n -> !n.silent()).toList();
     double rate = live.stream().mapToDouble(node -> node.status().eventsPerSecond()).sum();
     double read =
         live.stream().mapToDouble(node -> node.readShare() * node.status().eventsPerSecond()).sum();
     Optional<WindowHealth> window = latest();
-    boolean offTarget = window.filter(w -> w.reasons().contains("accuracy")).isPresent();
+    boolean offTarget = window.filter(w -> w.reasons().contains("accuracy") && !hasTooManyGroups(w)).isPresent();
     boolean sampling = rate >= 1 && read < 0.99 * rate;
     if (!sampling && (!offTarget || window.get().reasons().contains("missing_input"))) {
       return;

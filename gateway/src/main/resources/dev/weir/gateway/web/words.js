@@ -8,6 +8,7 @@ const REASONS = new Map([
   ['uncertain_cut', 'some events may belong to a neighbouring window, so the range allows for the worst'],
   ['missing_input', 'some events could not be read in time, so the range allows for the worst'],
   ['invalid_input', 'some events in the stream were malformed, and add nothing to sums'],
+  ['too_many_groups', 'there were more groups than fit in memory, so the range allows for those left out'],
   ['late_input', 'some events came too late for their windows, or had no usable time'],
 ]);
 

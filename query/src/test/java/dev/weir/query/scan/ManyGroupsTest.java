@@ -1,0 +1,148 @@
+package dev.weir.query.scan;
+
+import static dev.weir.query.scan.SalesAudit.assertHonest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.JobFileRules;
+import dev.weir.core.merge.Result;
+import dev.weir.core.sample.SamplingRecord;
+import dev.weir.query.JobFile;
+import dev.weir.query.scan.Sale.Form;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Windows in which three large shops come among thousands of small ones. */
+class ManyGroupsTest {
+  private static final CompiledJob COMPILED = Sales.compiledWithoutBreakdown();
+  private static final List<String> LARGE = List.of("shöp0", "shöp1", "shöp2");
+  private static final int READER_ROOM = 1 << 20;
+
+  /** A shard's head is then 1,500 strata at first, and its tail has room for twice as many. */
+  private static final int ROOM = 3000;
+
+  private static final String WITH_EXTREMES =
+      Sales.JOB.formatted(16)
+          + """
+            extremes:
+              sql: >
+                SELECT shop, MAX(price) AS dearest, MIN(tip) AS meanest, SUM(price) / 7.0 AS daily
+                FROM sales GROUP BY TUMBLE(INTERVAL '10' SECOND), shop
+          """;
+
+  private final Random random = new Random(1);
+
+  @Test
+  void rowsFromPlainSumsAreThoseThatAnEstimatorForEachStratumGives() {
+    List<Sale> sales = sales(12_000, Form.values());
+    var plain = new CompiledJob(JobFile.parse(WITH_EXTREMES));
+    var stored = new CompiledJob(JobFile.parse(WITH_EXTREMES, JobFileRules.STORED_FORMAT_3));
+
+    List<Result> got = pipeline(plain, ROOM).window(sales, () -> Budget.EXACT);
+    List<Result> wanted = pipeline(stored, 10 * ROOM).window(sales, () -> Budget.EXACT);
+
+    assertThat(stored.hasPlainSums()).isFalse();
+    for (int query = 0; query < 3; query++) {
+      assertThat(rows(got, query)).hasSizeGreaterThan(2000).isEqualTo(rows(wanted, query));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {60, 700})
+  void pastItsRoomAMergerKeepsTheLargestGroupsExactAndSaysWhatItLeftOut(int room) {
+    List<Sale> sales = sales(20_000, Form.KEYED, Form.UNKEYED);
+
+    List<Result> results = pipeline(COMPILED, room).window(sales, () -> Budget.EXACT);
+
+    assertHonest(results, sales, bound -> true);
+    assertThat(results)
+        .allMatch(each -> each.answers().get(0).reasons().contains(Result.Reason.TOO_MANY_GROUPS));
+    assertThat(rows(results, 0).values())
+        .allMatch(row -> (row.basis() == Result.Basis.EXACT) != row.reasons().contains(Result.Reason.TOO_MANY_GROUPS))
+        .anyMatch(row -> row.basis() != Result.Basis.EXACT)
+        .filteredOn(row -> LARGE.contains(row.group().get(0)))
+        .hasSize(9)
+        .allMatch(row -> row.reasons().isEmpty());
+  }
+
+  @Test
+  void anExtremeIsNeverExactAndWrongAfterAnEviction() {
+    List<Sale> sales = sales(20_000, Form.KEYED);
+    var compiled = new CompiledJob(JobFile.parse(WITH_EXTREMES));
+    var truths = rows(pipeline(compiled, 10 * ROOM).window(sales, () -> Budget.EXACT), 2);
+
+    var rows = rows(pipeline(compiled, 700).window(sales, () -> Budget.EXACT), 2);
+
+    assertThat(rows.values()).hasSizeBetween(500, truths.size() - 1).allSatisfy(row -> {
+      Bound dearest = row.measures().get(0);
+      assertThat(truths.get(row.group()).measures().get(0).estimate()).isBetween(dearest.low(), dearest.high());
+    });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.3, 3000", "0.9, 3000", "0.5, 700"})
+  void theBoundsOfSmallGroupsHoldWhenOffsetsAreSkipped(double keep, int room) {
+    List<Sale> sales = sales(40_000, Form.KEYED);
+    Map<List<String>, List<Double>> truths = Sales.truth("totals", sales);
+
+    var rows = rows(pipeline(COMPILED, room).window(sales, () -> new Budget(keep, 1)), 0).values();
+
+    for (int measure : List.of(0, 1)) {
+      long held = rows.stream().filter(row -> {
+        double truth = truths.get(row.group()).get(measure);
+        Bound bound = row.measures().get(measure);
+        return bound.low() <= truth && truth <= bound.high();
+      }).count();
+      assertThat((double) held).isGreaterThan(0.95 * rows.size());
+    }
+    assertThat(rows).hasSizeGreaterThan(2000)
+        .filteredOn(row -> !LARGE.contains(row.group().get(0)))
+        .allMatch(row -> row.measures().get(0).high() < 200);
+  }
+
+  @Test
+  void partialsReplayWhicheverStrataHadCellsFromEarlierWindows() {
+    Pipeline run = pipeline(new CompiledJob(JobFile.parse(WITH_EXTREMES)), ROOM);
+    List<Budget> budgets = List.of(Budget.EXACT, new Budget(1, 0.1), new Budget(0.5, 1));
+    for (int readerRoom : List.of(READER_ROOM, 100, READER_ROOM)) {
+      run.withRoom(readerRoom, ROOM).window(sales(3000, Form.values()), () -> budgets.get(random.nextInt(3)));
+      run.window(sales(3000, Form.KEYED), () -> Budget.EXACT);
+    }
+
+    for (Pipeline.Scanned original : run.scanned()) {
+      byte[] saved = original.output().samplingRecord().toBytes();
+      SamplingRecord.Log log = (partition, from, to, each) -> original.blocks().get(partition).stream()
+          .filter(batch -> batch.baseOffset() < to && batch.nextOffset() > from).forEach(each);
+      var again = SamplingRecord.parse(saved).orElseThrow().replay(run.newScanner(), log);
+      assertThat(again.samplingRecord().toBytes()).isEqualTo(saved);
+    }
+  }
+
+  private Pipeline pipeline(CompiledJob compiled, int room) {
+    return new Pipeline(compiled, random).withRoom(READER_ROOM, room);
+  }
+
+  private List<Sale> sales(int ofSmallShops, Form... forms) {
+    List<Sale> sales = new ArrayList<>();
+    Stream.generate(() -> Sale.random(random, 8000, forms)).limit(ofSmallShops).forEach(sales::add);
+    Stream.generate(() -> Sale.random(random, 3, forms)).limit(12_000).forEach(sales::add);
+    Collections.shuffle(sales, random);
+    return sales;
+  }
+
+  private static Map<List<String>, Result.Row> rows(List<Result> results, int query) {
+    return results.stream()
+        .flatMap(result -> result.answers().get(query).rows().stream())
+        .collect(Collectors.toMap(Result.Row::group, row -> row));
+  }
+}
