@@ -51,7 +51,7 @@ final class EvictedAmounts {
   private final double[] unlisted;
 
   // The groups that the last eviction kept, and by group and source what they lack.
-  private GroupDictionary kept = new GroupDictionary();
+  private final GroupDictionary kept = new GroupDictionary();
   private double[] surely = {};
   private double[] perhaps = {};
 
@@ -63,7 +63,7 @@ final class EvictedAmounts {
     unlisted = new double[sources];
   }
 
-  /** Takes the amounts of the strata that are about to go. It takes over the groups' dictionary. */
+  /** Takes the amounts of the strata that are about to go.  */
   void add(WindowStrata strata, StratumGroups of, IntPredicate stays) {
     GroupNames names = of.groups.names();
     double[] sure = new double[names.size() * sources];
@@ -88,8 +88,9 @@ final class EvictedAmounts {
     for (int n = staying.nextClearBit(0); n < names.size(); n = staying.nextClearBit(n + 1)) {
       forget(names, n);
     }
-    kept = of.groups;
-    int[] numbers = kept.retain(staying::get);
+    int[] numbers = staying.stream().toArray();
+kept.clear();
+for (int group : numbers) { kept.add(names, group); }
     FlatArrays.retain(surely, sources, numbers);
     FlatArrays.retain(perhaps, sources, numbers);
   }

@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import java.util.stream.IntStream;
 import static dev.weir.core.merge.WindowStrata.FIRST;
 
 import dev.weir.core.job.CompiledJob;
@@ -19,8 +20,7 @@ final class Eviction {
     sizes = new float[strata.size()];
     Arrays.fill(sizes, Float.POSITIVE_INFINITY);
     List<StratumGroups> byQuery =
-        compiled.outputs().stream()
-            .map(output -> new StratumGroups(compiled, output, strata.names()))
+        IntStream.range(0, compiled.outputs().size()).mapToObj(strata::groupsOf)
             .toList();
     byQuery.forEach(groups -> lowerSizes(strata, groups));
     long[] ranks = new long[sizes.length - FIRST];

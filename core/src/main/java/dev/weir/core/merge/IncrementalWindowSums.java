@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import java.util.Optional;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.sample.Partial;
 import java.util.List;
@@ -24,6 +25,8 @@ final class IncrementalWindowSums {
   /** Null if it holds no window. */
   private WindowSums sums;
 
+private Optional<WindowStrata> spare = Optional.empty();
+
   IncrementalWindowSums(CompiledJob compiled, int room) {
     this.compiled = compiled;
     this.room = room;
@@ -31,12 +34,24 @@ final class IncrementalWindowSums {
   }
 
   WindowSums emptySums() {
-    return new WindowSums(compiled, groupCache, room);
+    return emptySums(room);
+  }
+
+  private WindowSums emptySums(int itsRoom) {
+    var table = new WindowStrata(compiled, groupCache, itsRoom, Optional.empty(), spare);
+    spare = Optional.empty();
+    return new WindowSums(compiled, table);
+  }
+
+  /** Takes back the sums of a window that is published. The next window reuses their columns. */
+  void release(WindowSums published) {
+    groupCache.forgetAllBut(published.table().head());
+    spare = Optional.of(published.table()).filter(WindowStrata::hasTail);
   }
 
   /** The sums of some partials, in less than the usual room. */
   WindowSums squeezed(List<Partial> chosen, int lessRoom) {
-    WindowSums all = new WindowSums(compiled, groupCache, lessRoom);
+    WindowSums all = emptySums(lessRoom);
     chosen.forEach(all::add);
     return all;
   }

@@ -619,8 +619,11 @@ public final class Merger {
           pastRates = PastStratumRates.of(compiled, window.draft.sums());
           window.draft.sums().strata().forEach(StratumSums::settle);
           rowsKeptShare = window.draft.sums().rowsKeptShare();
-        }
-      } else if (committed.boundaries().byTime().containsKey(windowMs)) {
+}
+if (window.draft != null) {
+running.release(window.draft.sums());
+}
+} else if (committed.boundaries().byTime().containsKey(windowMs)) {
         // That draft may have been made before the end of the previous window was known.
         pending.get(windowMs).draft = null;
       }

@@ -19,7 +19,7 @@ final class StratumGroups {
 
   final GroupDictionary groups = new GroupDictionary();
 
-  private final int[] groupOf;
+  private int[] groupOf = {};
 
   /** By source and stratum. Null for a source that takes every stratum. */
   private final boolean[][] passes;
@@ -37,8 +37,7 @@ final class StratumGroups {
 
   private byte[] block = {};
 
-  StratumGroups(CompiledJob compiled, CompiledJob.Output output, GroupNames strata) {
-    job = compiled.job();
+  StratumGroups(CompiledJob compiled, CompiledJob.Output output) { job = compiled.job();
     List<Integer> ofStratum = job.strata();
     fields = new Event(job.fields().size());
     fieldStarts = new int[ofStratum.size() + 1];
@@ -46,8 +45,16 @@ final class StratumGroups {
     conditions = output.sources().stream().map(CompiledJob.Source::strata).toArray(Condition[]::new);
     tested = Arrays.stream(conditions).flatMap(Condition::fields).distinct().mapToInt(ofStratum::indexOf).toArray();
     passes = new boolean[conditions.length][];
-    Arrays.setAll(passes, s -> conditions[s].equals(Condition.ALWAYS) ? null : new boolean[strata.size()]);
-    groupOf = new int[strata.size()];
+    Arrays.setAll(passes, s -> conditions[s].equals(Condition.ALWAYS) ? null : new boolean[0]);
+  }
+
+  /** Forgets the last strata that it was given, and takes these. */
+  void assign(GroupNames strata) {
+    groups.clear();
+    if (groupOf.length < strata.size()) {
+      groupOf = new int[strata.size() + strata.size() / 8];
+      Arrays.setAll(passes, s -> passes[s] == null ? null : new boolean[groupOf.length]);
+    }
 
     int[] starts = new int[NAMES_IN_A_BLOCK];
     int[] lengths = new int[NAMES_IN_A_BLOCK];

@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.estimate.Replicates;
 import java.util.stream.Stream;
 import java.util.ArrayList;
 import dev.weir.core.estimate.Bound;
@@ -33,7 +34,9 @@ final class TailBounds {
   /** A group's mean event is shrunk towards its peers', which has the weight of this many. */
   private static final double TYPICAL_EVENTS = 1;
 
-  /** What the head's groups of one class have, as a rule. */
+  private static final double IN_NO_BLOCK = Replicates.pack(new double[Replicates.COUNT]);
+
+/** What the head's groups of one class have, as a rule. */
   private record Peers(double reach, double meanEvent, double deviation) {}
 
   private final TailGroups tail;
@@ -136,6 +139,8 @@ private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
     Bound bound = new ErrorMargins(value + skipped[group], below, above).within(value, value + mostSkipped);
     // Over many windows some events do escape, though no row of theirs shows a variance.
   double error = Math.max(deviations[group], dearness * peers.deviation());
-  return learned ? bound.withError(SkippedRangeBounds.withFewDigits(error), Double.NaN) : bound;
+  // Its blocks are not kept apart, so if it is in any, totals must take it to err with all others.
+  double replicates = deviations[group] == 0 ? IN_NO_BLOCK : Double.NaN;
+  return learned ? bound.withError(SkippedRangeBounds.withFewDigits(error), replicates) : bound;
   }
 }

@@ -38,7 +38,7 @@ private final WindowStrata strata;
     this.output = output;
     this.strata = strata;
 query = compiled.outputs().indexOf(output);
-    of = new StratumGroups(compiled, output, strata.names());
+    of = strata.groupsOf(query);
     headStrata = new int[size()];
     for (int stratum = FIRST; stratum < strata.size(); stratum++) {
       if (!strata.isInTail(stratum)) {

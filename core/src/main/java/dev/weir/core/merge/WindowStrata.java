@@ -48,13 +48,16 @@ final class WindowStrata {
   private final CompiledJob compiled;
   private final StratumToGroupCache groupCache;
   private final Optional<QueryGroupShare> share;
-  private final GroupDictionary names = new GroupDictionary();
+  private final GroupDictionary names;
+
+/** By query. Each is worked out afresh when it is asked for. */
+private final List<StratumGroups> groups;
 
   /** The sums of the numbers below {@link #FIRST}, and then the head. */
   private final List<StratumSums> studied = new ArrayList<>();
 
   /** By stratum, its index in that list plus one, or 0 if it is in the tail. */
-  private int[] places = {};
+  private int[] places;
 
   private int firstComers = Integer.MAX_VALUE;
   private boolean hasBlocks;
@@ -63,13 +66,19 @@ private boolean wasCrowded;
   private long rowsHeld;
   private Capacity rowCapacity;
 
-  WindowStrata(
-      CompiledJob compiled, StratumToGroupCache groupCache, int room, Optional<QueryGroupShare> share) {
+/** It takes over the memory of a {@code spare}, which is of no more use afterwards. */
+  WindowStrata(CompiledJob compiled, StratumToGroupCache groupCache, int room, Optional<QueryGroupShare> share, Optional<WindowStrata> spare) {
     this.compiled = compiled;
     this.groupCache = groupCache;
     this.share = share;
     this.room = new WindowRoom(compiled, room);
-    plain = new PlainSums(compiled);
+    names = spare.map(old -> old.names).orElseGet(GroupDictionary::new);
+    plain = spare.map(old -> old.plain).orElseGet(() -> new PlainSums(compiled));
+    places = spare.map(old -> old.places).orElse(new int[0]);
+    groups = spare.map(old -> old.groups).orElseGet(() -> compiled.outputs().stream().map(output -> new StratumGroups(compiled, output)).toList());
+    names.clear();
+    plain.clear();
+    Arrays.fill(places, 0);
     blocks = new TailBlocks(compiled.terms().size());
     rowCapacity = new Capacity(compiled.job().labelsPerStratum(), compiled.job().rowsPerStratum());
     names.add(Stratum.OVERFLOW.name());
@@ -311,6 +320,12 @@ double estimatedEvents(int stratum) {
 
   GroupNames names() {
     return names.names();
+  }
+
+  /** A query's groups as they are now, until this is called again. */
+  StratumGroups groupsOf(int query) {
+    groups.get(query).assign(names());
+    return groups.get(query);
   }
 
   boolean hasTail() {

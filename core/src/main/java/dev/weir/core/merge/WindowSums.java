@@ -32,7 +32,7 @@ public final class WindowSums {
   
 
   private final CompiledJob compiled;
-  private final StratumToGroupCache groupCache;
+  
   private final WindowStrata strata;
 private final IdentityHashMap<CompiledJob.Output, TailGroups> tails = new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, List<GroupSums>> groups =
@@ -72,20 +72,22 @@ private final IdentityHashMap<CompiledJob.Output, TailGroups> tails = new Identi
       List<MergeDecision.Used> used,
       PastStratumRates past,
       int room) {
-    this(compiled, new StratumToGroupCache(compiled, room), room);
+    this(compiled, newTable(compiled, room, Optional.empty()));
     partials.forEach(this::add);
     close(used, past);
   }
 
+
+
 /** Sums to which no partial has been added yet. */
-  WindowSums(CompiledJob compiled, StratumToGroupCache groupCache, int room) {
-    this(compiled, groupCache, room, Optional.empty());
+  WindowSums(CompiledJob compiled, WindowStrata empty) {
+    this.compiled = compiled;
+    strata = empty;
   }
 
-  private WindowSums(CompiledJob compiled, StratumToGroupCache groupCache, int room, Optional<QueryGroupShare> share) {
-    this.compiled = compiled;
-    this.groupCache = groupCache;
-    strata = new WindowStrata(compiled, groupCache, room, share);
+  private static WindowStrata newTable(CompiledJob compiled, int room, Optional<QueryGroupShare> share) {
+    var groupCache = new StratumToGroupCache(compiled, room);
+    return new WindowStrata(compiled, groupCache, room, share, Optional.empty());
   }
 
   /**
@@ -98,7 +100,7 @@ private final IdentityHashMap<CompiledJob.Output, TailGroups> tails = new Identi
       int room,
       Optional<QueryGroupShare> share,
       Consumer<Consumer<Partial>> partials) {
-    WindowSums sums = new WindowSums(compiled, new StratumToGroupCache(compiled, room), room, share);
+    WindowSums sums = new WindowSums(compiled, newTable(compiled, room, share));
     partials.accept(
         partial -> {
           sums.add(partial);
@@ -135,7 +137,7 @@ partitioning = new KeyPartitioningDetector(strata.head(), coverage);
         pastRates.put(sums, rate);
       }
     }
-    groupCache.forgetAllBut(strata.head());
+    
   }
 
   /**
