@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * <p>Open addressing with linear probing, at most half full. A slot is one int: its low bits are a
  * number plus one, and the bits that those leave are from the name's hash, so that a probe seldom
  * compares the wrong name. A name costs its own length and 12 to 20 bytes. Its first 32 bytes are
- * read as four masked words, so that names of different lengths take the same branches.
+ * read as two or four masked words, so that names of about one length take the same branches.
  */
 public final class GroupDictionary {
   public static final int ABSENT = -1;
@@ -42,6 +42,8 @@ public final class GroupDictionary {
 
   /** Keeps whoever writes events from choosing names that share a slot. No number depends on it. */
   private final long salt = System.identityHashCode(this) * GOLDEN;
+
+  private final long otherSalt = Long.reverseBytes(salt) * GOLDEN;
 
   private final GroupNames names = new GroupNames();
   private int[] slots = new int[FIRST_SLOTS];
@@ -193,11 +195,19 @@ public final class GroupDictionary {
     if (length > HEAD_BYTES || start > buffer.length - HEAD_BYTES) {
       return Arrays.equals(own, at, at + names.length(number), buffer, start, start + length);
     }
-    long difference = names.length(number) ^ length;
-    for (int word = 0; word < HEAD_WORDS; word++) {
-      difference |= word(own, at, length, word) ^ word(buffer, start, length, word);
+    long difference =
+        (names.length(number) ^ length) | difference(own, at, buffer, start, length, 0);
+    if (length > HEAD_BYTES / 2) {
+      difference |= difference(own, at, buffer, start, length, 2);
     }
     return difference == 0;
+  }
+
+  /** Not 0 if two names differ in a word or in the next. */
+  private static long difference(
+      byte[] one, int at, byte[] other, int start, int length, int word) {
+    return (word(one, at, length, word) ^ word(other, start, length, word))
+        | (word(one, at, length, word + 1) ^ word(other, start, length, word + 1));
   }
 
   private int hash(byte[] buffer, int start, int length) {
@@ -205,13 +215,14 @@ public final class GroupDictionary {
       return hash(Arrays.copyOfRange(buffer, start, start + HEAD_BYTES), 0, length);
     }
     int head = Math.min(length, HEAD_BYTES);
-    long first = mix(mix(word(buffer, start, head, 0)) + word(buffer, start, head, 1));
-    long second = mix(mix(word(buffer, start, head, 2)) + word(buffer, start, head, 3) + length);
-    long hash = first + second * 31;
-    for (int at = HEAD_BYTES; at < length; at += Long.BYTES) {
-      hash = mix(hash + (long) WORD.get(buffer, start + Math.min(at, length - Long.BYTES)));
+    long hash = mix(word(buffer, start, head, 0), word(buffer, start, head, 1));
+    if (length > HEAD_BYTES / 2) {
+      hash = mix(hash ^ word(buffer, start, head, 2), word(buffer, start, head, 3));
     }
-    return (int) mix(hash);
+    for (int at = HEAD_BYTES; at < length; at += Long.BYTES) {
+      hash = mix(hash, (long) WORD.get(buffer, start + Math.min(at, length - Long.BYTES)));
+    }
+    return (int) mix(hash, length);
   }
 
   private static long word(byte[] buffer, int start, int length, int index) {
@@ -219,8 +230,9 @@ public final class GroupDictionary {
   }
 
   /** Folds the whole product, since in its low half alone a change can be undone under any salt. */
-  private long mix(long word) {
-    long salted = word ^ salt;
-    return (salted * GOLDEN) ^ Math.multiplyHigh(salted, GOLDEN);
+  private long mix(long one, long other) {
+    long left = one ^ salt;
+    long right = other ^ otherSalt;
+    return (left * right) ^ Math.multiplyHigh(left, right);
   }
 }

@@ -5,6 +5,7 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The wire form of many names that have the same fields and no nulls. Each field is a list of its
@@ -15,33 +16,47 @@ import java.util.Objects;
 public final class NameColumns {
   private NameColumns() {}
 
-  public static void write(GroupNames names, int fields, int[] numbers, WireWriter out) {
-    byte[] buffer = names.buffer();
-    int[] starts = new int[numbers.length];
-    for (int i = 0; i < starts.length; i++) {
-      starts[i] = names.start(numbers[i]);
+  /** Writes one message after another, in the same memory. */
+  public static final class Writer {
+    private final GroupDictionary[] values;
+    private final GroupNames gathered = new GroupNames();
+    private final WireWriter codes = new WireWriter();
+
+    public Writer(int fields) {
+      values = Stream.generate(GroupDictionary::new).limit(fields).toArray(GroupDictionary[]::new);
     }
-    for (int field = 0; field < fields; field++) {
-      writeField(buffer, starts, out);
+
+    public void write(GroupNames names, int[] numbers, WireWriter out) {
+      // Each field takes a pass, and scattered names would miss the cache in every one.
+      gathered.clear();
+      int[] starts = new int[numbers.length];
+      for (int i = 0; i < starts.length; i++) {
+        starts[i] = gathered.start(i);
+        gathered.add(names.buffer(), names.start(numbers[i]), names.length(numbers[i]));
+      }
+      for (GroupDictionary ofField : values) {
+        writeField(ofField, starts, out);
+      }
+    }
+
+    /** Moves each start on to the next field. */
+    private void writeField(GroupDictionary distinct, int[] starts, WireWriter out) {
+      distinct.clear();
+      codes.cutTo(0);
+      byte[] buffer = gathered.buffer();
+      for (int i = 0; i < starts.length; i++) {
+        int length = Stratum.endOfValue(buffer, starts[i]) + 1 - starts[i];
+        int known = distinct.size();
+        int value = distinct.add(buffer, starts[i], length);
+        codes.number(value == known ? 0 : value + 1);
+        starts[i] += length;
+      }
+      out.bytes(distinct.names().buffer(), 0, distinct.names().start(distinct.size()));
+      out.number(codes.size()).append(codes);
     }
   }
 
-  /** Moves each start on to the next field. */
-  private static void writeField(byte[] buffer, int[] starts, WireWriter out) {
-    GroupDictionary values = new GroupDictionary();
-    WireWriter codes = new WireWriter(starts.length);
-    for (int i = 0; i < starts.length; i++) {
-      int length = Stratum.endOfValue(buffer, starts[i]) + 1 - starts[i];
-      int known = values.size();
-      int value = values.add(buffer, starts[i], length);
-      codes.number(value == known ? 0 : value + 1);
-      starts[i] += length;
-    }
-    out.bytes(values.names().buffer(), 0, values.names().start(values.size()));
-    out.number(codes.size()).append(codes);
-  }
-
-  /** Spells what {@link #write} wrote, a block of names at a time. */
+  /** Spells what a {@link Writer} wrote, a block of names at a time. */
   public static final class Speller {
     private final WireReader[] codes;
     private final byte[][] values;

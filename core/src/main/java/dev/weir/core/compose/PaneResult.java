@@ -31,7 +31,11 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
 
   // Each is written as its place in its list.
   private static final List<Result.Reason> REASONS =
-      List.of(Result.Reason.ACCURACY, Result.Reason.MISSING_INPUT, Result.Reason.INVALID_INPUT, Result.Reason.TOO_MANY_GROUPS);
+      List.of(
+          Result.Reason.ACCURACY,
+          Result.Reason.MISSING_INPUT,
+          Result.Reason.INVALID_INPUT,
+          Result.Reason.TOO_MANY_GROUPS);
   private static final List<Result.Basis> BASES =
       List.of(Result.Basis.EXACT, Result.Basis.SAMPLED, Result.Basis.EXTRAPOLATED);
 

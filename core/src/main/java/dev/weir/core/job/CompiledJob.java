@@ -1,7 +1,5 @@
 package dev.weir.core.job;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -295,7 +293,7 @@ public final class CompiledJob {
     return shard == 0 || !shardFields.isEmpty();
   }
 
-/** The fields by which every query groups, so that no group is split between shards. */
+  /** The fields by which every query groups, so that no group is split between shards. */
   List<Integer> shardFields() {
     return shardFields;
   }

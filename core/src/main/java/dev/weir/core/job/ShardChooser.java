@@ -1,36 +1,37 @@
 package dev.weir.core.job;
 
-import java.nio.charset.CodingErrorAction;
-import java.nio.charset.CharsetDecoder;
-import java.nio.CharBuffer;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
-import com.dynatrace.hash4j.hashing.Hasher64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
+import java.util.Arrays;
 
 /** Finds a stratum's shard from its name, without allocating. */
 public final class ShardChooser {
   private static final Hasher64 HASHER = Hashing.komihash5_0();
 
-
   private final boolean[] isHashed;
   private final int shards;
 
-/** The values as hash4j streams strings: their UTF-16 units, and then how many there were. */
-private byte[] stream = {};
+  /** The values as hash4j streams strings: their UTF-16 units, and then how many there were. */
+  private byte[] stream = {};
 
   // For text that is not ASCII.
-  private final CharsetDecoder decoder = UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
+  private final CharsetDecoder decoder =
+      UTF_8.newDecoder().onMalformedInput(CodingErrorAction.REPLACE);
   private ByteBuffer bytes = ByteBuffer.allocate(0);
   private CharBuffer chars = CharBuffer.allocate(0);
 
   public ShardChooser(CompiledJob compiled, int shards) {
     this.shards = compiled.shardFields().isEmpty() ? 1 : shards;
     isHashed = new boolean[compiled.job().strata().size()];
-    compiled.shardFields().forEach(field -> isHashed[compiled.job().strata().indexOf(field)] = true);
+    compiled
+        .shardFields()
+        .forEach(field -> isHashed[compiled.job().strata().indexOf(field)] = true);
   }
 
   public int shardOf(byte[] name, int start) {
@@ -49,7 +50,7 @@ private byte[] stream = {};
     return Math.floorMod(HASHER.hashBytesToLong(stream, 0, length), shards);
   }
 
-private int put(byte[] text, int from, int end, int start) {
+  private int put(byte[] text, int from, int end, int start) {
     int most = start + 2 * (end - from) + Integer.BYTES;
     stream = most <= stream.length ? stream : Arrays.copyOf(stream, 2 * most);
     int at = start;
@@ -60,7 +61,7 @@ private int put(byte[] text, int from, int end, int start) {
     if (next < end) {
       for (decode(text, next, end); chars.hasRemaining(); ) {
         at = putUnit(chars.get(), at);
-}
+      }
     }
     int units = (at - start) / 2;
     return putUnit(units >>> Character.SIZE, putUnit(units, at));
@@ -72,7 +73,7 @@ private int put(byte[] text, int from, int end, int start) {
     return at + 2;
   }
 
-private void decode(byte[] text, int from, int end) {
+  private void decode(byte[] text, int from, int end) {
     if (bytes.capacity() < end - from) {
       bytes = ByteBuffer.allocate(2 * (end - from));
       chars = CharBuffer.allocate(bytes.capacity());

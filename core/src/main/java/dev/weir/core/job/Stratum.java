@@ -1,9 +1,9 @@
 package dev.weir.core.job;
 
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -19,7 +19,8 @@ public final class Stratum implements Comparable<Stratum> {
   public static final Stratum OVERFLOW = new Stratum(new byte[] {(byte) 0xFE});
 
   private static final byte END = (byte) 0xFF;
-private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private final byte[] name;
   private final long hash;
@@ -94,7 +95,7 @@ private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[
     return sign * number;
   }
 
-/** Sets an event's stratum fields to this stratum's values. */
+  /** Sets an event's stratum fields to this stratum's values. */
   public void copyTo(Job job, Event event) {
     copy(job, name, 0, event);
   }

@@ -29,7 +29,9 @@ final class EvictedAmounts {
     Bound addTo(Bound held, int source) {
       double more = surely[source];
       Bound all =
-          more == 0 ? held : new Bound(held.estimate() + more, held.low() + more, held.high() + more);
+          more == 0
+              ? held
+              : new Bound(held.estimate() + more, held.low() + more, held.high() + more);
       return all.plusAtMost(PowerOfTen.aboveUnlessZero(perhaps[source]));
     }
 
@@ -63,7 +65,7 @@ final class EvictedAmounts {
     unlisted = new double[sources];
   }
 
-  /** Takes the amounts of the strata that are about to go.  */
+  /** Takes the amounts of the strata that are about to go. */
   void add(WindowStrata strata, StratumGroups of, IntPredicate stays) {
     GroupNames names = of.groups.names();
     double[] sure = new double[names.size() * sources];
@@ -81,7 +83,8 @@ final class EvictedAmounts {
     for (int stratum = FIRST; stratum < strata.size(); stratum++) {
       if (!stays.test(stratum)) {
         take(strata, stratum, of);
-      } else if (of.addsTo(stratum, 0) && strata.mostValue(stratum, output.sources().get(0).term()) > 0) {
+      } else if (of.addsTo(stratum, 0)
+          && strata.mostValue(stratum, output.sources().get(0).term()) > 0) {
         staying.set(of.groupOf(stratum)); // It is sure to have a row.
       }
     }
@@ -89,8 +92,10 @@ final class EvictedAmounts {
       forget(names, n);
     }
     int[] numbers = staying.stream().toArray();
-kept.clear();
-for (int group : numbers) { kept.add(names, group); }
+    kept.clear();
+    for (int group : numbers) {
+      kept.add(names, group);
+    }
     FlatArrays.retain(surely, sources, numbers);
     FlatArrays.retain(perhaps, sources, numbers);
   }

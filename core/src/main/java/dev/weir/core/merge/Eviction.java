@@ -1,11 +1,11 @@
 package dev.weir.core.merge;
 
-import java.util.stream.IntStream;
 import static dev.weir.core.merge.WindowStrata.FIRST;
 
 import dev.weir.core.job.CompiledJob;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Chooses the strata that a window which has outgrown its room keeps, and notes what the others
@@ -20,8 +20,7 @@ final class Eviction {
     sizes = new float[strata.size()];
     Arrays.fill(sizes, Float.POSITIVE_INFINITY);
     List<StratumGroups> byQuery =
-        IntStream.range(0, compiled.outputs().size()).mapToObj(strata::groupsOf)
-            .toList();
+        IntStream.range(0, compiled.outputs().size()).mapToObj(strata::groupsOf).toList();
     byQuery.forEach(groups -> lowerSizes(strata, groups));
     long[] ranks = new long[sizes.length - FIRST];
     Arrays.setAll(ranks, i -> rankOf(FIRST + i));

@@ -1,9 +1,9 @@
 package dev.weir.core.merge;
 
-import java.util.Optional;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.sample.Partial;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -25,7 +25,7 @@ final class IncrementalWindowSums {
   /** Null if it holds no window. */
   private WindowSums sums;
 
-private Optional<WindowStrata> spare = Optional.empty();
+  private Optional<WindowStrata> spare = Optional.empty();
 
   IncrementalWindowSums(CompiledJob compiled, int room) {
     this.compiled = compiled;

@@ -265,7 +265,10 @@ public final class Merger {
   }
 
   /** Half of the oldest window's extra memory is kept for the offsets of spilled partials. */
-  private boolean spills(Partial partial) { return settings.waitsForAll() && partial.windowMs() == ledger.settledBeforeMs() && bytesHeld + partial.bytes() > settings.maxBytes() + settings.maxBytes() / 4;
+  private boolean spills(Partial partial) {
+    return settings.waitsForAll()
+        && partial.windowMs() == ledger.settledBeforeMs()
+        && bytesHeld + partial.bytes() > settings.maxBytes() + settings.maxBytes() / 4;
   }
 
   /**
@@ -619,11 +622,11 @@ public final class Merger {
           pastRates = PastStratumRates.of(compiled, window.draft.sums());
           window.draft.sums().strata().forEach(StratumSums::settle);
           rowsKeptShare = window.draft.sums().rowsKeptShare();
-}
-if (window.draft != null) {
-running.release(window.draft.sums());
-}
-} else if (committed.boundaries().byTime().containsKey(windowMs)) {
+        }
+        if (window.draft != null) {
+          running.release(window.draft.sums());
+        }
+      } else if (committed.boundaries().byTime().containsKey(windowMs)) {
         // That draft may have been made before the end of the previous window was known.
         pending.get(windowMs).draft = null;
       }

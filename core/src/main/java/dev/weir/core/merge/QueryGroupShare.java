@@ -5,7 +5,6 @@ import dev.weir.core.job.Stratum;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.Optional;
 
 /**
  * Some of one query's groups, chosen by hash, for exact sums that do not fit in memory together. It
@@ -35,12 +34,14 @@ public final class QueryGroupShare {
     return Math.floorMod(hash, shares) == share;
   }
 
-/** The stratum that has the sums for this one and its like, which is the first of them. */
+  /** The stratum that has the sums for this one and its like, which is the first of them. */
   Stratum representativeOf(StratumToGroupCache.Member member) {
     return representatives.computeIfAbsent(likenessOf(member), first -> member.stratum());
   }
 
-void forgetRepresentatives() { representatives.clear(); }
+  void forgetRepresentatives() {
+    representatives.clear();
+  }
 
   /** All that the query sees of a stratum. */
   private String likenessOf(StratumToGroupCache.Member member) {

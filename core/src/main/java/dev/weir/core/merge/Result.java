@@ -120,7 +120,7 @@ public record Result(
     INVALID_INPUT,
     UNCERTAIN_CUT,
     LATE_INPUT,
-TOO_MANY_GROUPS
+    TOO_MANY_GROUPS
   }
 
   /** What a row's bounds rest on, from the strongest to the weakest. */

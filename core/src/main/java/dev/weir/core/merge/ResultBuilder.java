@@ -1,12 +1,11 @@
 package dev.weir.core.merge;
 
-import java.util.function.IntFunction;
-import dev.weir.core.estimate.MinMaxBounds;
-import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.ErrorMargins;
+import dev.weir.core.estimate.MinMaxBounds;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 
 /** Turns a window's sums into one query's rows, bounds and flags. */
 public final class ResultBuilder {
@@ -60,7 +60,7 @@ public final class ResultBuilder {
   private final ConfidenceConstants paired;
   private final Set<Reason> ofWindow;
   private final Set<Reason> ofRowOffTarget;
-private final Set<Reason> ofRowCrowded;
+  private final Set<Reason> ofRowCrowded;
   private final Formula[] formulas;
 
   /** Null if no offset is unread. */
@@ -77,7 +77,7 @@ private final Set<Reason> ofRowCrowded;
 
   private ResultRows rows;
   private boolean anyRowOffTarget;
-private boolean anyRowCrowded;
+  private boolean anyRowCrowded;
 
   private ResultBuilder(
       CompiledJob compiled, CompiledJob.Output output, WindowSums sums, Set<Reason> ofWindow) {
@@ -96,7 +96,8 @@ private boolean anyRowCrowded;
     worstCases = output.sources().stream().mapToDouble(s -> sums.worstCase(s.channel())).toArray();
     evicted = sums.evicted(output);
     unlistedWorstCases = worstCases.clone();
-    evicted.ifPresent(lost -> Arrays.setAll(unlistedWorstCases, s -> worstCases[s] + lost.unlisted(s)));
+    evicted.ifPresent(
+        lost -> Arrays.setAll(unlistedWorstCases, s -> worstCases[s] + lost.unlisted(s)));
     ofRowCrowded = EnumSet.copyOf(ofRowOffTarget);
     ofRowCrowded.addAll(reasonForCrowding(compiled));
   }
@@ -139,7 +140,8 @@ private boolean anyRowCrowded;
       if (sums.table().overflow().events() > 0) {
         reasons.addAll(reasonForCrowding(compiled));
       }
-      answers.add(new ResultBuilder(compiled, output, sums, reasons).answer(priorEvidence, answers.size()));
+      answers.add(
+          new ResultBuilder(compiled, output, sums, reasons).answer(priorEvidence, answers.size()));
     }
     return new Result(
             windowMs,
@@ -166,9 +168,13 @@ private boolean anyRowCrowded;
               new SkippedRangeBounds(
                   compiled, output, sums, priorEvidence.histories().get(number)));
     }
-    int headRows = output.breakdown() ? sums.breakdown(output).parts().size() : sums.groups(output).size();
-    rows = new ResultRows(formulas.length, headRows + sums.tail(output).map(TailGroups::rows).orElse(0));
-    if (output.breakdown()) { for (BreakdownEstimator.Part part : sums.breakdown(output).parts()) {
+    int headRows =
+        output.breakdown() ? sums.breakdown(output).parts().size() : sums.groups(output).size();
+    rows =
+        new ResultRows(
+            formulas.length, headRows + sums.tail(output).map(TailGroups::rows).orElse(0));
+    if (output.breakdown()) {
+      for (BreakdownEstimator.Part part : sums.breakdown(output).parts()) {
         addRow(part.group(), part.key(), ofPart(part, skipped), tooSmall);
       }
     } else if (skipped.isPresent()) {
@@ -181,9 +187,9 @@ private boolean anyRowCrowded;
       }
     }
     if (sums.tail(output).isPresent()) {
- addRows(sums.tail(output).get(), skipped);
-}
-boolean offTarget = anyRowOffTarget || mustFlagUnlisted();
+      addRows(sums.tail(output).get(), skipped);
+    }
+    boolean offTarget = anyRowOffTarget || mustFlagUnlisted();
     Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
     for (Measure measure : query.measures()) {
       if (measure.isAdditive()) {
@@ -285,7 +291,7 @@ boolean offTarget = anyRowOffTarget || mustFlagUnlisted();
     addRow(group, group.key(), sampled, tooSmall);
   }
 
-private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet plannedTooSmall) {
+  private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet plannedTooSmall) {
     EvictedAmounts.Lack lack = lackOf(group);
     Bound[] bounds = bounds(sampled, i -> formulas[i].extremes().bound(group, key), lack);
     Set<Reason> reasons = judge(bounds, plannedTooSmall.get(rows.size()), lack);
@@ -297,7 +303,10 @@ private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet p
     TailBounds[] bySource = new TailBounds[caps.length];
     Arrays.setAll(bySource, source -> new TailBounds(compiled, output, source, sums, skipped));
     List<Measure> measures = query.measures();
-    StateColumn[] states = measures.stream().map(m -> m.isOfSums() ? null : tail.states(m)).toArray(StateColumn[]::new);
+    StateColumn[] states =
+        measures.stream()
+            .map(m -> m.isOfSums() ? null : tail.states(m))
+            .toArray(StateColumn[]::new);
     ExactTailRows exact = new ExactTailRows(compiled, output, tail, states, rows, ofWindow);
     double unseenEvents = (double) skippedEvents.events() + worstCases[0];
     GroupNames names = tail.names();
@@ -307,10 +316,14 @@ private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet p
       if (!tail.hasRow(group)) {
         continue;
       }
-      EvictedAmounts.Lack lack = evicted.isEmpty() ? null : evicted.get().lackOf(names.buffer(), names.start(group), names.length(group));
+      EvictedAmounts.Lack lack =
+          evicted.isEmpty()
+              ? null
+              : evicted.get().lackOf(names.buffer(), names.start(group), names.length(group));
       if (unseenEvents > 0 || lack != null || !exact.append(group)) {
         Sampled sampled = (source, sure) -> bySource[source].bound(group, sure);
-        IntFunction<Bound> ofState = i -> states[i].bound(group, compiled.job(), measures.get(i), unseenEvents);
+        IntFunction<Bound> ofState =
+            i -> states[i].bound(group, compiled.job(), measures.get(i), unseenEvents);
         addRow(names, group, bounds(sampled, ofState, lack), lack);
       }
     }

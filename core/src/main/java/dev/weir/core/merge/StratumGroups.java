@@ -37,13 +37,20 @@ final class StratumGroups {
 
   private byte[] block = {};
 
-  StratumGroups(CompiledJob compiled, CompiledJob.Output output) { job = compiled.job();
+  StratumGroups(CompiledJob compiled, CompiledJob.Output output) {
+    job = compiled.job();
     List<Integer> ofStratum = job.strata();
     fields = new Event(job.fields().size());
     fieldStarts = new int[ofStratum.size() + 1];
     grouped = output.query().groupBy().stream().mapToInt(ofStratum::indexOf).toArray();
-    conditions = output.sources().stream().map(CompiledJob.Source::strata).toArray(Condition[]::new);
-    tested = Arrays.stream(conditions).flatMap(Condition::fields).distinct().mapToInt(ofStratum::indexOf).toArray();
+    conditions =
+        output.sources().stream().map(CompiledJob.Source::strata).toArray(Condition[]::new);
+    tested =
+        Arrays.stream(conditions)
+            .flatMap(Condition::fields)
+            .distinct()
+            .mapToInt(ofStratum::indexOf)
+            .toArray();
     passes = new boolean[conditions.length][];
     Arrays.setAll(passes, s -> conditions[s].equals(Condition.ALWAYS) ? null : new boolean[0]);
   }

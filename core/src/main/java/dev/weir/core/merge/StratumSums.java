@@ -1,12 +1,12 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.sample.PlainSums;
 import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Stratum;
 import dev.weir.core.sample.BreakdownRowReservoir;
 import dev.weir.core.sample.MinMaxTable;
 import dev.weir.core.sample.Partial;
+import dev.weir.core.sample.PlainSums;
 import dev.weir.core.wire.WireReader;
 import java.util.Arrays;
 
@@ -29,7 +29,7 @@ public final class StratumSums {
   private static final MinMaxTable[] NO_EXTREMES = {};
 
   private final StratumToGroupCache.Member member;
-  
+
   private final boolean[][] addsTo;
   private int number = -1;
   private final RatioEstimator[] estimators;
@@ -58,9 +58,9 @@ public final class StratumSums {
       StratumToGroupCache.Member member,
       BreakdownRowReservoir.Capacity rowCapacity) {
     this.member = member;
-    
+
     addsTo = member.addsTo();
-    
+
     estimators = new RatioEstimator[compiled.terms().size()];
     Arrays.setAll(estimators, term -> new RatioEstimator());
     rows =
@@ -77,7 +77,7 @@ public final class StratumSums {
     }
   }
 
-/**
+  /**
    * Adds a reader's cell.
    *
    * @param place the partial's index among those of the window
@@ -111,7 +111,8 @@ public final class StratumSums {
   }
 
   /** Notes where the events of the cell just added were. */
-  private void locate(int partition, double votes, WireReader itsBlocks, Partial partial, int place) {
+  private void locate(
+      int partition, double votes, WireReader itsBlocks, Partial partial, int place) {
     double added = estimators[0].size() - events;
     events += added;
     pairs += added * (added - 1) / (double) Math.max(1, partial.counts().eventsRead());
@@ -142,7 +143,7 @@ public final class StratumSums {
   }
 
   /** Notes where a cell's block estimates are in its partial. */
-void keep(int place, int start, int length) {
+  void keep(int place, int start, int length) {
     if (length > 0) {
       int at = COLUMNS * cellsWithBlocks++;
       if (at == blocks.length) {
@@ -180,16 +181,18 @@ void keep(int place, int start, int length) {
     return member;
   }
 
-
-
   boolean addsTo(int query, int source) {
     return addsTo[query][source];
   }
 
-/** Its index in its window's head. It is negative for a pool of strata from the tail. */
-  int number() { return number; }
+  /** Its index in its window's head. It is negative for a pool of strata from the tail. */
+  int number() {
+    return number;
+  }
 
-  void numbered(int index) { number = index; }
+  void numbered(int index) {
+    number = index;
+  }
 
   public RatioEstimator estimator(int term) {
     return estimators[term];

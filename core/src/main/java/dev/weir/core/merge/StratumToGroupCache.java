@@ -72,7 +72,7 @@ final class StratumToGroupCache {
 
   private static final int FEW_MEMBERS = 2048;
 
-private final CompiledJob compiled;
+  private final CompiledJob compiled;
   private final int room;
   private final Event fields;
   private final Map<Stratum, Member> members = new HashMap<>();

@@ -1,17 +1,16 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.estimate.Replicates;
-import java.util.stream.Stream;
-import java.util.ArrayList;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.DoubleList;
 import dev.weir.core.estimate.ErrorMargins;
+import dev.weir.core.estimate.Replicates;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Job;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The bounds of {@link TailGroups} on one source. Every event of theirs that was read was decoded,
@@ -36,7 +35,7 @@ final class TailBounds {
 
   private static final double IN_NO_BLOCK = Replicates.pack(new double[Replicates.COUNT]);
 
-/** What the head's groups of one class have, as a rule. */
+  /** What the head's groups of one class have, as a rule. */
   private record Peers(double reach, double meanEvent, double deviation) {}
 
   private final TailGroups tail;
@@ -52,7 +51,7 @@ final class TailBounds {
 
   private final Peers[] peersByClass = new Peers[CLASSES];
 
-TailBounds(
+  TailBounds(
       CompiledJob compiled,
       CompiledJob.Output output,
       int source,
@@ -67,11 +66,17 @@ TailBounds(
       events = tail.total(source, (stratum, term) -> strata.plain.events(stratum));
       skipped = tail.total(source, strata.blocks::amount);
       // A group's strata may share their blocks, so their errors are taken to go together.
-      deviations = tail.total(source, (stratum, term) -> Math.sqrt(strata.blocks.variance(stratum, term)));
+      deviations =
+          tail.total(source, (stratum, term) -> Math.sqrt(strata.blocks.variance(stratum, term)));
       borrow(sums.groups(output), ofHead.get());
     }
     if (sums.coverage().unread() > 0) {
-      unread = tail.total(source, (stratum, term) -> strata.estimatedWorth(stratum, term) * unreadPerCovered(sums, strata.plain.home(stratum)));
+      unread =
+          tail.total(
+              source,
+              (stratum, term) ->
+                  strata.estimatedWorth(stratum, term)
+                      * unreadPerCovered(sums, strata.plain.home(stratum)));
     }
   }
 
@@ -83,8 +88,9 @@ TailBounds(
         : (double) coverage.unread() / (double) Math.max(1, coverage.covered());
   }
 
-private void borrow(List<GroupSums> head, SkippedRangeBounds bounds) {
-    List<List<GroupSums>> byClass = Stream.<List<GroupSums>>generate(ArrayList::new).limit(CLASSES).toList();
+  private void borrow(List<GroupSums> head, SkippedRangeBounds bounds) {
+    List<List<GroupSums>> byClass =
+        Stream.<List<GroupSums>>generate(ArrayList::new).limit(CLASSES).toList();
     for (GroupSums group : head) {
       // One whose partitions were read in full says nothing of the others.
       if (group.extrapolation(source).exposure() > 0) {
@@ -97,12 +103,15 @@ private void borrow(List<GroupSums> head, SkippedRangeBounds bounds) {
       for (int next = sizeClass + 1; next < CLASSES && peers.size() < ENOUGH_PEERS; next++) {
         peers.addAll(byClass.get(next));
       }
-      last = peers.isEmpty() ? new Peers(2 * last.reach(), last.meanEvent(), last.deviation()) : describe(peers, bounds);
+      last =
+          peers.isEmpty()
+              ? new Peers(2 * last.reach(), last.meanEvent(), last.deviation())
+              : describe(peers, bounds);
       peersByClass[sizeClass] = last;
     }
   }
 
-private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
+  private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
     DoubleList reaches = new DoubleList();
     DoubleList meanEvents = new DoubleList();
     double variances = 0;
@@ -130,17 +139,20 @@ private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
   private Bound extrapolated(int group, ConfidenceConstants confidence) {
     double value = tail.value(group, source);
     Peers peers = peersByClass[classOf(events[group])];
-    double dearness = (value / peers.meanEvent() + TYPICAL_EVENTS) / (events[group] + TYPICAL_EVENTS);
+    double dearness =
+        (value / peers.meanEvent() + TYPICAL_EVENTS) / (events[group] + TYPICAL_EVENTS);
     double reach = peers.reach() * (learned ? Math.max(1, dearness) : 1);
     double variance = deviations[group] * deviations[group];
     double below = learned ? confidence.arm(variance, 0) : skipped[group];
     // A sum of few events is skewed to the right.
     double above = confidence.arm(variance, reach) + reach / 2;
-    Bound bound = new ErrorMargins(value + skipped[group], below, above).within(value, value + mostSkipped);
+    Bound bound =
+        new ErrorMargins(value + skipped[group], below, above).within(value, value + mostSkipped);
     // Over many windows some events do escape, though no row of theirs shows a variance.
-  double error = Math.max(deviations[group], dearness * peers.deviation());
-  // Its blocks are not kept apart, so if it is in any, totals must take it to err with all others.
-  double replicates = deviations[group] == 0 ? IN_NO_BLOCK : Double.NaN;
-  return learned ? bound.withError(SkippedRangeBounds.withFewDigits(error), replicates) : bound;
+    double error = Math.max(deviations[group], dearness * peers.deviation());
+    // Its blocks are not kept apart, so if it is in any, totals must take it to err with all
+    // others.
+    double replicates = deviations[group] == 0 ? IN_NO_BLOCK : Double.NaN;
+    return learned ? bound.withError(SkippedRangeBounds.withFewDigits(error), replicates) : bound;
   }
 }

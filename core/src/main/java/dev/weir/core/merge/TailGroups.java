@@ -24,7 +24,7 @@ final class TailGroups {
   private final CompiledJob compiled;
   private final CompiledJob.Output output;
   private final int query;
-private final WindowStrata strata;
+  private final WindowStrata strata;
   private final StratumGroups of;
 
   /** By group, the index in the window's head of one of its strata, plus one; or 0. */
@@ -37,7 +37,7 @@ private final WindowStrata strata;
     this.compiled = compiled;
     this.output = output;
     this.strata = strata;
-query = compiled.outputs().indexOf(output);
+    query = compiled.outputs().indexOf(output);
     of = strata.groupsOf(query);
     headStrata = new int[size()];
     for (int stratum = FIRST; stratum < strata.size(); stratum++) {
@@ -105,7 +105,8 @@ query = compiled.outputs().indexOf(output);
 
   /** By group, the state of a measure that is not made of sums. */
   StateColumn states(Measure measure) {
-    int index = compiled.extremes().indexOf(compiled.extremeOf(output.query(), measure.numerator()));
+    int index =
+        compiled.extremes().indexOf(compiled.extremeOf(output.query(), measure.numerator()));
     StateColumn states = AggregateFunction.of(measure.numerator()).newState();
     states.reserve(size());
     for (int stratum = FIRST; stratum < strata.size(); stratum++) {

@@ -1,17 +1,18 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.sample.PlainSums;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.GroupKey;
+import dev.weir.core.sample.PlainSums;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * How much of its room a window's sums have used. The unit is the heap of an ordinary stratum of the {@linkplain WindowStrata head}, which holds about ten of the tail. One of a job
- * with many sums or queries takes more, since each query in which it begins a group gets a row. It
- * depends only on the job and on the order of the strata, so replay repeats it.
+ * How much of its room a window's sums have used. The unit is the heap of an ordinary stratum of
+ * the {@linkplain WindowStrata head}, which holds about ten of the tail. One of a job with many
+ * sums or queries takes more, since each query in which it begins a group gets a row. It depends
+ * only on the job and on the order of the strata, so replay repeats it.
  */
 public final class WindowRoom {
 
@@ -44,12 +45,15 @@ public final class WindowRoom {
   private final List<Set<GroupKey>> groups = new ArrayList<>();
 
   // Of the head.
-private long usedBytes;
-private long nameBytes;
+  private long usedBytes;
+  private long nameBytes;
 
   WindowRoom(CompiledJob compiled, int units) {
     this.units = units;
-    tailBytes = TAIL_STRATUM_BYTES + new PlainSums(compiled).bytesEach() + compiled.outputs().stream().mapToLong(WindowRoom::bytesOfTailGroup).sum();
+    tailBytes =
+        TAIL_STRATUM_BYTES
+            + new PlainSums(compiled).bytesEach()
+            + compiled.outputs().stream().mapToLong(WindowRoom::bytesOfTailGroup).sum();
     stratumBytes = STRATUM_BYTES + TERM_BYTES * compiled.terms().size();
     rowBytes = new int[compiled.outputs().size()];
     long mostBytes = stratumBytes;
@@ -74,7 +78,9 @@ private long nameBytes;
   }
 
   private static long bytesOfTailGroup(CompiledJob.Output output) {
-    return TAIL_GROUP_BYTES + (long) Double.BYTES * output.sources().size() + (long) TAIL_MEASURE_BYTES * output.query().measures().size();
+    return TAIL_GROUP_BYTES
+        + (long) Double.BYTES * output.sources().size()
+        + (long) TAIL_MEASURE_BYTES * output.query().measures().size();
   }
 
   /** The heap for a row with short names, and for its JSON. */
@@ -85,19 +91,21 @@ private long nameBytes;
   /** Charges for a new stratum of the head, whose name alone makes it count as so many. */
   void enter(StratumToGroupCache.Member member, int unitsForName) {
     nameBytes += member.stratum().name().length;
-long bytes = stratumBytes;
+    long bytes = stratumBytes;
     for (int query = 0; query < groups.size(); query++) {
       bytes += groups.get(query).add(member.key(query)) ? rowBytes[query] : 0;
     }
     usedBytes += Math.max(bytes, BYTES_PER_UNIT) + (unitsForName - 1L) * BYTES_PER_UNIT;
   }
 
-void clear() {
- usedBytes = nameBytes = 0;
- groups.forEach(Set::clear);
-}
+  void clear() {
+    usedBytes = nameBytes = 0;
+    groups.forEach(Set::clear);
+  }
 
-/** The units used with a tail of so many strata, given the length of all names, the head's too. */
+  /**
+   * The units used with a tail of so many strata, given the length of all names, the head's too.
+   */
   long usedWith(int tailStrata, long allNameBytes) {
     long ofNames = (allNameBytes - nameBytes) * (1 + rowBytes.length);
     return (usedBytes + tailStrata * tailBytes + ofNames) / BYTES_PER_UNIT;
@@ -107,15 +115,15 @@ void clear() {
     return (double) breakdownRows * unitsPerBreakdownRow > units;
   }
 
-long neededFor(long breakdownRows) {
- return (long) ((double) breakdownRows * unitsPerBreakdownRow);
-}
-
-  double tailStrataPerUnit() { return BYTES_PER_UNIT / (double) tailBytes; }
-
-int units() {
-    return units;
+  long neededFor(long breakdownRows) {
+    return (long) ((double) breakdownRows * unitsPerBreakdownRow);
   }
 
+  double tailStrataPerUnit() {
+    return BYTES_PER_UNIT / (double) tailBytes;
+  }
 
+  int units() {
+    return units;
+  }
 }

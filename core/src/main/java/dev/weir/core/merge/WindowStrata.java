@@ -50,8 +50,8 @@ final class WindowStrata {
   private final Optional<QueryGroupShare> share;
   private final GroupDictionary names;
 
-/** By query. Each is worked out afresh when it is asked for. */
-private final List<StratumGroups> groups;
+  /** By query. Each is worked out afresh when it is asked for. */
+  private final List<StratumGroups> groups;
 
   /** The sums of the numbers below {@link #FIRST}, and then the head. */
   private final List<StratumSums> studied = new ArrayList<>();
@@ -62,12 +62,17 @@ private final List<StratumGroups> groups;
   private int firstComers = Integer.MAX_VALUE;
   private boolean hasBlocks;
   private double leastKeep = 1;
-private boolean wasCrowded;
+  private boolean wasCrowded;
   private long rowsHeld;
   private Capacity rowCapacity;
 
-/** It takes over the memory of a {@code spare}, which is of no more use afterwards. */
-  WindowStrata(CompiledJob compiled, StratumToGroupCache groupCache, int room, Optional<QueryGroupShare> share, Optional<WindowStrata> spare) {
+  /** It takes over the memory of a {@code spare}, which is of no more use afterwards. */
+  WindowStrata(
+      CompiledJob compiled,
+      StratumToGroupCache groupCache,
+      int room,
+      Optional<QueryGroupShare> share,
+      Optional<WindowStrata> spare) {
     this.compiled = compiled;
     this.groupCache = groupCache;
     this.share = share;
@@ -75,7 +80,14 @@ private boolean wasCrowded;
     names = spare.map(old -> old.names).orElseGet(GroupDictionary::new);
     plain = spare.map(old -> old.plain).orElseGet(() -> new PlainSums(compiled));
     places = spare.map(old -> old.places).orElse(new int[0]);
-    groups = spare.map(old -> old.groups).orElseGet(() -> compiled.outputs().stream().map(output -> new StratumGroups(compiled, output)).toList());
+    groups =
+        spare
+            .map(old -> old.groups)
+            .orElseGet(
+                () ->
+                    compiled.outputs().stream()
+                        .map(output -> new StratumGroups(compiled, output))
+                        .toList());
     names.clear();
     plain.clear();
     Arrays.fill(places, 0);
@@ -100,11 +112,12 @@ private boolean wasCrowded;
   void add(Partial partial, int place) {
     WireReader in = partial.sums();
     hasBlocks |= !partial.ranges().isEmpty();
-leastKeep = Math.min(leastKeep, partial.counts().unopened().leastKeep());
+    leastKeep = Math.min(leastKeep, partial.counts().unopened().leastKeep());
     reserve();
     int cells = partial.strata();
     if (compiled.hasPlainSums()) {
-      firstComers = Math.max(FEWEST_FIRST_COMERS, Math.min(FIRST_COMERS / in.integer(), room.units() / 2));
+      firstComers =
+          Math.max(FEWEST_FIRST_COMERS, Math.min(FIRST_COMERS / in.integer(), room.units() / 2));
       cells = Objects.checkIndex(in.integer(), partial.strata() + 1);
     }
     for (int i = 0; i < cells; i++) {
@@ -253,7 +266,7 @@ leastKeep = Math.min(leastKeep, partial.counts().unopened().leastKeep());
     return Long.numberOfLeadingZeros((long) estimatedEvents(stratum));
   }
 
-double estimatedEvents(int stratum) {
+  double estimatedEvents(int stratum) {
     return isInTail(stratum) ? estimatedWorth(stratum, 0) : sumsOf(stratum).estimatedEvents();
   }
 
@@ -263,12 +276,15 @@ double estimatedEvents(int stratum) {
   }
 
   double decodedValue(int stratum, int term) {
-    return isInTail(stratum) ? plain.value(stratum, term) : sumsOf(stratum).estimator(term).decodedValue();
+    return isInTail(stratum)
+        ? plain.value(stratum, term)
+        : sumsOf(stratum).estimator(term).decodedValue();
   }
 
   /** The most that a stratum's events can stand for. */
   double mostValue(int stratum, int term) {
-    return (isInTail(stratum) ? plain.value(stratum, term) : sumsOf(stratum).estimator(term).most()) / leastKeep;
+    return (isInTail(stratum) ? plain.value(stratum, term) : sumsOf(stratum).estimator(term).most())
+        / leastKeep;
   }
 
   private void fitInRoom() {
@@ -301,7 +317,7 @@ double estimatedEvents(int stratum) {
     return room.usedWith(size() - studied.size(), names().start(size()) - names().start(FIRST));
   }
 
-/** A room that holds about half of it. The head of a small room takes half the units. */
+  /** A room that holds about half of it. The head of a small room takes half the units. */
   int roomForHalf() {
     long needed = Math.min(room.units(), Math.max(roomUsed(), room.neededFor(rowsHeld)));
     double perTwoUnits = compiled.hasPlainSums() ? 1 + room.tailStrataPerUnit() : 0;

@@ -1,17 +1,13 @@
 package dev.weir.core.merge;
 
 import dev.weir.core.estimate.PowerOfTen;
-import dev.weir.core.estimate.RatioEstimator;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Stratum;
-import dev.weir.core.sample.BreakdownRowReservoir.Capacity;
 import dev.weir.core.sample.EventCounts;
 import dev.weir.core.sample.InvalidEvents;
 import dev.weir.core.sample.Partial;
-import dev.weir.core.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
@@ -29,12 +25,10 @@ import java.util.function.Consumer;
  */
 public final class WindowSums {
 
-  
-
   private final CompiledJob compiled;
-  
+
   private final WindowStrata strata;
-private final IdentityHashMap<CompiledJob.Output, TailGroups> tails = new IdentityHashMap<>();
+  private final IdentityHashMap<CompiledJob.Output, TailGroups> tails = new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, List<GroupSums>> groups =
       new IdentityHashMap<>();
   private final IdentityHashMap<CompiledJob.Output, BreakdownEstimator> breakdowns =
@@ -45,8 +39,8 @@ private final IdentityHashMap<CompiledJob.Output, TailGroups> tails = new Identi
       new IdentityHashMap<>();
   private EventCounts counts = EventCounts.NONE;
   private InvalidEvents invalidHere = InvalidEvents.NONE;
-  
-// Set by {@link #close}.
+
+  // Set by {@link #close}.
   private OffsetCoverage coverage;
   private KeyPartitioningDetector partitioning;
   private PastStratumRates past;
@@ -77,15 +71,14 @@ private final IdentityHashMap<CompiledJob.Output, TailGroups> tails = new Identi
     close(used, past);
   }
 
-
-
-/** Sums to which no partial has been added yet. */
+  /** Sums to which no partial has been added yet. */
   WindowSums(CompiledJob compiled, WindowStrata empty) {
     this.compiled = compiled;
     strata = empty;
   }
 
-  private static WindowStrata newTable(CompiledJob compiled, int room, Optional<QueryGroupShare> share) {
+  private static WindowStrata newTable(
+      CompiledJob compiled, int room, Optional<QueryGroupShare> share) {
     var groupCache = new StratumToGroupCache(compiled, room);
     return new WindowStrata(compiled, groupCache, room, share, Optional.empty());
   }
@@ -129,7 +122,7 @@ private final IdentityHashMap<CompiledJob.Output, TailGroups> tails = new Identi
   void close(List<MergeDecision.Used> used, PastStratumRates known) {
     coverage = new OffsetCoverage(partials, used, compiled.job().bounds() == Job.Bounds.LEARNED);
     strata.studyLargest();
-partitioning = new KeyPartitioningDetector(strata.head(), coverage);
+    partitioning = new KeyPartitioningDetector(strata.head(), coverage);
     past = known.neededBy(coverage);
     for (PastStratumRates.Rate rate : past.strata()) {
       StratumSums sums = strata.expect(rate.stratum());
@@ -137,12 +130,11 @@ partitioning = new KeyPartitioningDetector(strata.head(), coverage);
         pastRates.put(sums, rate);
       }
     }
-    
   }
 
   /**
-   * A query's groups in the head that have, or may have, events among the offsets that were read, or that
-   * earlier windows lead it to expect among the unread ones.
+   * A query's groups in the head that have, or may have, events among the offsets that were read,
+   * or that earlier windows lead it to expect among the unread ones.
    */
   List<GroupSums> groups(CompiledJob.Output output) {
     return groups.computeIfAbsent(output, this::group);
@@ -242,8 +234,6 @@ partitioning = new KeyPartitioningDetector(strata.head(), coverage);
     return strata.room.units();
   }
 
-
-
   /** In the order in which they were added. */
   List<Partial> partials() {
     return partials;
@@ -268,7 +258,7 @@ partitioning = new KeyPartitioningDetector(strata.head(), coverage);
   }
 
   /** Those of the {@linkplain WindowStrata head}. */
-public Collection<StratumSums> strata() {
+  public Collection<StratumSums> strata() {
     return strata.head();
   }
 

@@ -58,8 +58,8 @@ final class OpenPartials {
 
   private static final long MOST_DETAIL_BYTES = 4 << 20;
 
-/** A smaller table overflows instead, or a flood would cost a partial for every few batches. */
-private static final int LEAST_ROOM_WORTH_SENDING = 1 << 13;
+  /** A smaller table overflows instead, or a flood would cost a partial for every few batches. */
+  private static final int LEAST_ROOM_WORTH_SENDING = 1 << 13;
 
   private static final class Window {
     final List<OffsetSpan> spans = new ArrayList<>();
@@ -221,7 +221,8 @@ private static final int LEAST_ROOM_WORTH_SENDING = 1 << 13;
   boolean mustBeSent() {
     for (Window window : windows.values()) {
       if (window.scanner != null
-          && (isAboutToOverflow(window.scanner) || (scanners.sizeLimit.isNear(window.scanner) && cutsNoSampleShort()))) {
+          && (isAboutToOverflow(window.scanner)
+              || (scanners.sizeLimit.isNear(window.scanner) && cutsNoSampleShort()))) {
         return true;
       }
     }

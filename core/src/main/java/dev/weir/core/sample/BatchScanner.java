@@ -51,7 +51,7 @@ public final class BatchScanner {
   private final BreakdownRowSampler rows;
   private final EventSampler sampler;
   private final SkippedBlockSums blockSums;
-private final ShareWriter writer;
+  private final ShareWriter writer;
   private final Map<Integer, EventsAwaitingWeights> openRanges = new HashMap<>();
   private final List<EventsAwaitingWeights> spareRanges = new ArrayList<>();
 
@@ -65,7 +65,7 @@ private final ShareWriter writer;
   private long eventsRead;
   private boolean sampledAny;
   private int block;
-  
+
   private double firstLevel;
 
   // The events that it read in the window before this one, and in this one's earlier partials.
@@ -82,7 +82,7 @@ private final ShareWriter writer;
     rows = new BreakdownRowSampler(compiled);
     sampler = new EventSampler(setup, gates, strata, rows);
     blockSums = new SkippedBlockSums(terms);
-writer = new ShareWriter(compiled, setup.shards(), strata, blockSums);
+    writer = new ShareWriter(compiled, setup.shards(), strata, blockSums);
   }
 
   /**
@@ -134,7 +134,8 @@ writer = new ShareWriter(compiled, setup.shards(), strata, blockSums);
   }
 
   private void reset(long newWindowMs, int newRoom) {
-    if (!ranges.isEmpty()) { blockSums.clear();
+    if (!ranges.isEmpty()) {
+      blockSums.clear();
     }
     eventsBefore += eventsRead;
     if (newWindowMs != windowMs) {

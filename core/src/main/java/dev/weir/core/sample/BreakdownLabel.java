@@ -23,9 +23,9 @@ final class BreakdownLabel implements Comparable<BreakdownLabel> {
   private static final byte NULL = (byte) 0xFE;
 
   /** That of a query which is no breakdown. It must never be spelled over. */
-static final BreakdownLabel NONE = new BreakdownLabel(new byte[0]);
+  static final BreakdownLabel NONE = new BreakdownLabel(new byte[0]);
 
-private byte[] bytes;
+  private byte[] bytes;
   private int length;
   private int hash;
 

@@ -1,9 +1,9 @@
 package dev.weir.core.sample;
 
-import dev.weir.core.job.Stratum;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
+import dev.weir.core.job.Stratum;
 import java.util.stream.IntStream;
 
 /**
@@ -18,7 +18,7 @@ final class EventSampler {
   private final ThresholdCache gates;
   private final StratumTable strata;
   private final BreakdownRowSampler rows;
-private final MinMaxRecorder extremes;
+  private final MinMaxRecorder extremes;
   private final CompiledJob.Term[] terms;
   private final int[] channelOfTerm;
   private final int[] fieldOfChannel;
@@ -35,7 +35,7 @@ private final MinMaxRecorder extremes;
   // The current event: its fields, and its size in each channel.
   private final Event event;
   private final double[] sizes;
-private final long[] plainValues;
+  private final long[] plainValues;
 
   /** What the current event is to a query for which it is invalid: only its key. */
   private final Event key;
@@ -81,8 +81,8 @@ private final long[] plainValues;
     views = new EventViews(compiled.validity(), event);
     sizes = new double[compiled.channels()];
     sizes[0] = 1;
-plainValues = new long[terms.length];
-extremes = new MinMaxRecorder(compiled);
+    plainValues = new long[terms.length];
+    extremes = new MinMaxRecorder(compiled);
   }
 
   /**
@@ -125,7 +125,8 @@ extremes = new MinMaxRecorder(compiled);
         continue;
       }
       int number = numberOfKey(at);
-      if (gates.decodesNext(strata.gateOf(number)) || strata.isSmall(number)) { decodeOne(at, number);
+      if (gates.decodesNext(strata.gateOf(number)) || strata.isSmall(number)) {
+        decodeOne(at, number);
       } else {
         sampleOne(at, number);
       }
@@ -251,8 +252,10 @@ extremes = new MinMaxRecorder(compiled);
     return strata.numberOfKey(at.buffer(), at.keyStart(), at.keyLength());
   }
 
-private int enterKey(EventBatch.Events at, int number) {
-    return number != StratumTable.UNKNOWN ? number : strata.enterKey(at.buffer(), at.keyStart(), at.keyLength(), partition);
+  private int enterKey(EventBatch.Events at, int number) {
+    return number != StratumTable.UNKNOWN
+        ? number
+        : strata.enterKey(at.buffer(), at.keyStart(), at.keyLength(), partition);
   }
 
   private void takeSizes() {
@@ -274,7 +277,7 @@ private int enterKey(EventBatch.Events at, int number) {
     return reason == null;
   }
 
-private void add(StratumCell cell, boolean keyed, boolean valid, double keep, long offset) {
+  private void add(StratumCell cell, boolean keyed, boolean valid, double keep, long offset) {
     judge(cell.entry, keyed, valid, keep);
     for (int term = 0; term < terms.length; term++) {
       addTerm(cell, term, (double) valueIn(term), keyed && terms[term].knownFromKey() ? 1 : keep);

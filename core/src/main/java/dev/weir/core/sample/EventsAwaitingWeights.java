@@ -8,10 +8,10 @@ import java.util.List;
  * The events read so far in one sampled range. Their keep probability is not known until reading
  * stops, so they are noted here and weighted then.
  *
- * <p>An entry is a stratum's number and, for each term, the value that was decoded and the size that
- * was not. These are the X and G − Ĝ of a {@link dev.weir.core.estimate.SkippedBlockEstimateCodec},
- * before the weight. They are floats, which is precise enough for an estimate and halves the
- * memory.
+ * <p>An entry is a stratum's number and, for each term, the value that was decoded and the size
+ * that was not. These are the X and G − Ĝ of a {@link
+ * dev.weir.core.estimate.SkippedBlockEstimateCodec}, before the weight. They are floats, which is
+ * precise enough for an estimate and halves the memory.
  */
 final class EventsAwaitingWeights {
 

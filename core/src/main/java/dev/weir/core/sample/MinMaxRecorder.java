@@ -41,7 +41,7 @@ final class MinMaxRecorder {
     return bytes;
   }
 
-/** The same for a stratum without a cell. */
+  /** The same for a stratum without a cell. */
   void offer(PlainSums sums, int stratum, EventViews views) {
     for (int i = 0; i < extremes.length; i++) {
       Event event = views.by(extremes[i].rule());

@@ -144,7 +144,7 @@ public final class Partial {
     return share.strata();
   }
 
-/**
+  /**
    * A <i>cell</i> for each stratum: its name, an estimator for each term, rows for each division, a
    * table for each extreme, its home partition and, if there are any {@link #ranges}, its worth in
    * each block.
@@ -152,7 +152,9 @@ public final class Partial {
    * <p>If the job has plain sums, only sampled strata have such cells, after the number of shards
    * and of those cells. The others follow in columns: names, {@link PlainSums}, and blocks.
    */
-  public WireReader sums() { return new WireReader(sums.get()); }
+  public WireReader sums() {
+    return new WireReader(sums.get());
+  }
 
   /** The same partial with its sums handed to a store, which says how to get them back. */
   public Partial withSumsIn(Function<byte[], Optional<Supplier<byte[]>>> store) {
@@ -165,8 +167,7 @@ public final class Partial {
 
   /** Only what it says of offsets and counts, which takes little memory. */
   public Partial withoutSums() {
-    return new Partial(
-        header, counts, ranges, new Share(share.invalid(), 0, new byte[0], false));
+    return new Partial(header, counts, ranges, new Share(share.invalid(), 0, new byte[0], false));
   }
 
   /** About how much memory it takes. */

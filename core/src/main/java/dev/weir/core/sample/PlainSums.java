@@ -251,7 +251,8 @@ public final class PlainSums implements GroupColumn {
   long touch(int stratum) {
     long sum = homes[stratum] + eventsAtHome[stratum];
     for (int term = 0; term < values.length; term++) {
-      sum += (long) value(stratum, term) + (largest[term] == null ? 0 : largest[term].units(stratum));
+      sum +=
+          (long) value(stratum, term) + (largest[term] == null ? 0 : largest[term].units(stratum));
     }
     return sum;
   }

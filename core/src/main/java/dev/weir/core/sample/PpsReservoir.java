@@ -95,9 +95,11 @@ public final class PpsReservoir {
   }
 
   /** The events that it has really seen in its window. */
-double events() { return eventsSoFar - assumedEvents; }
+  double events() {
+    return eventsSoFar - assumedEvents;
+  }
 
-double typicalSize() {
+  double typicalSize() {
     return Math.floor(sizeSoFar / Math.max(1, eventsSoFar));
   }
 

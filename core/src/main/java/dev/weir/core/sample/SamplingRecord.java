@@ -13,7 +13,8 @@ import java.util.function.Consumer;
  * @param room how many strata there was room for
  * @param steps what the scanner did, in order. The order matters, since partitions share
  *     reservoirs.
- * @param reservoirs which strata began with a cell, if the job has plain sums; and then each reservoir's state when its cell entered, unless every event was decoded and valid
+ * @param reservoirs which strata began with a cell, if the job has plain sums; and then each
+ *     reservoir's state when its cell entered, unless every event was decoded and valid
  * @param checksum of the partials, by which replay knows that the log still holds the same events
  * @param unknownSchemas the ids that the registry had no schema for, in order
  */

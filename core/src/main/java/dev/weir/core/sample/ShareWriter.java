@@ -16,6 +16,7 @@ final class ShareWriter {
   private final CompiledJob compiled;
   private final int shards;
   private final ShardChooser chooser;
+  private final NameColumns.Writer nameWriter;
   private final StratumTable strata;
   private final SkippedBlockSums blocks;
 
@@ -24,6 +25,7 @@ final class ShareWriter {
     this.shards = shards;
     this.strata = strata;
     this.blocks = blocks;
+    nameWriter = new NameColumns.Writer(compiled.job().strata().size());
     chooser = new ShardChooser(compiled, shards);
   }
 
@@ -103,7 +105,7 @@ final class ShareWriter {
   }
 
   private void writeColumns(int[] numbers, boolean withBlocks, WireWriter out) {
-    NameColumns.write(strata.names, compiled.job().strata().size(), numbers, out);
+    nameWriter.write(strata.names, numbers, out);
     strata.plain.write(numbers, out);
     for (int i = 0; withBlocks && i < numbers.length; i++) {
       blocks.write(numbers[i], out);

@@ -10,8 +10,6 @@ import java.util.List;
 /** What one scanner needs to sample a stratum's keyed events, or its unkeyed ones. */
 final class StratumCell {
 
-  
-
   /**
    * Peeking saves CPU only if fewer than about half of the events are then decoded. That is so once
    * a reservoir has seen this many times its capacity.
@@ -136,11 +134,13 @@ final class StratumCell {
     }
   }
 
-/** Whether {@link PlainSums} can hold all that it knows, since it sampled nothing. */
+  /** Whether {@link PlainSums} can hold all that it knows, since it sampled nothing. */
   boolean isPlain() {
     for (int term = 0; term < estimators.length; term++) {
       double whole = estimators[terms.get(term).channel()].decodedValue();
-      if (!estimators[term].isPlain() || estimators[term].decodedSize() != whole || whole >= 0x1p53) {
+      if (!estimators[term].isPlain()
+          || estimators[term].decodedSize() != whole
+          || whole >= 0x1p53) {
         return false;
       }
     }
@@ -160,7 +160,7 @@ final class StratumCell {
       table.write(out);
     }
     out.number(home).number(eventsAtHome);
-    }
+  }
 
   void leavePartial() {
     for (RatioEstimator estimator : estimators) {
@@ -168,9 +168,8 @@ final class StratumCell {
     }
     Arrays.fill(rows, null);
     Arrays.fill(extremes, null);
-    
+
     inPartial = false;
     eventsAtHome = 0;
-    
   }
 }

@@ -142,7 +142,8 @@ final class StratumCells {
     }
     for (int extreme = 0; extreme < cell.extremes.length; extreme++) {
       cell.extremes[extreme] =
-          new MinMaxTable(new BreakdownRowReservoir.Capacity(labels, compiled.job().rowsPerStratum()));
+          new MinMaxTable(
+              new BreakdownRowReservoir.Capacity(labels, compiled.job().rowsPerStratum()));
     }
     cell.windowMs = windowMs;
     cell.home = plain.home(stratum);
@@ -154,7 +155,9 @@ final class StratumCells {
   private int rowCapacity() {
     int rows = compiled.job().rowsPerStratum();
     if (recorded == null) {
-      rows = Math.max(BreakdownRowReservoir.Capacity.LEAST.rows(), (int) (rows * allocation.rowShare()));
+      rows =
+          Math.max(
+              BreakdownRowReservoir.Capacity.LEAST.rows(), (int) (rows * allocation.rowShare()));
     } else if (recorded.remaining() > 0) {
       rows = recorded.integer();
     }

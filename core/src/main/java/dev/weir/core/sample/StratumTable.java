@@ -136,7 +136,8 @@ final class StratumTable {
     keys.findAll(buffer, starts, lengths, count, numbers);
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      numbers[i] = mayBeKey(buffer, starts[i], lengths[i]) ? Math.max(UNKNOWN, numbers[i]) : UNKNOWN;
+      numbers[i] =
+          mayBeKey(buffer, starts[i], lengths[i]) ? Math.max(UNKNOWN, numbers[i]) : UNKNOWN;
       sum += gates.touch(gateOf(numbers[i]));
     }
     for (int i = 0; i < count; i++) {
@@ -191,7 +192,8 @@ final class StratumTable {
   }
 
   private int enter(byte[] key, int start, int length, int nameLength, int partition) {
-    int needed = 1 + (hasPlainSums ? Math.max(length, nameLength) : nameLength) / NAME_BYTES_PER_ROOM;
+    int needed =
+        1 + (hasPlainSums ? Math.max(length, nameLength) : nameLength) / NAME_BYTES_PER_ROOM;
     if (nameLength < 0 || needed > roomLeft) {
       return UNKNOWN;
     }
@@ -232,7 +234,9 @@ final class StratumTable {
   }
 
   int shardOf(int stratum) {
-    return stratum == UNKNOWN || cellNumbers[stratum] != 0 ? cells.get(cellNumbers[stratum]).shard : shards.shardOf(names.buffer(), names.start(stratum));
+    return stratum == UNKNOWN || cellNumbers[stratum] != 0
+        ? cells.get(cellNumbers[stratum]).shard
+        : shards.shardOf(names.buffer(), names.start(stratum));
   }
 
   /** The number of a stratum's gate in the {@link ThresholdCache}. */

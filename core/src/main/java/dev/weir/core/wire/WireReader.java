@@ -26,8 +26,6 @@ public final class WireReader {
     this.bytes = bytes;
   }
 
-
-
   /**
    * A reader of a message that ends with a checksum; empty if it is null or the checksum is wrong.
    */
@@ -139,8 +137,6 @@ public final class WireReader {
     int start = skip(length);
     return Arrays.copyOfRange(bytes, start, start + length);
   }
-
-
 
   /** Reads what {@link WireWriter#compressed} wrote. */
   public byte[] compressed() {

@@ -1,10 +1,10 @@
 package dev.weir.core.job;
 
-import dev.weir.core.aggregate.GroupNames;
-import com.dynatrace.hash4j.hashing.Hashing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.dynatrace.hash4j.hashing.Hashing;
+import dev.weir.core.aggregate.GroupNames;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -94,7 +94,7 @@ class CompiledJobTest {
 
   @Test
   void aStratumIsInTheShardWhereEarlierBuildsPutIt() {
-    CompiledJob compiled =  compiled(query(List.of(SITE, KIND), SUM), query(List.of(SITE), SUM));
+    CompiledJob compiled = compiled(query(List.of(SITE, KIND), SUM), query(List.of(SITE), SUM));
     for (String site : List.of("", "a", "Zürich", "ø", "x😀y", "long".repeat(100))) {
       long hash = Hashing.komihash5_0().hashStream().putString(site).getAsLong();
       Stratum stratum = new Stratum(GroupNames.spell(List.of(site, "hit")));

@@ -74,9 +74,9 @@ class LargeResultsTest {
 
     assertThat(rows).startsWith(24_000, 24_000);
     assertThat(rows.get(2)).isBetween(6000, 12_000);
-assertThat(rows.get(4)).isEqualTo(rows.get(3)).isBetween(3000, 10_000);
+    assertThat(rows.get(4)).isEqualTo(rows.get(3)).isBetween(3000, 10_000);
     assertThat(merger.draft(WINDOW_MS).decision().room()).isLessThan(12_000);
-}
+  }
 
   /** The first query groups by name. */
   private Merger merger(int queries, String othersGroupBy, int room, int names) {

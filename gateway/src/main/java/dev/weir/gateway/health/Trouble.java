@@ -21,8 +21,8 @@ public record Trouble(
     BAD_INPUT,
     /** A query leaves out more late or invalid events than the job tolerates. */
     UNUSED_INPUT,
-/** A window had more groups than there was memory for. */
-TOO_MANY_GROUPS,
+    /** A window had more groups than there was memory for. */
+    TOO_MANY_GROUPS,
     /** Weir is sampling, as it is designed to. */
     OVERLOAD,
     /** What clients see: results that are overdue, late, short of input or failing their audit. */

@@ -78,8 +78,8 @@ public final class TroubleDetector {
     }
     troubles.addAll(InputTroubleDetector.of(job, evidence));
     checkDeadLetters();
-checkRoom();
-evidence
+    checkRoom();
+    evidence
         .unused()
         .forEach(
             (query, lately) -> lately.trouble(query, job.tolerance()).ifPresent(troubles::add));
@@ -303,7 +303,8 @@ evidence
     double read =
         live.stream().mapToDouble(node -> node.readShare() * node.status().eventsPerSecond()).sum();
     Optional<WindowHealth> window = latest();
-    boolean offTarget = window.filter(w -> w.reasons().contains("accuracy") && !hasTooManyGroups(w)).isPresent();
+    boolean offTarget =
+        window.filter(w -> w.reasons().contains("accuracy") && !hasTooManyGroups(w)).isPresent();
     boolean sampling = rate >= 1 && read < 0.99 * rate;
     if (!sampling && (!offTarget || window.get().reasons().contains("missing_input"))) {
       return;

@@ -207,8 +207,8 @@ public final class TotalsAccumulator {
 
   /**
    * The allowance for one window's unlisted groups. Skipped ranges affect every shard alike, but
-   * input can be missing for one shard only, and what a breakdown or a full table leaves out is each shard's own. A
-   * single group is in only one shard.
+   * input can be missing for one shard only, and what a breakdown or a full table leaves out is
+   * each shard's own. A single group is in only one shard.
    */
   private UnlistedAllowance unlistedIn(List<ShardContribution> shards) {
     UnlistedAllowance first = shards.get(0).unlisted();
@@ -218,7 +218,8 @@ public final class TotalsAccumulator {
                 .allMatch(
                     piece ->
                         piece.unlisted().hasCeilingsOf(first)
-                            && !piece.reasons().contains(TotalsRules.MISSING_INPUT) && !piece.reasons().contains("too_many_groups"));
+                            && !piece.reasons().contains(TotalsRules.MISSING_INPUT)
+                            && !piece.reasons().contains("too_many_groups"));
     return shards.stream()
         .map(ShardContribution::unlisted)
         .reduce(alike || isByGroup ? UnlistedAllowance::max : UnlistedAllowance::plus)

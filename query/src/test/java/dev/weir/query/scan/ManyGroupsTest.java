@@ -68,7 +68,10 @@ class ManyGroupsTest {
     assertThat(results)
         .allMatch(each -> each.answers().get(0).reasons().contains(Result.Reason.TOO_MANY_GROUPS));
     assertThat(rows(results, 0).values())
-        .allMatch(row -> (row.basis() == Result.Basis.EXACT) != row.reasons().contains(Result.Reason.TOO_MANY_GROUPS))
+        .allMatch(
+            row ->
+                (row.basis() == Result.Basis.EXACT)
+                    != row.reasons().contains(Result.Reason.TOO_MANY_GROUPS))
         .anyMatch(row -> row.basis() != Result.Basis.EXACT)
         .filteredOn(row -> LARGE.contains(row.group().get(0)))
         .hasSize(9)
@@ -83,10 +86,14 @@ class ManyGroupsTest {
 
     var rows = rows(pipeline(compiled, 700).window(sales, () -> Budget.EXACT), 2);
 
-    assertThat(rows.values()).hasSizeBetween(500, truths.size() - 1).allSatisfy(row -> {
-      Bound dearest = row.measures().get(0);
-      assertThat(truths.get(row.group()).measures().get(0).estimate()).isBetween(dearest.low(), dearest.high());
-    });
+    assertThat(rows.values())
+        .hasSizeBetween(500, truths.size() - 1)
+        .allSatisfy(
+            row -> {
+              Bound dearest = row.measures().get(0);
+              assertThat(truths.get(row.group()).measures().get(0).estimate())
+                  .isBetween(dearest.low(), dearest.high());
+            });
   }
 
   @ParameterizedTest
@@ -98,14 +105,19 @@ class ManyGroupsTest {
     var rows = rows(pipeline(COMPILED, room).window(sales, () -> new Budget(keep, 1)), 0).values();
 
     for (int measure : List.of(0, 1)) {
-      long held = rows.stream().filter(row -> {
-        double truth = truths.get(row.group()).get(measure);
-        Bound bound = row.measures().get(measure);
-        return bound.low() <= truth && truth <= bound.high();
-      }).count();
+      long held =
+          rows.stream()
+              .filter(
+                  row -> {
+                    double truth = truths.get(row.group()).get(measure);
+                    Bound bound = row.measures().get(measure);
+                    return bound.low() <= truth && truth <= bound.high();
+                  })
+              .count();
       assertThat((double) held).isGreaterThan(0.95 * rows.size());
     }
-    assertThat(rows).hasSizeGreaterThan(2000)
+    assertThat(rows)
+        .hasSizeGreaterThan(2000)
         .filteredOn(row -> !LARGE.contains(row.group().get(0)))
         .allMatch(row -> row.measures().get(0).high() < 200);
   }
@@ -115,14 +127,18 @@ class ManyGroupsTest {
     Pipeline run = pipeline(new CompiledJob(JobFile.parse(WITH_EXTREMES)), ROOM);
     List<Budget> budgets = List.of(Budget.EXACT, new Budget(1, 0.1), new Budget(0.5, 1));
     for (int readerRoom : List.of(READER_ROOM, 100, READER_ROOM)) {
-      run.withRoom(readerRoom, ROOM).window(sales(3000, Form.values()), () -> budgets.get(random.nextInt(3)));
+      run.withRoom(readerRoom, ROOM)
+          .window(sales(3000, Form.values()), () -> budgets.get(random.nextInt(3)));
       run.window(sales(3000, Form.KEYED), () -> Budget.EXACT);
     }
 
     for (Pipeline.Scanned original : run.scanned()) {
       byte[] saved = original.output().samplingRecord().toBytes();
-      SamplingRecord.Log log = (partition, from, to, each) -> original.blocks().get(partition).stream()
-          .filter(batch -> batch.baseOffset() < to && batch.nextOffset() > from).forEach(each);
+      SamplingRecord.Log log =
+          (partition, from, to, each) ->
+              original.blocks().get(partition).stream()
+                  .filter(batch -> batch.baseOffset() < to && batch.nextOffset() > from)
+                  .forEach(each);
       var again = SamplingRecord.parse(saved).orElseThrow().replay(run.newScanner(), log);
       assertThat(again.samplingRecord().toBytes()).isEqualTo(saved);
     }

@@ -3,40 +3,19 @@ package dev.weir.query.scan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.core.sample.BatchScanner;
-import dev.weir.core.sample.Partial;
-import dev.weir.core.sample.SamplingRecord;
-import dev.weir.query.scan.Sale.Form;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.Set;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
-import net.jqwik.api.ForAll;
-import net.jqwik.api.Property;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** Holds results to the truth of {@link Sales}. */
 final class SalesAudit {
- private SalesAudit() {}
+  private SalesAudit() {}
 
   /** Checks the bounds that must hold, the flags, and that no group without a row is too big. */
-  static void assertHonest(
-      List<Result> results, List<Sale> sales, Predicate<Bound> mustHold) {
+  static void assertHonest(List<Result> results, List<Sale> sales, Predicate<Bound> mustHold) {
     for (int q = 0; q < results.get(0).answers().size(); q++) {
       Query query = results.get(0).answers().get(q).query();
       Map<List<String>, List<Double>> truths = new HashMap<>(Sales.truth(query.name(), sales));
@@ -86,5 +65,4 @@ final class SalesAudit {
       }
     }
   }
-
 }
