@@ -12,13 +12,8 @@ final class AckedBatches {
     long behindMs;
   }
 
-  private final int groups;
   private final Map<Long, Window> windows = new HashMap<>();
   private long takenBeforeMs;
-
-  AckedBatches(int groups) {
-    this.groups = groups;
-  }
 
   synchronized void acknowledged(PrebuiltBatch batch, long stampMs, long behindMs) {
     if (stampMs < takenBeforeMs) {
@@ -42,7 +37,7 @@ final class AckedBatches {
   /** Adds a window up and forgets it. Call it once no further batch can be stamped in it. */
   AckedWindowSums take(long windowMs, boolean last) {
     Window window = remove(windowMs);
-    long[] sums = new long[groups * SumsArrayLayout.PER_GROUP];
+    TrueSums sums = new TrueSums();
     long events = 0;
     for (var batch : window.copies.entrySet()) {
       batch.getKey().addTo(sums, batch.getValue());

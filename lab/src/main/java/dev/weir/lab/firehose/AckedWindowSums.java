@@ -1,8 +1,10 @@
 package dev.weir.lab.firehose;
 
 import dev.weir.core.job.WindowArithmetic;
-import java.nio.ByteBuffer;
-import java.util.Arrays;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * What the log acknowledged with a stamp in one window, to one pump or to several.
@@ -11,9 +13,7 @@ import java.util.Arrays;
  * @param unsure whether a send's outcome is unknown, so that the log may hold more
  * @param last whether the load ends with this window
  * @param behindMs the furthest that a partition fell behind its schedule
- * @param sums laid out as {@link SumsArrayLayout} says
  */
-@SuppressWarnings("ArrayRecordComponent") // Never compared, and never changed.
 record AckedWindowSums(
     long windowMs,
     int pumps,
@@ -21,11 +21,12 @@ record AckedWindowSums(
     boolean unsure,
     boolean last,
     long behindMs,
-    long[] sums) {
+    TrueSums sums) {
 
   static final long WINDOW_MS = 10_000;
 
-  private static final int HEAD_BYTES = 3 * Long.BYTES + 2;
+  /** So that a record fits any topic. */
+  private static final int GROUPS_IN_A_RECORD = 40_000;
 
   static String topicFor(String inputTopic) {
     return inputTopic + "-truth";
@@ -35,13 +36,8 @@ record AckedWindowSums(
     return WindowArithmetic.floor(timeMs, WINDOW_MS);
   }
 
-  int groups() {
-    return sums.length / SumsArrayLayout.PER_GROUP;
-  }
-
+  /** It takes over the sums of this one. */
   AckedWindowSums plus(AckedWindowSums other) {
-    long[] both = sums.clone();
-    Arrays.setAll(both, at -> sums[at] + other.sums[at]);
     return new AckedWindowSums(
         windowMs,
         pumps + other.pumps,
@@ -49,22 +45,33 @@ record AckedWindowSums(
         unsure || other.unsure,
         last || other.last,
         Math.max(behindMs, other.behindMs),
-        both);
+        sums.addAll(other.sums));
   }
 
-  /** One pump's word, for the topic. */
-  byte[] toBytes() {
-    ByteBuffer out = ByteBuffer.allocate(HEAD_BYTES + Long.BYTES * sums.length);
-    out.putLong(windowMs).putLong(events).put((byte) (unsure ? 1 : 0)).put((byte) (last ? 1 : 0));
-    out.putLong(behindMs).asLongBuffer().put(sums);
-    return out.array();
+  /**
+   * One pump's word, for the topic. The records add up to it, and only the last counts the pump.
+   */
+  List<byte[]> toRecords() {
+    List<byte[]> records = new ArrayList<>();
+    for (int from = 0; from == 0 || from < sums.size(); from += GROUPS_IN_A_RECORD) {
+      int to = Math.min(sums.size(), from + GROUPS_IN_A_RECORD);
+      int counted = to == sums.size() ? 1 : 0;
+      WireWriter out = new WireWriter().number(windowMs).number(counted).number(counted * events);
+      sums.write(from, to, out.flag(unsure).flag(last).number(behindMs));
+      records.add(out.toBytes());
+    }
+    return records;
   }
 
-  static AckedWindowSums parse(byte[] bytes) {
-    ByteBuffer in = ByteBuffer.wrap(bytes);
-    long[] sums = new long[(bytes.length - HEAD_BYTES) / Long.BYTES];
-    in.duplicate().position(HEAD_BYTES).asLongBuffer().get(sums);
+  static AckedWindowSums parse(byte[] record) {
+    WireReader in = new WireReader(record);
     return new AckedWindowSums(
-        in.getLong(), 1, in.getLong(), in.get() == 1, in.get() == 1, in.getLong(), sums);
+        in.number(),
+        in.integer(),
+        in.number(),
+        in.flag(),
+        in.flag(),
+        in.number(),
+        TrueSums.read(in));
   }
 }

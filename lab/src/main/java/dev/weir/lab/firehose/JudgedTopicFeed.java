@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
@@ -22,9 +23,8 @@ final class JudgedTopicFeed implements AutoCloseable {
 
   private static final Duration PAUSE = Duration.ofMillis(200);
 
-  /** A record's value, and when it was here. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Arrival(long atMs, byte[] value) {}
+  /** A record, and when it was here. */
+  record Arrival(long atMs, ConsumerRecord<byte[], byte[]> record) {}
 
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
   private final Thread thread;
@@ -61,7 +61,7 @@ final class JudgedTopicFeed implements AutoCloseable {
       while (true) {
         var records = consumer.poll(PAUSE);
         long nowMs = System.currentTimeMillis();
-        records.forEach(record -> arrivals.add(new Arrival(nowMs, record.value())));
+        records.forEach(record -> arrivals.add(new Arrival(nowMs, record)));
       }
     } catch (InterruptedException closed) {
       // Nobody is left to tell.

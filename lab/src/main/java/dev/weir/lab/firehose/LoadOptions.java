@@ -17,10 +17,12 @@ import picocli.CommandLine.Option;
 /** The load. All three commands take all of these, so that one line of flags serves for each. */
 final class LoadOptions {
 
-  /** Those that do not depend on when an event is sent, or where. */
+  /** Churn, and those that do not depend on when an event is sent, or where. */
   private static final Set<Scenario> POSSIBLE =
       EnumSet.of(
           Scenario.REFERENCE,
+          Scenario.ZIPF,
+          Scenario.CHURN,
           Scenario.HEAVY_TAIL,
           Scenario.MOSTLY_ZERO,
           Scenario.RARE_DEAR,
@@ -100,7 +102,8 @@ final class LoadOptions {
       names = "--scenario",
       split = ",",
       paramLabel = "NAME",
-      description = "As for generate, of those that change only prices, keys or values.")
+      description =
+          "As for generate: zipf, with churn or not, and those that change only prices, keys or values.")
   private Set<Scenario> scenarios = EnumSet.of(Scenario.REFERENCE);
 
   @Option(names = "--batch", paramLabel = "EVENTS", description = "Default: ${DEFAULT-VALUE}.")
@@ -128,9 +131,17 @@ final class LoadOptions {
         || calm + burst == 0) {
       throw new SetupException("Counts and rates must be above 0, and no time may be negative.");
     }
+    if (churns() && !scenarios.contains(Scenario.ZIPF)) {
+      throw new SetupException(
+          "A pool of batches has churn only with zipf. Use --scenario zipf,churn.");
+    }
     if (!POSSIBLE.containsAll(scenarios)) {
       throw new SetupException("A pool of batches can have only these scenarios: " + POSSIBLE);
     }
+  }
+
+  boolean churns() {
+    return scenarios.contains(Scenario.CHURN);
   }
 
   InputTopicSpec input() {

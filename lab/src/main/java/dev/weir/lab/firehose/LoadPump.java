@@ -62,7 +62,7 @@ final class LoadPump implements AutoCloseable {
         start.orElse(
             AckedWindowSums.windowOf(System.currentTimeMillis()) + AckedWindowSums.WINDOW_MS);
     long endMs = startMs + load.lengthMs();
-    AckedBatches receipts = new AckedBatches(SumsArrayLayout.groups(load.campaigns));
+    AckedBatches receipts = new AckedBatches();
     PartitionSender.Shared shared = new PartitionSender.Shared(load, startMs, receipts);
     pools.forEach(
         (p, pool) -> senders.add(new PartitionSender(shared, p, pool, () -> leaderOf(p))));
@@ -75,9 +75,9 @@ final class LoadPump implements AutoCloseable {
         long toMs = fromMs + AckedWindowSums.WINDOW_MS;
         awaitAnswersBefore(toMs);
         AckedWindowSums truth = receipts.take(fromMs, toMs >= endMs);
-        producer
-            .send(new ProducerRecord<>(AckedWindowSums.topicFor(load.topic), truth.toBytes()))
-            .get();
+        for (byte[] record : truth.toRecords()) {
+          producer.send(new ProducerRecord<>(AckedWindowSums.topicFor(load.topic), record)).get();
+        }
         out.printf(
             "%tT %,d events, at most %d ms behind%s%n",
             toMs, truth.events(), truth.behindMs(), truth.unsure() ? "; a send failed" : "");

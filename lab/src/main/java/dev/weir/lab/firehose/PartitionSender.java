@@ -53,7 +53,7 @@ final class PartitionSender implements Callable<Void> {
     double elapsedMs = 0;
     try {
       while (true) {
-        for (PrebuiltBatch batch : pool.draw(random)) {
+        for (PrebuiltBatch batch : pool.draw(random, load, elapsedMs)) {
           double eventsPerMs = pool.share() * load.rateAt(elapsedMs) / 1000;
           elapsedMs += random.nextExponential() * batch.events() / eventsPerMs;
           long dueMs = shared.startMs() + (long) elapsedMs;

@@ -47,12 +47,11 @@ final class PrebuiltBatch {
   }
 
   /** Adds what so many copies of it are worth. */
-  void addTo(long[] sums, long copies) {
+  void addTo(TrueSums sums, long copies) {
     for (int i = 0; i < counts.length; i++) {
       if (counts[i] != COUNTS_FOR_NOTHING) {
-        sums[counts[i]] += copies;
-        sums[SumsArrayLayout.at(counts[i] / SumsArrayLayout.PER_GROUP, SumsArrayLayout.SPEND)] +=
-            copies * costs[i];
+        long clicks = counts[i] % SumsArrayLayout.PER_GROUP == SumsArrayLayout.CLICKS ? copies : 0;
+        sums.add(counts[i] / SumsArrayLayout.PER_GROUP, copies * costs[i], copies - clicks, clicks);
       }
     }
   }

@@ -21,6 +21,11 @@ import java.util.stream.LongStream;
  *     whole
  */
 record PrebuiltBatchPool(List<PrebuiltBatch> batches, double share, int runBatches) {
+  /** With churn, a pool's events span this long, and its ids then come round again. */
+  private static final long CHURN_CYCLE_MS = 30_000;
+
+  /** Batches are then drawn from so long a stretch of the pool, which moves with the time. */
+  private static final long CHURN_STRETCH_MS = 2000;
 
   /** The pools of some partitions. One to which no key is hashed has none. */
   static Map<Integer, PrebuiltBatchPool> forPartitions(
@@ -65,7 +70,11 @@ record PrebuiltBatchPool(List<PrebuiltBatch> batches, double share, int runBatch
               int end = Math.min(numbers.length, (index + 1) * load.batch);
               for (int i = index * load.batch; i < end; i++) {
                 GeneratedAdEvent event = new GeneratedAdEvent();
-                traffic.describe(numbers[i], numbers[i] / load.run, 0, event);
+                traffic.describe(
+                    numbers[i],
+                    numbers[i] / load.run,
+                    load.churns() ? CHURN_CYCLE_MS * i / numbers.length : 0,
+                    event);
                 events.add(event);
               }
               return new PrebuiltBatch(events, new EventWriter(traffic));
@@ -73,9 +82,14 @@ record PrebuiltBatchPool(List<PrebuiltBatch> batches, double share, int runBatch
         .toList();
   }
 
-  /** The batches to send next. Every batch is equally likely to be among them. */
-  List<PrebuiltBatch> draw(RandomGenerator random) {
-    int from = runBatches * random.nextInt((batches.size() + runBatches - 1) / runBatches);
+  /** The batches to send next. Over time, every batch is equally likely to be among them. */
+  List<PrebuiltBatch> draw(RandomGenerator random, LoadOptions load, double elapsedMs) {
+    int runs = (batches.size() + runBatches - 1) / runBatches;
+    double run =
+        load.churns()
+            ? (elapsedMs + CHURN_STRETCH_MS * random.nextDouble()) * runs / CHURN_CYCLE_MS % runs
+            : random.nextInt(runs);
+    int from = runBatches * (int) run;
     return batches.subList(from, Math.min(batches.size(), from + runBatches));
   }
 }

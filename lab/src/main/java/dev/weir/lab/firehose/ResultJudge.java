@@ -1,5 +1,6 @@
 package dev.weir.lab.firehose;
 
+import dev.weir.engine.block.JsonRows;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
@@ -77,8 +78,8 @@ public final class ResultJudge implements AutoCloseable {
     if (nowMs % AckedWindowSums.WINDOW_MS < QUIET_MS) {
       return reports;
     }
-    truthFollower.drain(arrival -> hear(AckedWindowSums.parse(arrival.value())));
-    jobs.forEach(results -> results.follower.drain(arrival -> hear(results, arrival)));
+    truthFollower.drain(arrival -> hear(AckedWindowSums.parse(arrival.record().value())));
+    jobs.forEach(this::hearNews);
     while (!truths.isEmpty() && isReady(truths.firstEntry().getValue(), nowMs)) {
       AckedWindowSums truth = truths.pollFirstEntry().getValue();
       nextWindowMs = truth.windowMs() + AckedWindowSums.WINDOW_MS;
@@ -107,8 +108,22 @@ public final class ResultJudge implements AutoCloseable {
     }
   }
 
-  private void hear(Results results, JudgedTopicFeed.Arrival arrival) {
-    ParsedResultRecord result = parser.parse(arrival.value());
+  /** A million rows take one thread longer than a window to parse. */
+  private void hearNews(Results results) {
+    List<JudgedTopicFeed.Arrival> news = new ArrayList<>();
+    results.follower.drain(news::add);
+    var parsed =
+        news.parallelStream()
+            .map(each -> JsonRows.of(each.record()).stream().map(parser::parse).toList())
+            .toList();
+    for (int i = 0; i < news.size(); i++) {
+      for (ParsedResultRecord result : parsed.get(i)) {
+        hear(results, result, news.get(i).atMs());
+      }
+    }
+  }
+
+  private void hear(Results results, ParsedResultRecord result, long atMs) {
     if (result instanceof ParsedResultRecord.Malformed malformed) {
       results.strays.add(results.job + " published a malformed record: " + malformed.problem());
     } else if (result instanceof ParsedResultRecord.WellFormed record) {
@@ -118,7 +133,7 @@ public final class ResultJudge implements AutoCloseable {
             "%s added to its result for the window that ends at %tT"
                 .formatted(results.job, windowMs + AckedWindowSums.WINDOW_MS));
       } else if (windowMs >= nextWindowMs) {
-        results.answer(windowMs).add(record, arrival.atMs());
+        results.answer(windowMs).add(record, atMs);
       }
     }
   }

@@ -19,10 +19,6 @@ final class SumsArrayLayout {
 
   private SumsArrayLayout() {}
 
-  static int groups(int campaigns) {
-    return campaigns * GeneratedAdEvent.REGIONS.size();
-  }
-
   static int groupOf(GeneratedAdEvent event) {
     return (int) event.campaign() * GeneratedAdEvent.REGIONS.size() + event.region();
   }

@@ -6,7 +6,6 @@ import dev.weir.tools.verify.audit.ParsedResultRecord.Closing;
 import dev.weir.tools.verify.audit.ParsedResultRecord.Row;
 import dev.weir.tools.verify.audit.PublishedBound;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -53,11 +52,9 @@ final class TruthComparison {
         SumsArrayLayout.NAMES.stream().map(name -> widest(closings, name)).toList();
     open = unlisted.stream().anyMatch(PublishedBound::isOpen);
     Map<List<String>, Row> left = new HashMap<>(rows);
-    for (int group = 0; group < truth.groups(); group++) {
-      long[] sums =
-          Arrays.copyOfRange(
-              truth.sums(), SumsArrayLayout.at(group, 0), SumsArrayLayout.at(group + 1, 0));
-      List<String> name = SumsArrayLayout.nameOf(group);
+    for (int nth = 0; nth < truth.sums().size(); nth++) {
+      long[] sums = truth.sums().sums(nth);
+      List<String> name = SumsArrayLayout.nameOf(truth.sums().group(nth));
       Row row = left.remove(name);
       boolean exists = sums[SumsArrayLayout.IMPRESSIONS] + sums[SumsArrayLayout.CLICKS] > 0;
       groups += exists ? 1 : 0;

@@ -19,7 +19,7 @@ class ReceivedWindowRecordsTest {
 
   /** Two groups, each with a spend of 1,000 on 100 impressions and no clicks. */
   private static final AckedWindowSums TRUTH =
-      new AckedWindowSums(10_000, 1, 200, false, false, 0, new long[] {1000, 100, 0, 1000, 100, 0});
+      new AckedWindowSums(10_000, 1, 200, false, false, 0, sumsOf(2));
 
   private static final ParsedResultRecord.Heading HEADING =
       new ParsedResultRecord.Heading(null, 10_000, END_MS, 0, 0.95, false, Set.of(), false);
@@ -89,10 +89,31 @@ class ReceivedWindowRecordsTest {
     assertThat(summary.breaches()).singleElement().asString().contains("50.0%");
   }
 
+  @Test
+  void theTruthOfManyGroupsComesInPiecesThatAddUpToOnePumpsWord() {
+    var records = new AckedWindowSums(0, 1, 7, false, false, 0, sumsOf(100_000)).toRecords();
+
+    var whole =
+        records.stream().map(AckedWindowSums::parse).reduce(AckedWindowSums::plus).orElseThrow();
+
+    assertThat(records).hasSize(3);
+    assertThat(whole.pumps()).isOne();
+    assertThat(whole.events()).isEqualTo(7);
+    assertThat(whole.sums().sums(99_999)).containsExactly(1000, 100, 0);
+  }
+
+  private static TrueSums sumsOf(int groups) {
+    TrueSums sums = new TrueSums();
+    for (int group = 0; group < groups; group++) {
+      sums.add(group, 1000, 100, 0);
+    }
+    return sums;
+  }
+
   private static WindowReport judge(long delayMs, ParsedResultRecord.WellFormed... records) {
     ReceivedWindowRecords answer = new ReceivedWindowRecords();
     List.of(records).forEach(record -> answer.add(record, END_MS + delayMs));
-    return answer.judge("weir", AckedWindowSums.parse(TRUTH.toBytes()), false);
+    return answer.judge("weir", AckedWindowSums.parse(TRUTH.toRecords().get(0)), false);
   }
 
   private static ParsedResultRecord.Row row(int group, PublishedBound spend) {

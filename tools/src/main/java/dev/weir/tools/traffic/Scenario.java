@@ -33,6 +33,8 @@ public enum Scenario {
 
   /** Events come in runs of one group. */
   CLUMPED,
+  /** Campaigns follow Zipf's law: the nth has about 1/n of the events that the first has. */
+  ZIPF,
   /** A quarter of the small campaigns last seven seconds each, and begin and end mid-window. */
   CHURN,
   /** While the burst is due, one event in twenty belongs to a campaign that is never seen again. */

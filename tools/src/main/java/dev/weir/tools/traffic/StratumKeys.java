@@ -9,13 +9,16 @@ final class StratumKeys {
 
   private static final int STRATA_PER_CAMPAIGN = 2 * GeneratedAdEvent.REGIONS.size();
 
+  /** The keys of the others are spelled for each event. */
+  private static final int MOST_CAMPAIGNS = 10_000;
+
   private final BaseLoad load;
   private final byte[][] keys;
   private final int[] partitions;
 
   StratumKeys(BaseLoad load) {
     this.load = load;
-    keys = new byte[load.campaigns() * STRATA_PER_CAMPAIGN][];
+    keys = new byte[Math.min(load.campaigns(), MOST_CAMPAIGNS) * STRATA_PER_CAMPAIGN][];
     partitions = new int[keys.length];
     for (int i = 0; i < keys.length; i++) {
       keys[i] = spell(i / STRATA_PER_CAMPAIGN, i % STRATA_PER_CAMPAIGN / 2, i % 2 == 1);
@@ -24,15 +27,15 @@ final class StratumKeys {
   }
 
   byte[] of(GeneratedAdEvent event) {
-    return isLasting(event) ? keys[slot(event)] : spell(event.campaign, event.region, event.click);
+    return isKept(event) ? keys[slot(event)] : spell(event.campaign, event.region, event.click);
   }
 
   int partitionOf(GeneratedAdEvent event) {
-    return isLasting(event) ? partitions[slot(event)] : hash(of(event));
+    return isKept(event) ? partitions[slot(event)] : hash(of(event));
   }
 
-  private boolean isLasting(GeneratedAdEvent event) {
-    return event.campaign < load.campaigns();
+  private boolean isKept(GeneratedAdEvent event) {
+    return event.campaign < keys.length / STRATA_PER_CAMPAIGN;
   }
 
   private int hash(byte[] key) {

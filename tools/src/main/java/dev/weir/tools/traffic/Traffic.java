@@ -47,6 +47,7 @@ public final class Traffic {
   private static final int[] DEVICE_BY_PERCENT = byPercent(55, 25, 10, 8, 2);
   private static final int CLUMP_EVENTS = 2_000;
   private static final long CHURN_MS = 7_000;
+  private static final int LASTING_ZIPF_CAMPAIGNS = 20;
   private static final long FIRST_FLOOD_CAMPAIGN = 1_000_000_000;
   private static final EventDefect[] SMALL_DEFECTS =
       EnumSet.range(EventDefect.TRUNCATED, EventDefect.UNKNOWN_TYPE).toArray(EventDefect[]::new);
@@ -150,6 +151,10 @@ public final class Traffic {
       event.campaign = FIRST_FLOOD_CAMPAIGN + number;
       return;
     }
+    if (has(Scenario.ZIPF)) {
+      event.campaign = zipfCampaign(unit(Draw.CAMPAIGN, clump), event.timeMs);
+      return;
+    }
     double bigShare = load.smallCampaigns() == 0 ? 1 : BaseLoad.BIG_SHARE;
     double draw = unit(Draw.CAMPAIGN, clump);
     if (draw < bigShare) {
@@ -159,6 +164,15 @@ public final class Traffic {
     long small = (long) ((draw - bigShare) / (1 - bigShare) * load.smallCampaigns());
     long generation = has(CHURN) && small % 4 == 0 ? (event.timeMs + 331 * small) / CHURN_MS : 0;
     event.campaign = load.bigCampaigns() + small + generation * load.smallCampaigns();
+  }
+
+  /** Rounds a draw whose density is 1/x. StrictMath gives the same campaign on every machine. */
+  private long zipfCampaign(double draw, long timeMs) {
+    int campaigns = load.campaigns();
+    long rank =
+        Math.min(campaigns - 1, (long) ((StrictMath.pow(2.0 * campaigns + 1, draw) - 1) / 2));
+    boolean passes = has(CHURN) && rank >= LASTING_ZIPF_CAMPAIGNS && rank % 4 == 0;
+    return rank + (passes ? (timeMs + 331 * rank % CHURN_MS) / CHURN_MS * campaigns : 0);
   }
 
   private GeneratedAdEvent.Key key(long number) {

@@ -79,6 +79,9 @@ public final class FlinkBaseline implements Callable<Integer> {
   @Option(names = "--poll-records", defaultValue = "5000", description = "max.poll.records.")
   private int pollRecords;
 
+  /** One for each task, unless the results topic was made with fewer partitions. */
+  private int shards;
+
   public static void main(String[] args) {
     var command = new CommandLine(new FlinkBaseline()).setCaseInsensitiveEnumValuesAllowed(true);
     System.exit(command.execute(args));
@@ -95,6 +98,7 @@ public final class FlinkBaseline implements Callable<Integer> {
             .filter(name -> !name.equals("PACING"))
             .map(ExampleSqlJob::valueOf);
     topic = sqlJob.map(ExampleSqlJob::topic).orElse(topic);
+    shards = sqlJob.isPresent() ? 1 : parallelism;
     long firstWindowMs = windowOf(prepareTopics());
     Path checkpoints = dataDir == null ? Files.createTempDirectory("flink-baseline") : dataDir;
     var environment =
@@ -136,8 +140,12 @@ public final class FlinkBaseline implements Callable<Integer> {
                 new IdleWatermarkOperator(firstWindowMs));
     variant
         .sum(events)
-        .windowAll(JobVariant.windows())
+        .transform(
+            "shard", Types.TUPLE(Types.INT, Types.POJO(GroupTotals.class)), new ShardRouter(shards))
+        .keyBy(routed -> routed.f0, Types.INT)
+        .window(JobVariant.windows())
         .process(new PacingResultPublisher(bootstrap, results), Types.VOID)
+        .setParallelism(shards)
         .name("publish");
   }
 
@@ -152,8 +160,10 @@ public final class FlinkBaseline implements Callable<Integer> {
         'properties.receive.buffer.bytes' = '-1'"""
             .formatted(bootstrap, results, firstWindowMs, pollRecords);
     job.rows(environment, options, Path.of(System.getProperty("weir.examples")))
-        .windowAll(JobVariant.windows())
+        .keyBy(row -> 0, Types.INT)
+        .window(JobVariant.windows())
         .process(new SqlResultPublisher(bootstrap, results, job.shape()), Types.VOID)
+        .setParallelism(1)
         .name("publish");
   }
 
@@ -177,7 +187,7 @@ public final class FlinkBaseline implements Callable<Integer> {
     long nowMs = System.currentTimeMillis();
     try (Admin admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
       NewTopic wanted =
-          new NewTopic(results, Optional.of(1), Optional.empty())
+          new NewTopic(results, Optional.of(shards), Optional.empty())
               .configs(Map.of("message.timestamp.type", "LogAppendTime"));
       try {
         admin.createTopics(List.of(wanted)).all().get();
@@ -185,6 +195,8 @@ public final class FlinkBaseline implements Callable<Integer> {
         if (!(e.getCause() instanceof TopicExistsException)) {
           throw e;
         }
+        var existing = admin.describeTopics(List.of(results)).allTopicNames().get().get(results);
+        shards = Math.min(shards, existing.partitions().size());
       }
       while (!admin.listTopics().names().get().contains(topic)) {
         Thread.sleep(200);

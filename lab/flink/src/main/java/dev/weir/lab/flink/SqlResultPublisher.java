@@ -2,7 +2,6 @@ package dev.weir.lab.flink;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.Serializable;
-import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
 import org.apache.flink.types.Row;
@@ -27,9 +26,11 @@ final class SqlResultPublisher extends TransactionalResultSink<Row> {
   }
 
   @Override
-  List<ObjectNode> records(TimeWindow window, Iterable<Row> rows, boolean late) {
-    List<ObjectNode> records = new ArrayList<>();
+  void sendAll(TimeWindow window, Iterable<Row> rows, boolean late) {
+
+    int count = 0;
     for (Row row : rows) {
+      count++;
       ObjectNode json = start("row", shape.query(), window, late, 0).put("basis", "exact");
       json.putObject("group").put(shape.group(), row.<String>getFieldAs(shape.group()));
       for (String measure : shape.measures()) {
@@ -37,11 +38,10 @@ final class SqlResultPublisher extends TransactionalResultSink<Row> {
         ObjectNode bound = json.withObjectProperty("measures").putObject(measure);
         bound.put("estimate", value).put("low", value).put("high", value);
       }
-      records.add(json);
+      send(json.toString());
     }
     ObjectNode summary = start("window", shape.query(), window, late, 0);
     summary.put("events_late", 0).put("events_wild", 0);
-    records.add(summarize(summary, records.size(), 0, 0, shape.measures()));
-    return records;
+    send(summarize(summary, count, 0, 0, shape.measures()).toString());
   }
 }

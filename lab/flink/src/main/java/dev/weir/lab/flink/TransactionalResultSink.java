@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.functions.OpenContext;
-import org.apache.flink.streaming.api.functions.windowing.ProcessAllWindowFunction;
+import org.apache.flink.streaming.api.functions.windowing.ProcessWindowFunction;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
 import org.apache.flink.util.Collector;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -13,10 +13,12 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 
 /**
- * Writes a window's rows and its {@code window} record in one transaction. Flink's own exactly-once
- * sink commits only at checkpoints, which would hold every result for up to ten seconds.
+ * Writes a shard's rows and its {@code window} record in one transaction. Each subtask is a shard.
+ * Flink's own exactly-once sink commits only at checkpoints, which would hold every result for up
+ * to ten seconds.
  */
-abstract class TransactionalResultSink<T> extends ProcessAllWindowFunction<T, Void, TimeWindow> {
+abstract class TransactionalResultSink<T>
+    extends ProcessWindowFunction<T, Void, Integer, TimeWindow> {
   private static final long serialVersionUID = 1;
 
   private static final long DEADLINE_MS = 2000;
@@ -40,7 +42,7 @@ abstract class TransactionalResultSink<T> extends ProcessAllWindowFunction<T, Vo
             "bootstrap.servers",
             bootstrap,
             "transactional.id",
-            topic + ".flink",
+            topic + ".flink-" + shard(),
             "compression.type",
             "lz4",
             "batch.size",
@@ -50,20 +52,22 @@ abstract class TransactionalResultSink<T> extends ProcessAllWindowFunction<T, Vo
   }
 
   @Override
-  public void process(Context context, Iterable<T> groups, Collector<Void> unused) {
+  public void process(Integer key, Context context, Iterable<T> groups, Collector<Void> unused) {
     long dueMs = context.window().getEnd() + latenessMs + DEADLINE_MS;
     boolean late = System.currentTimeMillis() > dueMs - COMMIT_MARGIN_MS;
     producer.beginTransaction();
-    records(context.window(), groups, late).forEach(this::send);
+    sendAll(context.window(), groups, late);
     producer.commitTransaction();
   }
 
-  /** A window's rows, and then its {@code window} record. */
-  abstract List<ObjectNode> records(TimeWindow window, Iterable<T> groups, boolean late);
+  /** Sends a window's rows, and then its {@code window} record. */
+  abstract void sendAll(TimeWindow window, Iterable<T> groups, boolean late);
 
-  static ObjectNode summarize(
+  final ObjectNode summarize(
       ObjectNode json, int rows, long events, long invalid, List<String> sums) {
-    json.put("shards", 1).put("rows", rows).put("events", events);
+    json.put("shards", getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks())
+        .put("rows", rows)
+        .put("events", events);
     json.put("events_decoded", events).put("events_missing", 0).put("events_invalid", invalid);
     for (String measure : sums) {
       json.withObjectProperty("unlisted").putObject(measure).put("low", 0).put("high", 0);
@@ -71,10 +75,9 @@ abstract class TransactionalResultSink<T> extends ProcessAllWindowFunction<T, Vo
     return json;
   }
 
-  static ObjectNode start(
-      String kind, String query, TimeWindow window, boolean late, long invalid) {
+  final ObjectNode start(String kind, String query, TimeWindow window, boolean late, long invalid) {
     ObjectNode json = JsonNodeFactory.instance.objectNode();
-    json.put("kind", kind).put("query", query).put("shard", 0);
+    json.put("kind", kind).put("query", query).put("shard", shard());
     json.put("window_start", window.getStart()).put("window_end", window.getEnd());
     json.put("confidence", 0.95).put("late", late).put("degraded", invalid > 0);
     var reasons = json.putArray("reasons");
@@ -85,8 +88,12 @@ abstract class TransactionalResultSink<T> extends ProcessAllWindowFunction<T, Vo
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // A failed send fails the commit.
-  private void send(ObjectNode json) {
-    producer.send(new ProducerRecord<>(topic, 0, null, json.toString()));
+  final void send(String json) {
+    producer.send(new ProducerRecord<>(topic, shard(), null, json));
+  }
+
+  private int shard() {
+    return getRuntimeContext().getTaskInfo().getIndexOfThisSubtask();
   }
 
   @Override

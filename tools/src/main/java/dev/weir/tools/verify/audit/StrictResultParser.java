@@ -1,4 +1,5 @@
 package dev.weir.tools.verify.audit;
+import java.util.concurrent.ConcurrentHashMap;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -23,7 +24,7 @@ import java.util.stream.IntStream;
 
 /**
  * Reads results strictly: every field in the contract must be there, with its type. Other fields
- * are allowed. One thread owns an instance.
+ * are allowed. For any thread.
  */
 public final class StrictResultParser {
 
@@ -38,14 +39,14 @@ public final class StrictResultParser {
 
   private final Job job;
   private final ObjectMapper mapper;
-  private final Map<String, List<Field>> groupFields = new HashMap<>();
-  private final Map<String, List<ResultColumn>> columns = new HashMap<>();
-  private final Map<String, ResultSchedule> schedules = new HashMap<>();
+  private final Map<String, List<Field>> groupFields = new ConcurrentHashMap<>();
+  private final Map<String, List<ResultColumn>> columns = new ConcurrentHashMap<>();
+  private final Map<String, ResultSchedule> schedules = new ConcurrentHashMap<>();
 
   /** Millions of rows may be held at once, and most repeat the last heading and an old group. */
-  private final Map<List<String>, List<String>> groups = new HashMap<>();
+  private final Map<List<String>, List<String>> groups = new ConcurrentHashMap<>();
 
-  private Heading lastHeading;
+  private volatile Heading lastHeading;
 
   public StrictResultParser(Job job) {
     this.job = job;
@@ -149,10 +150,7 @@ public final class StrictResultParser {
             field(json, "degraded", JsonNode::isBoolean).asBoolean(),
             Set.copyOf(reasons.valueStream().map(JsonNode::asText).toList()),
             field(json, "late", JsonNode::isBoolean).asBoolean());
-    if (!heading.equals(lastHeading)) {
-      lastHeading = heading;
-    }
-    return lastHeading;
+    Heading last = lastHeading; if (heading.equals(last)) { return last; } lastHeading = heading; return heading;
   }
 
   private ParsedResultRecord row(JsonNode json, Heading heading) throws IOException {
