@@ -37,25 +37,31 @@ final class BlockDecoder {
   }
 
   static ResultBlock decode(ArrowTable table) {
+    ResultBlock.Heading heading = heading(table);
+    Struct columns = table.columns();
+    var decoder =
+        new BlockDecoder(
+            table.rows(), columns.get("group", Struct.class).children(), heading.measures());
+    return new ResultBlock(
+        heading, decoder.rows(columns), columns.find("as_cut", Struct.class).map(decoder::rows));
+  }
+
+  static ResultBlock.Heading heading(ArrowTable table) {
     Struct columns = table.columns();
     List<ArrowColumn> group = columns.get("group", Struct.class).children();
     List<String> measures =
         columns.get("measures", Struct.class).children().stream().map(ArrowColumn::name).toList();
     Map<String, String> metadata = table.metadata();
-    var heading =
-        new ResultBlock.Heading(
-            requireNonNull(metadata.get("query")),
-            Long.parseLong(metadata.get("window_start")),
-            Long.parseLong(metadata.get("window_end")),
-            metadata.containsKey("cut_by"),
-            Integer.parseInt(metadata.get("shard")),
-            Double.parseDouble(metadata.get("confidence")),
-            Boolean.parseBoolean(metadata.get("late")),
-            group.stream().map(BlockDecoder::fieldOf).toList(),
-            measures);
-    var decoder = new BlockDecoder(table.rows(), group, measures);
-    return new ResultBlock(
-        heading, decoder.rows(columns), columns.find("as_cut", Struct.class).map(decoder::rows));
+    return new ResultBlock.Heading(
+        requireNonNull(metadata.get("query")),
+        Long.parseLong(metadata.get("window_start")),
+        Long.parseLong(metadata.get("window_end")),
+        metadata.containsKey("cut_by"),
+        Integer.parseInt(metadata.get("shard")),
+        Double.parseDouble(metadata.get("confidence")),
+        Boolean.parseBoolean(metadata.get("late")),
+        group.stream().map(BlockDecoder::fieldOf).toList(),
+        measures);
   }
 
   private static Field fieldOf(ArrowColumn column) {

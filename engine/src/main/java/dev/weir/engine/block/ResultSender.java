@@ -42,16 +42,17 @@ public final class ResultSender {
     if (!ArrowTable.isStream(value)) {
       return out.send(value, part.headers());
     }
+    if (!layout.hasJsonRows()) {
+      ArrowTable table = ArrowTable.parse(ByteBuffer.wrap(value));
+      RowJson.start(json, "block", BlockDecoder.heading(table)).member("rows").number(table.rows());
+      return out.send(json.raw("}").take(), BlockHeader.carrying(value, part.headers()));
+    }
     if (followsLargeBlock) {
       out.endBatch();
     }
-    ResultBlock block = ResultBlock.parse(ByteBuffer.wrap(value)).orElseThrow();
-    if (layout.hasJsonRows()) {
-      followsLargeBlock = layout.hasBlocks() && value.length >= LARGE_BLOCK_BYTES;
-      return sendRows(block, value, part.headers());
-    }
-    RowJson.start(json, "block", block.heading()).member("rows").number(block.size());
-    return out.send(json.raw("}").take(), BlockHeader.carrying(value, part.headers()));
+    followsLargeBlock = layout.hasBlocks() && value.length >= LARGE_BLOCK_BYTES;
+    return sendRows(
+        BlockDecoder.decode(ArrowTable.parse(ByteBuffer.wrap(value))), value, part.headers());
   }
 
   private Future<RecordMetadata> sendRows(

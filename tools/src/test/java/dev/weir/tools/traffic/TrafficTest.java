@@ -103,15 +103,19 @@ class TrafficTest {
   }
 
   @Test
-void zipfCampaignsFallOffWithTheirRankAndSomeSmallOnesChurn() {
- List<GeneratedAdEvent> events = sample(CALM_MS, Scenario.ZIPF);
- assertThat(share(events, e -> e.campaign() == 1) / share(events, e -> e.campaign() == 9)).isCloseTo(5, within(0.4));
+  void zipfCampaignsFallOffWithTheirRankAndSomeSmallOnesChurn() {
+    List<GeneratedAdEvent> events = sample(CALM_MS, Scenario.ZIPF);
+    assertThat(share(events, e -> e.campaign() == 1) / share(events, e -> e.campaign() == 9))
+        .isCloseTo(5, within(0.4));
 
- List<Long> before = campaigns(1_000, Scenario.ZIPF, Scenario.CHURN);
- assertThat(campaigns(9_000, Scenario.ZIPF, Scenario.CHURN)).hasSize(41).filteredOn(c -> !before.contains(c)).hasSize(6);
-}
+    List<Long> before = campaigns(1_000, Scenario.ZIPF, Scenario.CHURN);
+    assertThat(campaigns(9_000, Scenario.ZIPF, Scenario.CHURN))
+        .hasSize(41)
+        .filteredOn(c -> !before.contains(c))
+        .hasSize(6);
+  }
 
-@Test
+  @Test
   void placementScenariosMoveTheEvents() {
     assertThat(partitionsOfOneStratum()).isEqualTo(1);
     assertThat(partitionsOfOneStratum(Scenario.SPREAD_KEYS)).isEqualTo(20);
@@ -157,7 +161,8 @@ void zipfCampaignsFallOffWithTheirRankAndSomeSmallOnesChurn() {
         .orElseThrow();
   }
 
-  private static List<Long> campaigns(long timeMs, Scenario... scenarios) { return sample(timeMs, scenarios).stream().map(GeneratedAdEvent::campaign).distinct().toList();
+  private static List<Long> campaigns(long timeMs, Scenario... scenarios) {
+    return sample(timeMs, scenarios).stream().map(GeneratedAdEvent::campaign).distinct().toList();
   }
 
   private static long partitionsOfOneStratum(Scenario... scenarios) {

@@ -1,5 +1,4 @@
 package dev.weir.tools.verify.audit;
-import java.util.concurrent.ConcurrentHashMap;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -150,7 +150,12 @@ public final class StrictResultParser {
             field(json, "degraded", JsonNode::isBoolean).asBoolean(),
             Set.copyOf(reasons.valueStream().map(JsonNode::asText).toList()),
             field(json, "late", JsonNode::isBoolean).asBoolean());
-    Heading last = lastHeading; if (heading.equals(last)) { return last; } lastHeading = heading; return heading;
+    Heading last = lastHeading;
+    if (heading.equals(last)) {
+      return last;
+    }
+    lastHeading = heading;
+    return heading;
   }
 
   private ParsedResultRecord row(JsonNode json, Heading heading) throws IOException {
