@@ -5,11 +5,11 @@ import os
 import re
 import traceback
 
-from . import judge_gateway, judge_results, judge_time
+from . import judge_doubts, judge_gateway, judge_results, judge_time
 from .record import Record, load
 from .verdicts import Verdicts
 
-JUDGES = (*judge_results.ALL, *judge_time.ALL, *judge_gateway.ALL)
+JUDGES = (*judge_results.ALL, *judge_doubts.ALL, *judge_time.ALL, *judge_gateway.ALL)
 
 
 def promises():
@@ -51,6 +51,8 @@ def evidence(record):
         'uncounted': count(lambda head: head['events_missing'] is None),
         'invalid': count(lambda head: head['events_invalid']),
         'cut by timestamps': count(lambda head: 'cut_by' in head),
+        'misplaced cuts': sum(bool(slot.before or slot.after) for slot in record.arrivals.values()),
+        'times in doubt': len(story['accept']['doubts']),
         'rescues': int(story['rescues']),
         'recounts': len(record.recounts),
         'aborts': sum(producer['aborts'] for producer in story['producers']),
