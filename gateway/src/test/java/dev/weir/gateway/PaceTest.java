@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A pace over windows that lack input, or that did not have its measure. */
 class PaceTest {
@@ -144,16 +145,29 @@ class PaceTest {
   }
 
   @Test
-  void aNewMeasureInEventTimeThatNoOldOneLimitsHasNoPaceOverTheTimeBeforeIt() throws Exception {
+  @ExpectedToFail(
+      value = "Known issue: GATEWAY-5, no pace for a new measure in event time that no old one limits",
+      withExceptions = AssertionError.class)
+  void aNewMeasureInEventTimeHasAFinitePace() throws Exception {
+    addAMeasureInEventTimeThatNoOldOneLimits();
+
+    assertThat(totals(2).at("/rows/0/pace/fresh").isNumber()).isTrue();
+  }
+
+  @Test
+  void itHasNoUpperBoundOverTheTimeBeforeItAndCostsOldOnesNoPace() throws Exception {
+    addAMeasureInEventTimeThatNoOldOneLimits();
+
+    assertThat(totals(2).at("/rows/0/measures/fresh/high").isNull()).isTrue();
+    assertThat(totals(2).at("/rows/0/pace/spend").isNumber()).isTrue();
+  }
+
+  private void addAMeasureInEventTimeThatNoOldOneLimits() {
     log.change(store, 1, Log::inEventTime);
     served.add(log.window(1, 0).row("c1", "east", 5).commit());
     log.change(
         store, 3, file -> Log.inEventTime(file).replaceFirst("SUM\\(", "COUNT(*) AS fresh, SUM("));
     store.advanceTo(START + 3 * WINDOW);
-
-    assertThat(totals(2).at("/rows/0/pace/fresh").isNull()).isTrue();
-    assertThat(totals(2).at("/rows/0/measures/fresh/high").isNull()).isTrue();
-    assertThat(totals(2).at("/rows/0/pace/spend").isNumber()).isTrue();
   }
 
   /** The first window had 5,000 events, of which 1,000 were impressions that cost 5 in all. */

@@ -210,7 +210,7 @@ public final class GroupDictionary {
         | (word(one, at, length, word + 1) ^ word(other, start, length, word + 1));
   }
 
-  private int hash(byte[] buffer, int start, int length) {
+  int hash(byte[] buffer, int start, int length) {
     if (start > buffer.length - HEAD_BYTES) {
       return hash(Arrays.copyOfRange(buffer, start, start + HEAD_BYTES), 0, length);
     }

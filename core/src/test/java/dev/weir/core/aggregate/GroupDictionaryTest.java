@@ -45,6 +45,19 @@ class GroupDictionaryTest {
   }
 
   @Test
+  void namesThatWereChosenToShareASlotDoNotShareOneInAnotherDictionary() {
+    GroupDictionary other = new GroupDictionary();
+
+    IntStream slots =
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> "%032d".formatted(n).getBytes(UTF_8))
+            .filter(name -> (dictionary.hash(name, 0, 32) & 63) == 0)
+            .mapToInt(name -> other.hash(name, 0, 32) & 63);
+
+    assertThat(slots.distinct().count()).isGreaterThan(50);
+  }
+
+  @Test
   void longNamesThatDifferOnlyInTheirTailsAreToldApart() {
     IntFunction<byte[]> name = n -> "%050d".formatted(n).getBytes(UTF_8);
     IntStream.range(0, 5000).forEach(n -> dictionary.add(name.apply(n)));

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RescuePlannerTest {
 
@@ -77,7 +78,17 @@ class RescuePlannerTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Known issue: KNOWN-30, nobody helps a node that stalls just before a close",
+      withExceptions = AssertionError.class)
   void aNewOwnerThatHasNotBegunByTheCloseIsHelped() {
+    standStillFrom(-400, node("new", Checkpoint.startOf(window(0)), 0));
+
+    assertThat(plans).isNotEmpty();
+  }
+
+  @Test
+  void aNewOwnerThatHasNotBegunInTwoSecondsIsHelped() {
     Checkpoint start = Checkpoint.startOf(window(0));
     standStillFrom(-2000, node("new", start, 0));
 

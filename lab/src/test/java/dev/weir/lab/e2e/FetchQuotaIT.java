@@ -12,9 +12,11 @@ import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FetchQuotaIT {
 
@@ -26,6 +28,38 @@ class FetchQuotaIT {
       throws Exception {
     try (Site site = new Site(folder, "8s");
         Admin admin = site.kafka().admin()) {
+      ChildProcess node = learnAQuota(site, admin, timestampType, "batch.size=16384");
+      long learntMs = System.currentTimeMillis();
+      site.awaitWindows(
+          windows ->
+              windows.size() >= 5
+                  && windows.subList(windows.size() - 5, windows.size()).stream()
+                      .allMatch(window -> window.windowStart() > learntMs && isShedInTime(window)));
+
+      assertThat(node.output()).contains("paces its fetches");
+      assertThat(site.status().nodes().get(0).fetchQuotas().values())
+          .singleElement()
+          .satisfies(learnt -> assertThat(learnt / QUOTA_BYTES_PER_SECOND).isBetween(0.3, 1.3));
+    }
+  }
+
+  /** The quota allows each partition under four of the generator's batches in a window. */
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUOTA-1, a quota of only a few batches a window cannot be shed to",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseInputHasLargeBatches(@TempDir Path folder) throws Exception {
+    try (Site site = new Site(folder, "8s");
+        Admin admin = site.kafka().admin()) {
+      var unused = learnAQuota(site, admin, "LogAppendTime", "");
+
+      var windows = site.awaitWindowsPast(System.currentTimeMillis() + 7 * Site.WINDOW_MS);
+
+      assertThat(windows.subList(windows.size() - 5, windows.size())).allMatch(FetchQuotaIT::isShedInTime);
+    }
+  }
+
+  private static ChildProcess learnAQuota(Site site, Admin admin, String timestampType, String producerSettings) throws Exception {
       site.createInput(2, timestampType);
       var readers = new ClientQuotaEntity(Map.of("client-id", site.input() + "-fetch"));
       var limit = new ClientQuotaAlteration.Op("consumer_byte_rate", QUOTA_BYTES_PER_SECOND);
@@ -38,8 +72,7 @@ class FetchQuotaIT {
       site.awaitWindowsPast(0);
       site.start(
           "generate",
-          // Kafka's default. The quota would allow a partition under four larger ones a window.
-          "--kafka-config=" + site.write("producer.properties", "batch.size=16384"),
+          "--kafka-config=" + site.write("producer.properties", producerSettings),
           "--topic=" + site.input(),
           "--scenario=steady",
           "--campaigns=5",
@@ -54,18 +87,7 @@ class FetchQuotaIT {
                   assertThat(site.status().troubles())
                       .extracting(Trouble::subject)
                       .contains("fetch quota"));
-      long learntMs = System.currentTimeMillis();
-      site.awaitWindows(
-          windows ->
-              windows.size() >= 5
-                  && windows.subList(windows.size() - 5, windows.size()).stream()
-                      .allMatch(window -> window.windowStart() > learntMs && isShedInTime(window)));
-
-      assertThat(node.output()).contains("paces its fetches");
-      assertThat(site.status().nodes().get(0).fetchQuotas().values())
-          .singleElement()
-          .satisfies(learnt -> assertThat(learnt / QUOTA_BYTES_PER_SECOND).isBetween(0.3, 1.3));
-    }
+    return node;
   }
 
   private static boolean isShedInTime(WindowSummary window) {

@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Windows with more groups, or longer names, than a live result has rows for. */
 class LargeRecountTest {
@@ -175,6 +176,16 @@ class LargeRecountTest {
     scan(0, campaigns(1000));
 
     assertThat(spend(recount(100, this::handOver).get(0))).hasSize(1000);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: PACING-3, a name of over a megabyte",
+      withExceptions = AssertionError.class)
+  void aNameOfAnyLengthCostsTheOthersNothing() {
+    scan(0, List.of(new Ad("c", "s"), new Ad("x".repeat(1_100_000), "s")));
+
+    assertThat(spend(recount(1000, this::handOver).get(0))).containsEntry("c", 3.0);
   }
 
   @Test
