@@ -146,7 +146,8 @@ class PaceTest {
 
   @Test
   @ExpectedToFail(
-      value = "Known issue: GATEWAY-5, no pace for a new measure in event time that no old one limits",
+      value =
+          "Known issue: GATEWAY-5, no pace for a new measure in event time that no old one limits",
       withExceptions = AssertionError.class)
   void aNewMeasureInEventTimeHasAFinitePace() throws Exception {
     addAMeasureInEventTimeThatNoOldOneLimits();

@@ -55,38 +55,40 @@ class FetchQuotaIT {
 
       var windows = site.awaitWindowsPast(System.currentTimeMillis() + 7 * Site.WINDOW_MS);
 
-      assertThat(windows.subList(windows.size() - 5, windows.size())).allMatch(FetchQuotaIT::isShedInTime);
+      assertThat(windows.subList(windows.size() - 5, windows.size()))
+          .allMatch(FetchQuotaIT::isShedInTime);
     }
   }
 
-  private static ChildProcess learnAQuota(Site site, Admin admin, String timestampType, String producerSettings) throws Exception {
-      site.createInput(2, timestampType);
-      var readers = new ClientQuotaEntity(Map.of("client-id", site.input() + "-fetch"));
-      var limit = new ClientQuotaAlteration.Op("consumer_byte_rate", QUOTA_BYTES_PER_SECOND);
-      admin
-          .alterClientQuotas(List.of(new ClientQuotaAlteration(readers, List.of(limit))))
-          .all()
-          .get();
-      Path client = site.write("client.properties", "client.id=" + site.input());
-      ChildProcess node = site.startNode("--roles", "reader,merger", "--kafka-config", client);
-      site.awaitWindowsPast(0);
-      site.start(
-          "generate",
-          "--kafka-config=" + site.write("producer.properties", producerSettings),
-          "--topic=" + site.input(),
-          "--scenario=steady",
-          "--campaigns=5",
-          "--rate=15000",
-          "--duration=0",
-          "--max-lag=120");
+  private static ChildProcess learnAQuota(
+      Site site, Admin admin, String timestampType, String producerSettings) throws Exception {
+    site.createInput(2, timestampType);
+    var readers = new ClientQuotaEntity(Map.of("client-id", site.input() + "-fetch"));
+    var limit = new ClientQuotaAlteration.Op("consumer_byte_rate", QUOTA_BYTES_PER_SECOND);
+    admin
+        .alterClientQuotas(List.of(new ClientQuotaAlteration(readers, List.of(limit))))
+        .all()
+        .get();
+    Path client = site.write("client.properties", "client.id=" + site.input());
+    ChildProcess node = site.startNode("--roles", "reader,merger", "--kafka-config", client);
+    site.awaitWindowsPast(0);
+    site.start(
+        "generate",
+        "--kafka-config=" + site.write("producer.properties", producerSettings),
+        "--topic=" + site.input(),
+        "--scenario=steady",
+        "--campaigns=5",
+        "--rate=15000",
+        "--duration=0",
+        "--max-lag=120");
 
-      await()
-          .atMost(Site.PATIENCE)
-          .untilAsserted(
-              () ->
-                  assertThat(site.status().troubles())
-                      .extracting(Trouble::subject)
-                      .contains("fetch quota"));
+    await()
+        .atMost(Site.PATIENCE)
+        .untilAsserted(
+            () ->
+                assertThat(site.status().troubles())
+                    .extracting(Trouble::subject)
+                    .contains("fetch quota"));
     return node;
   }
 

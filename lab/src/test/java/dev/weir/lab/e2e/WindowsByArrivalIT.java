@@ -180,6 +180,9 @@ class WindowsByArrivalIT {
         var producer = Impressions.producer(Map.of())) {
       site.createInput(1, "CreateTime");
       var node = site.startNode();
+      // A slow start can publish windows before any end is read, and only such an end rules out a
+      // loss.
+      site.awaitWindows(all -> all.stream().anyMatch(window -> !window.cutByTimestamps()));
       site.awaitWindowsPast(System.currentTimeMillis());
       node.kill();
       long racedMs = JobFile.parse(site.jobText()).windowOf(System.currentTimeMillis());
