@@ -4,7 +4,7 @@ import math
 from typing import Any
 
 from .jobs import SUMS, TOLERANCE, Query
-from .record import Arrivals, Record, Window
+from .record import Arrivals, Record, Shard, Window
 from .verdicts import Verdicts
 
 CUT_SLACK_MS = 600      # The promised half second, and a tenth for the producer's own delay. As in Census.java.
@@ -15,51 +15,55 @@ UNKNOWN_DOUBT = {'before': math.inf, 'after': math.inf}
 
 
 def cuts(record: Record, v: Verdicts) -> None:
+    """Each shard is judged by itself, since one may be published before a cut is known and another after."""
     if not record.story['by_arrival']:
         return
     first_result = min(window.seen for window in record.results.values())
     for window in record.results.values():
-        predates_job = window.start < first_result and any('cut_by' in head for head in window.heads)
-        if 'uncertain_cut' in window.published_reasons:
-            room_for_doubt(window, v)
-        if not window.is_complete or window.query.event_time or predates_job:
-            continue
-        if 'uncertain_cut' in window.published_reasons:
-            enough_doubt(record, window, v)
-        elif 'missing_input' not in window.reasons:
-            for slot, events in record.arrivals.items():
-                if window.start <= slot < window.end:
-                    v.check(22, events.last_sent <= window.end + CUT_SLACK_MS,
-                            f'{window.label} has an event sent at {record.clock(events.last_sent)}')
-                    v.check(22, events.first_acknowledged >= window.start - CUT_SLACK_MS,
-                            f'{window.label} has an event acknowledged at {record.clock(events.first_acknowledged)}')
-            count = misplaced(record, window.start, window.end)
-            v.check(22, not count, f'{window.label} is not flagged, though {count} events are on the wrong side of its cuts')
+        for shard in window.shards:
+            is_flagged = 'uncertain_cut' in shard.published_head['reasons']
+            if is_flagged:
+                room_for_doubt(window, shard, v)
+            if window.query.event_time or (window.start < first_result and 'cut_by' in shard.head):
+                continue
+            if is_flagged:
+                enough_doubt(record, window, shard, v)
+            elif 'missing_input' not in shard.head['reasons']:
+                sound_cuts(record, window, v)
+
+
+def sound_cuts(record: Record, window: Window, v: Verdicts) -> None:
+    for slot, events in record.arrivals.items():
+        if window.start <= slot < window.end:
+            v.check(22, events.last_sent <= window.end + CUT_SLACK_MS,
+                    f'{window.label} has an event sent at {record.clock(events.last_sent)}')
+            v.check(22, events.first_acknowledged >= window.start - CUT_SLACK_MS,
+                    f'{window.label} has an event acknowledged at {record.clock(events.first_acknowledged)}')
+    count = misplaced(record, window.start, window.end)
+    v.check(22, not count, f'{window.label} is not flagged, though {count} events are on the wrong side of its cuts')
 
 
 def misplaced(record: Record, *boundaries: int) -> int:
     return sum(cut.before + cut.after for cut in (record.arrivals.get(at, NO_ARRIVALS) for at in boundaries))
 
 
-def enough_doubt(record: Record, window: Window, v: Verdicts) -> None:
+def enough_doubt(record: Record, window: Window, shard: Shard, v: Verdicts) -> None:
     """The doubt that a window states covers the events that their producers' times put on the other side."""
     for edge, at in (('start_doubt', window.start), ('end_doubt', window.end)):
-        true = record.arrivals.get(at, NO_ARRIVALS)
-        for said in (head.get(edge, UNKNOWN_DOUBT) for head in window.heads):
-            v.check(22, said['before'] >= true.before and said['after'] >= true.after,
-                    f'{window.label} has the {edge} {said}, and truly {true.before} and {true.after} events are misplaced')
+        said, true = shard.head.get(edge, UNKNOWN_DOUBT), record.arrivals.get(at, NO_ARRIVALS)
+        v.check(22, said['before'] >= true.before and said['after'] >= true.after,
+                f'{window.label} has the {edge} {said}, and truly {true.before} and {true.after} events are misplaced')
 
 
-def room_for_doubt(window: Window, v: Verdicts) -> None:
+def room_for_doubt(window: Window, shard: Shard, v: Verdicts) -> None:
     """Beside an unsound cut, every row is flagged, and its sums have room for the worst case of each offset in doubt."""
-    for shard in window.shards:
-        start, end = (shard.head.get(edge, UNKNOWN_DOUBT) for edge in ('start_doubt', 'end_doubt'))
-        for row, as_cut in zip(shard.published_rows, shard.rows):
-            sums = [(row['measures'][m], as_cut['measures'][m], SUMS[m]) for m in row['measures'] if m in SUMS]
-            v.check(22, row['degraded'] and all(
-                (wide['low'] or 0) <= max(0, (cut['low'] or 0) - cap * (start['after'] + end['before']))
-                and (wide['high'] is None or wide['high'] >= (cut['high'] or 0) + cap * (start['before'] + end['after']))
-                for wide, cut, cap in sums), f'{window.label} has a row with no room for its doubt: {row}')
+    start, end = (shard.head.get(edge, UNKNOWN_DOUBT) for edge in ('start_doubt', 'end_doubt'))
+    for row, as_cut in zip(shard.published_rows, shard.rows):
+        sums = [(row['measures'][m], as_cut['measures'][m], SUMS[m]) for m in row['measures'] if m in SUMS]
+        v.check(22, row['degraded'] and all(
+            (wide['low'] or 0) <= max(0, (cut['low'] or 0) - cap * (start['after'] + end['before']))
+            and (wide['high'] is None or wide['high'] >= (cut['high'] or 0) + cap * (start['before'] + end['after']))
+            for wide, cut, cap in sums), f'{window.label} has a row with no room for its doubt: {row}')
 
 
 def totals_at_cuts(record: Record, v: Verdicts) -> None:
