@@ -249,6 +249,11 @@ public final class SkippedSumEstimate {
     return variance / (eventWorth * linear);
   }
 
+  /** Whether most of the amount rests on series that are not thin. */
+  public boolean isFirm() {
+    return 2 * thinAmount < amount();
+  }
+
   /** The part of the amount that rests on a thin sample. */
   public double thinAmount() {
     return thinAmount;

@@ -79,7 +79,7 @@ final class CrossGroupStatistics {
     }
     if (sum.amount() > 0) {
       dispersions.add(sum.dispersion());
-      if (2 * sum.thinAmount() < sum.amount()) {
+      if (sum.isFirm()) {
         firmDispersions.add(sum.dispersion());
       }
     }

@@ -11,6 +11,26 @@ import dev.weir.core.estimate.SkippedSumEstimate;
 final class PhantomReachEstimator {
 
   private static final double NEARLY_ALL = 0.99;
+  private static final int ENOUGH_GROUPS = 20;
+
+  /** Among some groups, those that were seen in only one block. */
+  private static final class Loners {
+    int among;
+    int count;
+    double worth;
+
+    void add(double highestWorth, double wholeWorth) {
+      among++;
+      if (highestWorth > NEARLY_ALL * wholeWorth) {
+        worth += highestWorth;
+        count++;
+      }
+    }
+
+    double meanWorth() {
+      return worth / Math.max(1, count);
+    }
+  }
 
   private final int source;
   private final int groups;
@@ -23,8 +43,10 @@ final class PhantomReachEstimator {
   // Over all groups, for one that has no row.
   private double highestExposure = Double.NEGATIVE_INFINITY;
   private double meanEventWorth;
-  private double loneWorth;
-  private int loners;
+  private final Loners loners = new Loners();
+
+  /** Without thin series. If a partition was sampled in one block, all its groups seem lone. */
+  private final Loners firmLoners = new Loners();
 
   PhantomReachEstimator(
       int source,
@@ -46,9 +68,10 @@ final class PhantomReachEstimator {
     peers.add(skipped, group.estimate(source), isNew(group), remembered(group));
     highestExposure = Math.max(highestExposure, skipped.exposure());
     meanEventWorth += skipped.eventWorth() / groups;
-    if (skipped.highestWorth() > NEARLY_ALL * group.estimator(source).scannedEstimate()) {
-      loneWorth += skipped.highestWorth();
-      loners++;
+    double worth = group.estimator(source).scannedEstimate();
+    loners.add(skipped.highestWorth(), worth);
+    if (skipped.isFirm()) {
+      firmLoners.add(skipped.highestWorth(), worth);
     }
   }
 
@@ -86,7 +109,8 @@ final class PhantomReachEstimator {
       return Double.POSITIVE_INFINITY;
     }
     double exposure = Math.max(meanExposure, highestExposure);
-    double block = Math.max(meanEventWorth * runLength, loneWorth / Math.max(1, loners));
+    Loners telling = firmLoners.among >= ENOUGH_GROUPS ? firmLoners : loners;
+    double block = Math.max(meanEventWorth * runLength, telling.meanWorth());
     double ofEvents = Math.max(tail.ofAnyGroup(exposure), rare.ofFirstValues(exposure));
     return Math.max(exposure * block, ofEvents / phantoms);
   }

@@ -168,6 +168,16 @@ class LearnedBoundsTest {
   }
 
   @Test
+  void aPartitionThatIsSampledInOneBlockIsNoSignOfRuns() {
+    read(0, ofCampaigns(0, 30), block -> 0.5);
+    read(1, ofCampaigns(30, 4), block -> 0.01, new SamplingPipeline.Shape(2, 1, 1));
+
+    Result.Unlisted unlisted = publish().result().answers().get(0).unlisted().get("impressions");
+
+    assertThat(unlisted.likely()).as("single events that could all escape").isBetween(300.0, 400.0);
+  }
+
+  @Test
   void straysAreRememberedByAMergerThatStartsFromTheLedger() {
     Events plain = ofCampaigns(4, 4);
     readCalmWindows(
@@ -289,6 +299,11 @@ class LearnedBoundsTest {
    * Reads with a reader of its own, in ranges of four blocks. A keep of 0 leaves the rest unread.
    */
   private void read(int partition, Events events, IntToDoubleFunction keep) {
+    read(partition, events, keep, new SamplingPipeline.Shape(2, ROUNDS, PARTIALS));
+  }
+
+  private void read(
+      int partition, Events events, IntToDoubleFunction keep, SamplingPipeline.Shape shape) {
     List<PackedBatch> batches = new ArrayList<>();
     for (int block = 0; block < BLOCKS; block++) {
       int number = block;
@@ -305,7 +320,7 @@ class LearnedBoundsTest {
     SamplingPipeline.Budgets budgets =
         (p, ms) ->
             new ReadBudget(keep.applyAsDouble((int) (ms - windowMs)), Double.POSITIVE_INFINITY);
-    new ScriptedReader(setup, new SamplingPipeline.Shape(2, ROUNDS, PARTIALS), partition, 1000)
+    new ScriptedReader(setup, shape, partition, 1000)
         .read(window, budgets, new LatestSamplePlans(compiled, 1))
         .forEach(each -> merger.accept(Partial.parse(each.toBytes()).orElseThrow(), sent++, 0));
     merger.inputHas(partition + 1);
