@@ -39,6 +39,36 @@ stated as standard error.
 | Rare dear events | 99.9, 100% | 1.81, 1.41 |
 | Long runs | 100, 100% | 3.51, 2.67 |
 
+With a new seed and an hour (`--seed 51`), over 6, 30 and 360 windows:
+
+| Traffic | Held | Median arm | Width |
+|---|---|---|---|
+| Hashed keys | 98.4, 98.2, 100% | 3.18, 1.38, 0.38% | 1.23, 1.24, 1.20 |
+| Spread keys | 98.2, 98.3, 97.6% | 3.20, 1.39, 0.39% | 1.24, 1.26, 1.15 |
+| Batches of one campaign | 98.4, 98.0, 95.9% | 15.1, 6.29, 1.72% | 1.29, 1.22, 1.04 |
+| Rare dear events | 99.8, 98.5, 100% | 18.6, 7.95, 1.64% | **1.71**, 1.39, 1.45 |
+
+An hour's figures rest on only 123 totals. The goal of 1.5 is **missed** for a minute of rare dear events, and for long runs. Their totals are mostly phantoms, which replicates say nothing of.
+In 15 odd traffics under four uneven ways of skipping, the worst of 120 cells held 77 of 82 totals, and the next 96.3%.
+
+**On real processes,** with four shards, a fifth of 150,000 events a second read, and the truth from `weir recount`, the API gave 2,000 totals over six windows. The 200 plain campaigns held 98.6% at a width of 1.30.
+The 200 that came in batches of their own held 98.2% at 1.26. A replay of 25,600 of those rows was the same byte for byte.
+
+## The pacing trial
+
+The trial's node is meant to have 30% of the CPU that `--exact` needs in the burst. Its default of 0.16 was that on the machine where it was written. These runs were on a slower and crowded one, where `--exact` needs about
+one core, and the generator reached only 60 to 75% of the burst's rate.
+
+| Run | `--cpus` | True spend at the end, % of the budget |
+|---|---|---|
+| 5 | 0.16 | 97.0, **93.9**, **96.96**, **96.7**, 98.9, 97.7 |
+| 6 | 0.3 | 99.1, **95.2**, **88.3**, **87.0**, **87.2**, **87.6** |
+
+In run 5 the node skipped a quarter even of the normal load, and read a seventh of the burst. Upper arms were 3 to 6% of a budget. For the last campaign, 1.96 standard errors alone were 3.0%, so no honest bound could have met the floor.
+
+**Run 6 found another cause.** After the burst the arms were at most 1.5%. But in the backlog after the outage, one partition's window was sampled as a single range, 765 offsets of 370,000. A total allows for a group without a row
+as if it were like the groups that were seen in only one block, and with one block every group is. That put 12% of a budget on every total. Such groups now count only if their series is not thin, as long as 20 groups have such a series.
+
 ## Left alone
 
 Composed windows have no standard error, so their totals gain nothing. Nor do breakdowns, signed sums or event time, whose rows add as worst cases.
