@@ -84,7 +84,7 @@ final class ExportCommand implements Runnable {
             new JobHistoryFollower(kafka, topics, history), query, withSchema);
     while (true) {
       try (FlatRowExporter exporter = open(kafka, rows, manifest, query, turn)) {
-        exporter.run(manifest.shards(), turn);
+        exporter.run(turn);
       } catch (KafkaException e) {
         requirePassing(e);
         LOG.warn("Starting again from the last commit, after {}", e.toString());
@@ -129,7 +129,7 @@ final class ExportCommand implements Runnable {
       }
       var id =
           new TransactionalId(
-              kafka, admin, name, TransactionalId.partitionsOf(manifest.shards(), into));
+              kafka, admin, name, TransactionalId.partitionsOf(rows.shards(), into));
       return new FlatRowExporter(kafka, topics, rows, into, name, id);
     }
   }

@@ -57,7 +57,7 @@ public final class Toy {
             Optional.empty(),
             windowMs,
             List.of(change.apply(query)),
-            1,
+            0,
             16,
             16,
             true,

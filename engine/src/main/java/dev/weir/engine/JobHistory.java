@@ -57,7 +57,7 @@ public final class JobHistory {
   /** The history of a job that has never changed. */
   public static JobHistory of(JobManifest only, Job job) {
     JobHistory history = empty().plus(only);
-    history.jobs.whole(only.jobFile(), only.rules(), () -> job);
+    history.jobs.whole(only.jobFile(), only, () -> job.onShards(only.shards()));
     return history;
   }
 
@@ -217,7 +217,7 @@ public final class JobHistory {
 
   /** As {@link JobManifest#job}, and quick after the first time. */
   public Job job(JobManifest version) {
-    return jobs.whole(version.jobFile(), version.rules(), version::job);
+    return jobs.whole(version.jobFile(), version, version::job);
   }
 
   /**
@@ -253,7 +253,14 @@ public final class JobHistory {
   private boolean isGivenBy(JobManifest version, String jobFile) {
     Job job;
     try {
-      job = jobs.whole(jobFile, version.rules(), () -> JobFile.parse(jobFile, version.rules()));
+      job =
+          jobs.whole(
+              jobFile,
+              version,
+              () -> {
+                Job stated = JobFile.parse(jobFile, version.rules());
+                return stated.onShards(Math.max(stated.shards(), version.shards()));
+              });
     } catch (SetupException byThatVersionsRules) {
       return false;
     }

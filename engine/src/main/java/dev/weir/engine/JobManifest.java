@@ -31,6 +31,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
  *
  * @param jobFile the text of the job file
  * @param firstWindowMs the start of the first window that is owed a result under this version
+ * @param shards never fewer than the version before had
  * @param inputId Kafka's id for the input topic that the job began on; null if that is not known
  * @param format the form of the records that nodes exchange, up to {@link #FORMAT}; 0 is read as 1
  * @param arrival null unless its windows are by arrival
@@ -145,6 +146,21 @@ public record JobManifest(
         file, fromMs, seed, shards, inputId, nextFormat, arrival, jobVersion + 1, isPinned, inputs);
   }
 
+  /** The same with at least so many shards. */
+  public JobManifest raisedTo(int leastShards) {
+    return new JobManifest(
+        jobFile,
+        firstWindowMs,
+        seed,
+        Math.max(shards, leastShards),
+        inputId,
+        format,
+        arrival,
+        jobVersion,
+        pinned,
+        inputs);
+  }
+
   /** How its file is read. */
   public JobFileRules rules() {
     return JobFileRules.ofFormat(format);
@@ -153,7 +169,7 @@ public record JobManifest(
   /** The job, unless its file uses something that this build does not have. */
   public Job job() {
     try {
-      return JobFile.parse(jobFile, rules());
+      return JobFile.parse(jobFile, rules()).onShards(shards);
     } catch (SetupException unknown) {
       throw new SetupException(
           "This version of Weir cannot read the file that the job runs. Use the version that wrote it,"

@@ -17,13 +17,14 @@ final class ParsedJobs {
   /** What is kept of every job. The hash code is that of the whole. */
   record Summary(Job outline, int hash) {}
 
-  private record Source(String jobFile, JobFileRules rules) {}
+  private record Source(String jobFile, JobFileRules rules, int shards) {}
 
   private final Map<Source, Job> whole = new ConcurrentHashMap<>();
   private final Map<Source, Summary> summaries = new ConcurrentHashMap<>();
 
-  Job whole(String jobFile, JobFileRules rules, Supplier<Job> parse) {
-    Source source = new Source(jobFile, rules);
+  /** A file as it is read under a version, whose own it need not be. */
+  Job whole(String jobFile, JobManifest version, Supplier<Job> parse) {
+    Source source = new Source(jobFile, version.rules(), version.shards());
     if (whole.size() >= MOST_WHOLE && !whole.containsKey(source)) {
       whole.clear();
     }
@@ -32,7 +33,7 @@ final class ParsedJobs {
 
   Summary summary(JobManifest version) {
     return summaries.computeIfAbsent(
-        new Source(version.jobFile(), version.rules()),
+        new Source(version.jobFile(), version.rules(), version.shards()),
         source -> {
           Job job = whole.get(source);
           job = job != null ? job : version.job();

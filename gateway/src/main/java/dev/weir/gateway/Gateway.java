@@ -147,6 +147,7 @@ public final class Gateway implements AutoCloseable {
         .forEach(
             each ->
                 store.addJobVersion(each.jobVersion(), known.outline(each), each.firstWindowMs()));
+    store.clear();
     store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();

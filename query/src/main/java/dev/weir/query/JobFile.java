@@ -147,7 +147,7 @@ public final class JobFile {
                     .orElse(ResultOutput.DEFAULT.codec())),
             rules);
     checkSums(job, file);
-    return job;
+    return job.onShards(job.shards());
   }
 
   private static String requireSmall(String yaml) {

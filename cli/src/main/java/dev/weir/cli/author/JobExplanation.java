@@ -9,6 +9,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ShardFields;
 import dev.weir.core.job.WindowSpec;
 import dev.weir.core.signed.SignedSumAnswer;
 import dev.weir.query.Decoders;
@@ -81,6 +82,10 @@ public final class JobExplanation {
                 percent(query.target()),
                 percent(stated.confidence()),
                 duration(composition.closeMs(0) + job.deadlineMs())));
+    if (ShardFields.of(job.onShards(job.shardsOr(2))).split(query)) {
+      lines.add(
+          "  With more than one shard, each has a part of its groups, and a composer adds those up.");
+    }
     if (query.composition().isPresent()) {
       CompositionExplanation.of(job, composition).forEach(line -> lines.add("  " + line));
       if (!stated.groupBy().isEmpty()) {

@@ -84,8 +84,9 @@ public final class FlatRowExporter implements AutoCloseable {
     rereader = kafka.consumer(Map.of("fetch.max.wait.ms", 10, "request.timeout.ms", 10_000));
   }
 
-  /** Copies until something fails. */
-  public void run(int shards, ExportTurn turn) {
+  /** Copies until something fails, or the job's shards are raised. */
+  public void run(ExportTurn turn) {
+    int shards = rows.shards();
     Set<TopicPartition> sources = new HashSet<>();
     boolean hasCorrections = hasCorrections();
     for (int shard = 0; shard < shards; shard++) {
@@ -109,7 +110,7 @@ public final class FlatRowExporter implements AutoCloseable {
     var sound = new SoundCopies(kafka, (source, offset) -> torn.get(source).lost());
     LOG.info("Exporting to {}", into);
     Queue<ConsumerRecord<byte[], byte[]>> fetched = new ArrayDeque<>();
-    while (true) {
+    while (rows.shards() == shards) {
       if (fetched.isEmpty()) {
         fetched.addAll(sound.poll(consumer, POLL));
       }

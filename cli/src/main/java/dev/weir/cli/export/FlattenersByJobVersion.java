@@ -29,6 +29,11 @@ public final class FlattenersByJobVersion {
     this.withSchema = withSchema;
   }
 
+  /** As many as the job is now known to have. */
+  public int shards() {
+    return history.get().latest().shards();
+  }
+
   /** Empty if the record's version of the job has no such query, or does not exist. */
   Optional<ResultFlattener> of(ConsumerRecord<byte[], byte[]> record) {
     int number = JobVersionHeader.of(record);

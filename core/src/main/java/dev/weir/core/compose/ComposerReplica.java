@@ -4,6 +4,7 @@ import dev.weir.core.job.DeadlineSchedule;
 import dev.weir.core.job.Job;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +60,7 @@ public final class ComposerReplica {
   /**
    * What a replica is given.
    *
+   * @param shards the most that any version has
    * @param ofRecounts whether it waits for each pane to be exact, and publishes only the windows
    *     whose result was not
    * @param bufferBytes the memory for panes that arrive before their turn
@@ -196,7 +198,7 @@ public final class ComposerReplica {
     if (version < 1 || version > SNAPSHOT_VERSION) {
       return null;
     }
-    List<Long> offsets = in.list(WireReader::number);
+    List<Long> offsets = ofOwnFeeds(in.list(WireReader::number));
     Composer restored = newComposer().read(in);
     boolean hasLeadIn = in.remaining() > Integer.BYTES; // More than the checksum is left.
     leadIn =
@@ -206,6 +208,19 @@ public final class ComposerReplica {
                 : Optional.empty());
     begin(restored, offsets);
     return composer;
+  }
+
+  /**
+   * Shards may have been raised since some offsets were saved. New feeds are read from the start.
+   */
+  private List<Long> ofOwnFeeds(List<Long> saved) {
+    int savedShards = saved.size() * setup.shards() / setup.feeds();
+    List<Long> offsets = new ArrayList<>();
+    for (int feed = 0; feed < setup.feeds(); feed++) {
+      int shard = feed % setup.shards();
+      offsets.add(shard < savedShards ? saved.get(feed / setup.shards() * savedShards + shard) : 0);
+    }
+    return offsets;
   }
 
   private Composer newComposer() {

@@ -23,6 +23,10 @@ final class PaneAssembler {
 
   private final int shards;
   private final List<PaneReorderBuffer> feeds = new ArrayList<>();
+
+  /** The shards of the version in hand. A later one may have more. */
+  private int active;
+
   private CompiledJob compiled;
   private long paneMs;
   private boolean isGone;
@@ -30,6 +34,7 @@ final class PaneAssembler {
   /** The feeds are read from these offsets on. */
   PaneAssembler(int shards, List<Long> offsets, long mostBytes) {
     this.shards = shards;
+    active = shards;
 
     offsets.forEach(from -> feeds.add(new PaneReorderBuffer(mostBytes / offsets.size(), from)));
   }
@@ -41,20 +46,23 @@ final class PaneAssembler {
   /** The next pane, once every shard's is there or is known to be lost. */
   Optional<List<PaneResult>> next(ComposerLog log) {
     isGone = false;
+    if (active > shards) {
+      return Optional.empty(); // Its host is about to begin again with more feeds.
+    }
     boolean hasExpired = log.nowMs() - paneMs > RECOUNT_PATIENCE_MS;
-    List<PaneReorderBuffer> originals = feeds.subList(0, shards);
+    List<PaneReorderBuffer> originals = feeds.subList(0, active);
     if (!originals.stream().allMatch(feed -> feed.wanted().isPresent() || feed.hasLostWanted())) {
       return Optional.empty();
     }
     if (feeds.size() == shards || compiled.job().recounts() == Job.Recounts.OFF) {
-      return Optional.of(IntStream.range(0, shards).mapToObj(this::paneIn).toList());
+      return Optional.of(IntStream.range(0, active).mapToObj(this::paneIn).toList());
     }
     if (originals.stream().anyMatch(PaneReorderBuffer::hasLostWanted)) {
       isGone = !hasExpired;
       return unrecountable(UnrecountableReason.NO_DECISION);
     }
     int[] exact =
-        IntStream.range(0, shards)
+        IntStream.range(0, active)
             .map(s -> feeds.get(s).wanted().orElseThrow().need() == Need.NONE ? s : shards + s)
             .toArray();
     int[] awaited =
@@ -110,6 +118,7 @@ final class PaneAssembler {
   void follow(Composer composer, ComposerLog log) {
     paneMs = composer.nextPaneMs();
     compiled = composer.version().compiled();
+    active = compiled.job().shardsOr(shards);
     for (int feed = 0; feed < feeds.size(); feed++) {
       int each = feed;
       feeds

@@ -27,6 +27,11 @@ final class PaneColumns {
   final ComposedQuery composition;
   final boolean breakdown;
 
+  /**
+   * If so, every shard is taken for shard 0, and its answer is added as a further pane would be.
+   */
+  final boolean spansShards;
+
   final ConfidenceConstants confidence;
 
   /** The measures that are sums or counts. */
@@ -43,6 +48,7 @@ final class PaneColumns {
     query = output.query();
     composition = query.composition().orElseThrow();
     breakdown = output.breakdown();
+    spansShards = compiled.spansShards(query);
     confidence = ConfidenceConstants.stated(query.confidence());
     List<Measure> measures = query.measures();
     sums = IntStream.range(0, measures.size()).filter(m -> measures.get(m).isAdditive()).toArray();

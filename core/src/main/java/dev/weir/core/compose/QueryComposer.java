@@ -68,7 +68,7 @@ final class QueryComposer {
   QueryComposer(PaneColumns columns, int shards, long mostBytes, long sinceMs, long startedMs) {
     this.startedMs = startedMs;
     this.columns = columns;
-    this.shards = shards;
+    this.shards = columns.spansShards ? 1 : columns.job.shardsOr(shards);
     this.mostBytes = mostBytes;
     this.sinceMs = sinceMs;
     composition = columns.composition;
@@ -120,7 +120,7 @@ final class QueryComposer {
       before.write(state);
       before.slices.clear();
       long firstPaneMs = sinceMs;
-      read(new WireReader(state.toBytes()));
+      read(new WireReader(state.toBytes()), before.shards);
       double widening = columns.confidence.widthOver(before.columns.confidence);
       for (HeldSlice slice : slices.values()) {
         if (!columns.hasTheWholesOf(before.columns)) {
@@ -199,11 +199,7 @@ final class QueryComposer {
             .filter(pane -> columns.compiled.mayHaveGroups(pane.result().shard()))
             .toList();
     PaneInputCounts counts = PaneInputCounts.of(columns, panes);
-    for (PaneResult pane : panes) {
-      pane.answerTo(name())
-          .ifPresent(
-              answer -> add(paneMs, new ShardPaneAnswer(columns, pane.result(), answer), counts));
-    }
+    ShardPaneAnswer.of(columns, panes).forEach(answer -> add(paneMs, answer, counts));
     Optional.ofNullable(slices.get(windows.sliceOf(paneMs))).ifPresent(HeldSlice::pack);
     history.add(paneMs, counts);
   }
@@ -398,12 +394,16 @@ final class QueryComposer {
 
   /** Restores the state that {@link #write} saved. */
   void read(WireReader in) {
+    read(in, shards);
+  }
+
+  private void read(WireReader in, int savedShards) {
     sinceMs = in.number();
     startedMs = in.number();
     nextEndMs = in.number();
     for (int left = in.count(); left > 0; left--) {
       long startMs = in.number();
-      slice(startMs).read(in);
+      slice(startMs).read(in, savedShards);
       slices.get(startMs).pack();
     }
     history.read(in);

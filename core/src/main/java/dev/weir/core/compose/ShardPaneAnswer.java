@@ -28,14 +28,32 @@ final class ShardPaneAnswer {
 
   /**
    * By group and measure, the sum of the {@linkplain #spread spreads} of the group's rows. It is
-   * filled only if offsets were skipped and one window can hold several event-time slots.
+   * filled only if offsets were skipped and a group can have several rows, by slot or by shard.
    */
-  private final Map<List<String>, double[]> spreads = new GroupMap<>();
+  private final Map<List<String>, double[]> spreads;
 
-  ShardPaneAnswer(PaneColumns columns, Result result, Result.Answer answer) {
+  /** The answers of those shards that have one. */
+  static List<ShardPaneAnswer> of(PaneColumns columns, List<PaneResult> shards) {
+    Map<List<String>, double[]> spreads = new GroupMap<>();
+    return shards.stream()
+        .flatMap(
+            pane ->
+                pane
+                    .answerTo(columns.query.name())
+                    .map(answer -> new ShardPaneAnswer(columns, pane.result(), answer, spreads))
+                    .stream())
+        .toList();
+  }
+
+  private ShardPaneAnswer(
+      PaneColumns columns,
+      Result result,
+      Result.Answer answer,
+      Map<List<String>, double[]> spreads) {
+    this.spreads = spreads;
     this.columns = columns;
     this.answer = answer;
-    shard = result.shard();
+    shard = columns.spansShards ? 0 : result.shard();
     skipped = result.eventsUnopened() > 0;
     hasWorstCase =
         answer.reasons().contains(Result.Reason.MISSING_INPUT)
@@ -53,7 +71,7 @@ final class ShardPaneAnswer {
     if (hasWorstCase && columns.hasSlotInStratum() && !columns.breakdown) {
       allowForOtherSlots();
     }
-    if (skipped && columns.hasSeveralSlotsInAWindow()) {
+    if (skipped && (columns.hasSeveralSlotsInAWindow() || columns.spansShards)) {
       answer.rows().forEach(this::addSpreads);
     }
   }
@@ -106,20 +124,23 @@ final class ShardPaneAnswer {
     }
   }
 
-  /** The part of an arm that comes from variance, and so adds in squares over independent draws. */
+  /**
+   * The part of an arm that comes from variance, and so adds in squares over independent draws. If
+   * groups span shards it is the whole arm, since one unseen block can be in every shard's.
+   */
   private double spread(Bound bound) {
     if (bound.isExact()) {
       return 0;
     }
-    return Double.isNaN(bound.standardError())
+    return Double.isNaN(bound.standardError()) || columns.spansShards
         ? bound.arm()
         : columns.confidence.z() * bound.standardError();
   }
 
   /**
    * The arm that a row's variance alone would give a sum, or NaN. A group's rows in several slots
-   * come from the same draw, so their errors may be perfectly correlated. Each arm is therefore
-   * enlarged, so that adding them in squares gives the plain sum of the original arms.
+   * or shards come from the same draw, so their errors may be perfectly correlated. Each arm is
+   * therefore enlarged, so that adding them in squares gives the plain sum of the original arms.
    */
   double armOfVariance(Result.Row row, int measure) {
     Bound bound = row.measures().get(measure);

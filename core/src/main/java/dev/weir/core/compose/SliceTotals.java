@@ -306,9 +306,20 @@ final class SliceTotals {
 
   /** Fills an empty slice with what {@link #write} wrote. */
   SliceTotals read(WireReader in) {
+    return read(in, anyShard);
+  }
+
+  /** The same for what was written under another number of shards, which it then forgets. */
+  SliceTotals read(WireReader in, int savedShards) {
     groups.read(in);
     otherParts.read(in);
-    Arrays.stream(otherGroups).forEach(total -> total.read(in));
+    for (int shard = 0; shard <= savedShards; shard++) {
+      otherGroups[savedShards == anyShard ? shard : anyShard].read(in);
+    }
+    if (savedShards != anyShard) {
+      otherGroups[anyShard].moveTo(anyShard);
+      forgetShards();
+    }
     Arrays.setAll(dropped, measure -> in.real());
     bytes = in.number();
     return this;

@@ -80,7 +80,7 @@ public final class CompiledJob {
   private final List<Division> divisions = new ArrayList<>();
   private final List<Extreme> extremes = new ArrayList<>();
   private final List<Output> outputs;
-  private final List<Integer> shardFields;
+  private final ShardFields shardFields;
 
   public CompiledJob(Job job) {
     this(job, Stratum.MAX_BYTES, LONGEST_LABEL_BYTES);
@@ -102,10 +102,7 @@ public final class CompiledJob {
         job.queries().stream()
             .map(query -> compile(PositiveOrNegativePart.split(job, query)))
             .toList();
-    shardFields =
-        job.keyFields().stream()
-            .filter(field -> job.queries().stream().allMatch(q -> q.groupBy().contains(field)))
-            .toList();
+    shardFields = ShardFields.of(job);
   }
 
   private List<Query> usersOf(int channel) {
@@ -288,14 +285,18 @@ public final class CompiledJob {
     return divisions;
   }
 
-  /** False for every shard but the first if the queries have no group field in common. */
-  public boolean mayHaveGroups(int shard) {
-    return shard == 0 || !shardFields.isEmpty();
+  /** Whether one group of a query can have events in several shards. */
+  public boolean spansShards(Query query) {
+    return shardFields.split(query);
   }
 
-  /** The fields by which every query groups, so that no group is split between shards. */
+  /** False for every shard but the first if no field chooses a shard. */
+  public boolean mayHaveGroups(int shard) {
+    return shard == 0 || !shardFields.fields().isEmpty();
+  }
+
   List<Integer> shardFields() {
-    return shardFields;
+    return shardFields.fields();
   }
 
   public int shardOf(Stratum stratum, int shards) {

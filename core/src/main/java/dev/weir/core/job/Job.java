@@ -103,15 +103,36 @@ public record Job(
 
   /** The same input with other queries, and another limit on a stratum's labels. */
   public Job with(List<Query> otherQueries, int labels) {
-    return with(fields, otherQueries, labels);
+    return with(fields, otherQueries, labels, shards);
+  }
+
+  /** The job as it runs on so many shards. A query whose groups span them is composed. */
+  public Job onShards(int count) {
+    ShardFields chosen = ShardFields.of(with(fields, queries, labelsPerStratum, count));
+    WindowSpec windows = WindowSpec.tumble(windowLengthMs);
+    List<Query> staged =
+        queries.stream()
+            .map(
+                query ->
+                    chosen.split(query) && query.composition().isEmpty()
+                        ? ComposedQuery.of(query, windows).paneQuery()
+                        : query)
+            .toList();
+    return with(fields, staged, labelsPerStratum, count);
+  }
+
+  /** Its number of shards, or another if it has not been given one. */
+  public int shardsOr(int other) {
+    return shards > 0 ? shards : other;
   }
 
   /** The same without its lookup tables' rows. It describes results, but cannot decode events. */
   public Job outline() {
-    return with(fields.stream().map(Field::withoutRows).toList(), queries, labelsPerStratum);
+    return with(
+        fields.stream().map(Field::withoutRows).toList(), queries, labelsPerStratum, shards);
   }
 
-  private Job with(List<Field> otherFields, List<Query> otherQueries, int labels) {
+  private Job with(List<Field> otherFields, List<Query> otherQueries, int labels, int otherShards) {
     return new Job(
         namespace,
         topic,
@@ -120,7 +141,7 @@ public record Job(
         keySeparator,
         windowLengthMs,
         otherQueries,
-        shards,
+        otherShards,
         labels,
         rowsPerStratum,
         peek,

@@ -43,6 +43,9 @@ public final class RecountBacklog {
 
   private static final int VERSION = 1;
 
+  /** Once shards have been raised, it says how many there are. */
+  private static final int VERSION_WITH_SHARDS = 2;
+
   /** About eleven days of 10 s windows, and 300 kB when saved. */
   private static final int MOST_WINDOWS = 100_000;
 
@@ -98,7 +101,7 @@ public final class RecountBacklog {
    * {@code versionMs} to {@code toMs}. The others were deleted unread, and may have been estimates.
    */
   public void passPanes(int shard, long versionMs, long toMs, long nowMs) {
-    long[] passed = passedToMs.computeIfAbsent(versionMs, ms -> new long[paneOffsets.length]);
+    long[] passed = passedToMs.computeIfAbsent(versionMs, ms -> new long[shardsAt(ms)]);
     long lengthMs = jobAt.apply(versionMs).windowLengthMs();
     long oldestMs = Math.max(nowMs - LOST_PANE_PATIENCE_MS, toMs - MOST_WINDOWS * lengthMs);
     long doneMs = Math.max(versionMs, Math.max(passed[shard], settled.settledBeforeMs()));
@@ -129,7 +132,7 @@ public final class RecountBacklog {
     Incomplete before = incomplete.getOrDefault(windowMs, new Incomplete(new BitSet(), need));
     before.shards().set(shard);
     Need worst = need.orWorse(before.need());
-    if (before.shards().cardinality() < resultOffsets.length) {
+    if (before.shards().cardinality() < shardsAt(windowMs)) {
       incomplete.put(windowMs, new Incomplete(before.shards(), worst));
     } else if (!isWanted(worst, jobAt.apply(windowMs).recounts())) {
       settle(windowMs, settled.resumeOffset());
@@ -137,6 +140,10 @@ public final class RecountBacklog {
       incomplete.remove(windowMs);
       waiting.get(worst).add(windowMs);
     }
+  }
+
+  private int shardsAt(long windowMs) {
+    return jobAt.apply(windowMs).shardsOr(resultOffsets.length);
   }
 
   /** Takes a window whose result has turned out to lack input, though it may be settled. */
@@ -234,7 +241,11 @@ public final class RecountBacklog {
   }
 
   public byte[] toBytes() {
-    WireWriter out = new WireWriter().number(VERSION).bytes(settled.toBytes());
+    WireWriter out =
+        resultOffsets.length == shardsAt(0)
+            ? new WireWriter().number(VERSION)
+            : new WireWriter().number(VERSION_WITH_SHARDS).number(resultOffsets.length);
+    out.bytes(settled.toBytes());
     for (long offset : resultOffsets) {
       out.number(offset);
     }
@@ -269,15 +280,19 @@ public final class RecountBacklog {
       LongFunction<Job> jobAt, int shards, String recountsId, byte[] bytes) {
     return WireReader.parse(
         bytes,
-        in ->
-            in.number() == VERSION
-                ? new RecountBacklog(jobAt, shards, 0, recountsId).read(in)
-                : null);
+        in -> {
+          long version = in.number();
+          var backlog = new RecountBacklog(jobAt, shards, 0, recountsId);
+          if (version == VERSION_WITH_SHARDS) {
+            return backlog.read(in, in.count());
+          }
+          return version == VERSION ? backlog.read(in, backlog.shardsAt(0)) : null;
+        });
   }
 
-  private RecountBacklog read(WireReader in) {
+  private RecountBacklog read(WireReader in, int savedShards) {
     settled = PublicationLedger.parse(in.bytes()).orElseThrow();
-    for (int shard = 0; shard < resultOffsets.length; shard++) {
+    for (int shard = 0; shard < savedShards; shard++) {
       resultOffsets[shard] = in.number();
     }
     for (NavigableSet<Long> windows : waiting.values()) {
@@ -296,7 +311,7 @@ public final class RecountBacklog {
       return null;
     }
     if (in.remaining() > Integer.BYTES) {
-      Arrays.setAll(paneOffsets, shard -> in.number());
+      Arrays.setAll(paneOffsets, shard -> shard < savedShards ? in.number() : 0);
     }
     while (in.remaining() > Integer.BYTES) {
       reopen(in.number());

@@ -47,7 +47,7 @@ public final class CountingJob {
                 Optional.empty(),
                 PANE_MS,
                 List.of(ComposedQuery.of(stated, windows).paneQuery()),
-                1,
+                0,
                 16,
                 16,
                 true,

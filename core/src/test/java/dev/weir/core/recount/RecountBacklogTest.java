@@ -7,6 +7,7 @@ import dev.weir.core.Toy;
 import dev.weir.core.job.Job;
 import dev.weir.core.recount.RecountBacklog.Need;
 import java.util.Arrays;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 
 class RecountBacklogTest {
@@ -37,6 +38,23 @@ class RecountBacklogTest {
 
     assertThat(backlog.waiting(Need.OPEN)).isEqualTo(1);
     assertThat(backlog.resultOffset(1)).isEqualTo(9);
+  }
+
+  @Test
+  void afterShardsAreRaisedEachWindowWaitsForAsManyAsItsVersionHas() {
+    saw(0, Need.SAMPLED, Need.NONE);
+    backlog.sawPane(window(1), 1, Need.SAMPLED, 7);
+    LongFunction<Job> raised = ms -> JOB.onShards(ms < window(2) ? 2 : 3);
+    backlog = RecountBacklog.parse(raised, 3, "recounts", backlog.toBytes()).orElseThrow();
+    backlog.sawPane(window(1), 0, Need.NONE, 1);
+    saw(2, Need.SAMPLED, Need.NONE);
+    backlog = RecountBacklog.parse(raised, 3, "recounts", backlog.toBytes()).orElseThrow();
+    assertThat(backlog.next(9)).containsExactly(window(0), window(1));
+
+    backlog.saw(window(2), 2, Need.NONE, 1);
+
+    assertThat(backlog.next(9)).containsExactly(window(0), window(1), window(2));
+    assertThat(backlog.paneOffset(1)).isEqualTo(7);
   }
 
   @Test

@@ -335,8 +335,9 @@ final class MissedBoundaryCutter implements WorkerThread.Task {
   /** A result may have used partials whose checkpoints were never committed. */
   private void notePublished(Description topic, List<Behind> behind) {
     NavigableMap<Long, Integer> shards = new TreeMap<>();
-    behind.forEach(
-        b -> shards.put(schedule.boundaryBefore(b.nextMs), history.get().first().shards()));
+    behind.stream()
+        .map(each -> schedule.boundaryBefore(each.nextMs))
+        .forEach(windowMs -> shards.put(windowMs, history.get().at(windowMs).shards()));
     Map<Long, Map<Integer, Long>> reached = results.of(shards, topic.topicId());
     for (Behind each : behind) {
       long published =

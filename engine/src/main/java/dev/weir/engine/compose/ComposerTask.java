@@ -36,7 +36,7 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
   private final BooleanSupplier shouldRun;
   private final BooleanSupplier shouldLead;
   private final LongSupplier leaderWatchedUntilMs;
-  private final ComposerTopics topics;
+  private ComposerTopics topics;
 
   // Null while it has no replica.
   private KafkaComposerLog log;
@@ -68,6 +68,11 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
       finish();
       WorkerThread.rest(IDLE_MS);
       return;
+    }
+    int shards = context.history().get().latest().shards();
+    if (shards != topics.shards()) {
+      finish();
+      topics = new ComposerTopics(topics.names(), shards, topics.ofRecounts());
     }
     if (replica == null) {
       start();

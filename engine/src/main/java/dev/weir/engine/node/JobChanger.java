@@ -98,7 +98,9 @@ public final class JobChanger {
   public static JobManifest apply(
       KafkaSettings kafka, JobHistory known, String jobFile, boolean raisesFormat, Seam seam) {
     Job job = known.job(known.latest());
-    requireChangeable(known, JobBootstrap.givenJob(jobFile, any -> Optional.of(known)));
+    Job wanted = JobBootstrap.givenJob(jobFile, any -> Optional.of(known));
+    requireChangeable(known, wanted);
+    requireShards(known.latest(), wanted);
     TopicNames topics = new TopicNames(job.namespace());
     try (Admin admin = kafka.admin()) {
       LogClock clock = InputSourceFactory.clock(kafka, admin, job, known.first().byArrival());
@@ -141,11 +143,18 @@ public final class JobChanger {
                   + " `namespace:`.")
               .formatted(job.namespace(), job.topic()));
     }
-    if (wanted.shards() > 0 && wanted.shards() != latest.shards()) {
+    // A node may still have the file of a version from before they were raised.
+    if (history.versions().stream().noneMatch(each -> each.shards() == wanted.shards())) {
+      requireShards(latest, wanted);
+    }
+  }
+
+  private static void requireShards(JobManifest latest, Job wanted) {
+    if (wanted.shardsOr(latest.shards()) < latest.shards()) {
       throw new SetupException(
-          ("The job '%s' has its groups in %d shards, each a partition of its results. That cannot be"
-                  + " changed. Leave `shards:` out, or give this job its own `namespace:`.")
-              .formatted(job.namespace(), latest.shards()));
+          ("The job '%s' has its groups in %d shards, each a partition of its results. That can only"
+                  + " be raised. Leave `shards:` out, or give this job its own `namespace:`.")
+              .formatted(wanted.namespace(), latest.shards()));
     }
   }
 
@@ -170,11 +179,13 @@ public final class JobChanger {
     Job job = history.job(last);
     requireUnusedNames(topics.ofVersion(last.jobVersion() + 1).versionNamespace());
     requireRoomFor(history.versions().stream().map(JobManifest::jobFile), jobFile);
-    Job nextJob = JobFile.parse(jobFile);
+    Job stated = JobFile.parse(jobFile);
+    JobManifest raised = last.raisedTo(stated.shards());
+    Job nextJob = stated.onShards(raised.shards());
     requireAbleNodes(RunningNodeFinder.read(kafka, topics, clock.getAsLong()), nextJob);
     // A change must be refused before it creates a topic or fences a publisher.
     long likelyMs = boundaryMs(history, nextJob, last.firstWindowMs() + 1);
-    createTopics(last.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), nextJob);
+    createTopics(raised.next(jobFile, likelyMs, JobManifest.FORMAT, pinned), nextJob);
     var id =
         TransactionalId.ofChangers(
             kafka, admin, topics.ofVersion(last.jobVersion()), last.shards());
@@ -192,7 +203,7 @@ public final class JobChanger {
 
       JobVersionSealer seal = new JobVersionSealer(kafka, admin, last, job);
       long fromMs = boundaryMs(history, nextJob, seal.publishedUntilMs() + 1);
-      JobManifest next = last.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
+      JobManifest next = raised.next(jobFile, fromMs, JobManifest.FORMAT, pinned);
       commit(writer, seal, next, nextJob);
       deleteScratch(history);
       return next;

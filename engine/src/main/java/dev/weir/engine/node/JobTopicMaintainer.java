@@ -80,9 +80,11 @@ final class JobTopicMaintainer {
         new TopicReplicaPlacement(admin, topics, brokers, inputReplicas);
     Set<String> existing = await(admin.listTopics().names());
     List<TopicSpec> absent = specs.stream().filter(s -> !existing.contains(s.name())).toList();
+    // First, since a new ledger is placed beside the results, which may have to grow.
+    check(
+        topics, placement, specs.stream().filter(spec -> existing.contains(spec.name())).toList());
     create(placement, absent.stream().filter(spec -> !placement.followsLedger(spec)).toList());
     create(placement, absent.stream().filter(placement::followsLedger).toList());
-    check(topics, specs.stream().filter(spec -> existing.contains(spec.name())).toList());
   }
 
   /** The same for the topics that a version of a job needs. */
@@ -150,7 +152,7 @@ final class JobTopicMaintainer {
     return forms;
   }
 
-  private void check(TopicNames topics, List<TopicSpec> specs) {
+  private void check(TopicNames topics, TopicReplicaPlacement placement, List<TopicSpec> specs) {
     if (specs.isEmpty()) {
       return;
     }
@@ -164,7 +166,7 @@ final class JobTopicMaintainer {
       }
       var partitions = await(described.topicNameValues().get(spec.name())).partitions();
       if (partitions.size() < spec.partitions()) {
-        grow(spec);
+        grow(spec, placement.homesOfNewShards(spec, partitions));
       }
       shortcomings.remove(spec.name());
       setWhatWasLeftOut(topics, spec, config);
@@ -277,7 +279,11 @@ final class JobTopicMaintainer {
         command("configs", spec, "--alter --add-config " + text(unmet, ",")));
   }
 
-  private void grow(TopicSpec spec) {
+  private void grow(TopicSpec spec, List<List<Integer>> homes) {
+    var placed = Map.of(spec.name(), NewPartitions.increaseTo(spec.partitions(), homes));
+    if (!homes.isEmpty() && refusalOf(admin.createPartitions(placed).all()).isEmpty()) {
+      return;
+    }
     repair(
         "give topic %s %d partitions".formatted(spec.name(), spec.partitions()),
         admin

@@ -71,6 +71,9 @@ final class TopicReplicaPlacement {
       brokers.forEach(broker -> homes.put(homes.size(), List.of(broker)));
     } else if (spec.name().equals(topics.ledger()) && topics.jobVersion() > 1) {
       partitionsOf(topics.results()).forEach(each -> homes.put(each.partition(), replicasOf(each)));
+      if (homes.size() < spec.partitions()) { // The results have only just grown.
+        coordinatorReplicas(spec.partitions()).forEach(homes::putIfAbsent);
+      }
     } else if (spec.name().equals(topics.ledger())) {
       homes.putAll(coordinatorReplicas(spec.partitions()));
     } else if (followsShardZero(spec)) {
@@ -80,6 +83,20 @@ final class TopicReplicaPlacement {
       partitionsOf(topics.ledger()).forEach(each -> homes.put(each.partition(), replicasOf(each)));
     }
     return homes;
+  }
+
+  /**
+   * The replicas of the partitions that a topic gains when shards are raised; none if Kafka may
+   * choose.
+   */
+  List<List<Integer>> homesOfNewShards(TopicSpec spec, List<TopicPartitionInfo> existing) {
+    boolean isPlaced =
+        topics.jobVersion() > 1
+            && followsLedger(spec)
+            && existing.get(0).replicas().size() == replicas;
+    Map<Integer, List<Integer>> homes =
+        isPlaced ? coordinatorReplicas(spec.partitions()) : Map.of();
+    return IntStream.range(existing.size(), homes.size()).mapToObj(homes::get).toList();
   }
 
   /**
@@ -94,7 +111,8 @@ final class TopicReplicaPlacement {
         Map<Integer, List<Integer>> homes = new HashMap<>();
         for (int shard = 0; shard < shards; shard++) {
           int partition =
-              KafkaInternalRules.transactionLogPartition(topics.transactionalId(shard), log.size());
+              KafkaInternalRules.transactionLogPartition(
+                  topics.ofVersion(1).transactionalId(shard), log.size());
           homes.put(shard, replicasOf(log.get(partition)));
         }
         return homes.get(0).size() == replicas ? homes : Map.of();

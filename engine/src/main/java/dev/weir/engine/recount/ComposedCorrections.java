@@ -65,7 +65,8 @@ final class ComposedCorrections {
   }
 
   private void beginIfIdle(Correction.Scope next) {
-    var needed = Correction.of(versions, context.manifest().shards(), next, heapBytes / 8);
+    var needed =
+        Correction.of(versions, context.history().get().first().shards(), next, heapBytes / 8);
     if (inHand.isEmpty() && needed.stream().allMatch(this::isPublished)) {
       scope = next;
       inHand.addAll(needed);

@@ -102,7 +102,7 @@ final class JobTopicRangeReader implements AutoCloseable {
         .allMatch(known::has)) {
       return known;
     }
-    for (int shard = 0; shard < history.first().shards(); shard++) {
+    for (int shard = 0; shard < history.at(fromMs).shards(); shard++) {
       var decisions = new TopicPartition(new TopicNames(job.namespace()).decisions(), shard);
       ProvenEnd.of(kafka, decisions).requireReachedBy(end(decisions));
     }

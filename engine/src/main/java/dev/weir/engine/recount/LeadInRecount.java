@@ -142,10 +142,7 @@ final class LeadInRecount {
     return obstacle
         .map(why -> List.of(PaneResult.unrecountable(paneMs, 0, why)))
         .orElseGet(
-            () ->
-                IntStream.range(0, history.first().shards())
-                    .mapToObj(shard -> pane(paneMs, shard))
-                    .toList());
+            () -> IntStream.range(0, job.shards()).mapToObj(shard -> pane(paneMs, shard)).toList());
   }
 
   private PaneResult pane(long paneMs, int shard) {
@@ -221,7 +218,7 @@ final class LeadInRecount {
     JobManifest first = history.first();
     var scanning =
         new BatchScanner.Setup(
-            under, Decoders.of(under.job()), first.seed(), first.shards(), this::noteInvalid);
+            under, Decoders.of(under.job()), first.seed(), job.shards(), this::noteInvalid);
     try (var input = new RangeScanner(context.source(), job, PATIENCE_MS)) {
       input.begin(
           scan,

@@ -87,7 +87,7 @@ public final class MissingSchemaCheck {
       NavigableSet<Long> composed = new TreeSet<>();
       for (long windowMs : windows) {
         Job job = history.jobAt(windowMs);
-        if (!ofRecounts || job.recounts() != Job.Recounts.OFF) {
+        if (shard < job.shards() && (!ofRecounts || job.recounts() != Job.Recounts.OFF)) {
           boolean hasPlain = job.queries().stream().anyMatch(q -> q.composition().isEmpty());
           (hasPlain ? plain : composed).add(windowMs);
         }

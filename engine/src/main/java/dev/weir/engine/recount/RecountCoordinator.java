@@ -62,7 +62,7 @@ final class RecountCoordinator implements WorkerThread.Task {
   private final RecountCpuThrottle throttle;
   private final Supplier<LivePipelineState> live;
   private final RetentionWarning retention;
-  private final FencedWriter writer;
+
   private final Counter exact;
   private final Counter unrecountable;
   private final Map<Need, AtomicInteger> waiting = new EnumMap<>(Need.class);
@@ -79,6 +79,10 @@ final class RecountCoordinator implements WorkerThread.Task {
   private ComposedCorrections corrections;
   private LateSchemaWatcher lateSchemas;
 
+  // The writer, and the most shards that it may write for.
+  private FencedWriter writer;
+  private int shards;
+
   private List<Long> requested = List.of();
   private long notBeforeMs;
   private long requestedMs;
@@ -92,7 +96,7 @@ final class RecountCoordinator implements WorkerThread.Task {
     this.throttle = throttle;
     this.live = live;
     retention = new RetentionWarning(context);
-    writer = RecountPublisher.newWriter(context);
+
     exact = published("exact");
     unrecountable = published("unrecountable");
     for (Need need : List.of(Need.OPEN, Need.DEGRADED, Need.SAMPLED)) {
@@ -113,6 +117,15 @@ final class RecountCoordinator implements WorkerThread.Task {
 
   @Override
   public void step() {
+    int latestShards = context.history().get().latest().shards();
+    if (shards != latestShards) {
+      if (writer != null) {
+        finish();
+        writer.close();
+      }
+      shards = latestShards;
+      writer = RecountPublisher.newWriter(context, shards);
+    }
     if (!live.get().replicas().publishing().contains(0)) {
       finish();
     }
@@ -142,7 +155,7 @@ final class RecountCoordinator implements WorkerThread.Task {
 
   private void claim() {
     reader = new JobTopicRangeReader(context.kafka(), context.admin());
-    log = new RecountPublisher(context, writer);
+    log = new RecountPublisher(context, writer, shards);
     backlog = log.claim(reader);
     laterEdges = new LaterEdgeFinder(ms -> reader.extents(context.history().get(), ms));
     corrections = new ComposedCorrections(context, throttle, log, backlog);

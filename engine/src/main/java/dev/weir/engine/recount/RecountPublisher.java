@@ -47,6 +47,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -101,11 +102,11 @@ final class RecountPublisher implements AutoCloseable {
   /** The results and, once the job has had a composed query, the panes. */
   private List<TopicPartition> followed;
 
-  RecountPublisher(NodeContext context, FencedWriter writer) {
+  RecountPublisher(NodeContext context, FencedWriter writer, int shards) {
     this.context = context;
     this.writer = writer;
     topics = context.topics();
-    shards = context.manifest().shards();
+    this.shards = shards;
     ledger =
         new Ledger<>(
             // Any backlog will do, since what it lacks is found in the results and the recounts.
@@ -133,11 +134,11 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   /** It outlasts the instances that use it, since it learns from their failures. */
-  static FencedWriter newWriter(NodeContext context) {
+  static FencedWriter newWriter(NodeContext context, int shards) {
     TopicNames topics = context.topics();
     var written =
         TransactionalId.partitionsOf(
-            context.manifest().shards(),
+            shards,
             topics.recountLedger(),
             topics.recounts(),
             topics.corrections(),
@@ -163,6 +164,9 @@ final class RecountPublisher implements AutoCloseable {
         writer.claim(ledger.claimRecord(new LedgerClaimRecord(context.node()).toBytes(format)));
     recountsId = recountsId(reader);
     context.history().refresh(); // The backlog may be of versions that this node has not heard of.
+    if (context.history().get().latest().shards() != shards) {
+      throw new KafkaException("The job's shards have been raised");
+    }
     backlog =
         new RecountBacklog(
             this::jobAt, shards, context.history().get().first().firstWindowMs(), recountsId);
@@ -327,7 +331,8 @@ final class RecountPublisher implements AutoCloseable {
           || !history.outline(version).composes()) {
         continue;
       }
-      for (TopicPartition panes : followed.subList(shards, followed.size())) {
+      for (TopicPartition panes :
+          followed.subList(shards, Math.min(followed.size(), shards + version.shards()))) {
         if (follower.position(panes, Duration.ofSeconds(5)) >= reader.end(panes)) {
           backlog.passPanes(
               panes.partition(),
@@ -368,7 +373,7 @@ final class RecountPublisher implements AutoCloseable {
       reopenWindowBefore(windowMs);
     }
     Future<RecordMetadata> first = null;
-    for (int shard = 0; shard < shards; shard++) {
+    for (int shard = 0; shard < ofShards.size(); shard++) {
       if (!isReopened) {
         sendPane(ofShards.get(shard).pane(), shard, version);
       }

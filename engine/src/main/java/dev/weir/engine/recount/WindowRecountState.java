@@ -95,7 +95,7 @@ final class WindowRecountState {
     this.reader = reader;
     this.windowMs = windowMs;
     partialsFrom =
-        IntStream.range(0, context.manifest().shards())
+        IntStream.range(0, version.shards())
             .mapToLong(shard -> reader.end(partials(shard)))
             .toArray();
 
@@ -310,6 +310,6 @@ final class WindowRecountState {
         ? List.of()
         : List.of(
             ResultParts.unrecountable(
-                compiled.job(), context.manifest().shards(), windowMs, shard, query, why));
+                compiled.job(), version.shards(), windowMs, shard, query, why));
   }
 }

@@ -43,7 +43,9 @@ public final class WrittenPaneRecounts {
         look(reader);
       }
     }
-    return isSettled(paneMs) ? OptionalLong.of(ends[shard]) : OptionalLong.empty();
+    return isSettled(paneMs) && shard < ends.length
+        ? OptionalLong.of(ends[shard])
+        : OptionalLong.empty();
   }
 
   private boolean isSettled(long paneMs) {
@@ -65,7 +67,7 @@ public final class WrittenPaneRecounts {
           return true;
         });
     if (last[0] != null) {
-      int shards = context.manifest().shards();
+      int shards = context.history().get().latest().shards();
       String id = reader.describe(context.topics().recounts()).topicId().toString();
       ends =
           IntStream.range(0, shards)

@@ -94,7 +94,7 @@ final class ComposedReplay {
    * Takes the shards' results for a pane. Any earlier one that it has not had cannot be replayed.
    */
   void add(long paneMs, List<Result> shards) {
-    if (!history.jobAt(paneMs).composes() || shards.size() < history.first().shards()) {
+    if (!history.jobAt(paneMs).composes() || shards.size() < history.at(paneMs).shards()) {
       return;
     }
     passOver(paneMs);

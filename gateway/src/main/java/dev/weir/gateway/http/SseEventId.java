@@ -41,7 +41,7 @@ record SseEventId(ResultsCursor cursor, long asOfMs) {
     }
     try {
       return new SseEventId(
-          ResultsCursor.parse(id.group(2), store.shards()), Long.parseLong(id.group(3)));
+          ResultsCursor.parse(id.group(2), store.shardCounts()), Long.parseLong(id.group(3)));
     } catch (IllegalArgumentException e) {
       throw ApiError.badRequest("Last-Event-ID has been altered." + advice);
     }

@@ -59,6 +59,7 @@ final class SnapshotTopic {
   private final ResultStore store;
   private final GroupInterner groups;
   private final TopicNames topics;
+  private final ResultTopicIds ids;
   private final String origin;
 
   /** Whether the snapshot indexes that were there at the start are sound enough to build on. */
@@ -69,9 +70,20 @@ final class SnapshotTopic {
     this.store = store;
     this.groups = groups;
     topics = new TopicNames(store.job().namespace());
-    origin =
-        "%s %s %d %d"
-            .formatted(ids.resultsId(), ids.recountsId(), store.shards(), store.firstWindowMs());
+    this.ids = ids;
+    origin = originWith(store.shards());
+  }
+
+  private String originWith(int shards) {
+    return "%s %s %d %d"
+        .formatted(ids.resultsId(), ids.recountsId(), shards, store.firstWindowMs());
+  }
+
+  /** It may be from before the shards were raised. */
+  private Optional<SnapshotIndex> parseIndex(byte[] bytes) {
+    return store.shardCounts().stream()
+        .flatMap(shards -> SnapshotIndex.parse(bytes, originWith(shards), shards).stream())
+        .findAny();
   }
 
   /** The newest snapshot that is whole, and that holds nothing which the log has since lost. */
@@ -207,9 +219,7 @@ final class SnapshotTopic {
           reader,
           SNAPSHOT_INDEXES,
           new TreeSet<>(LongStream.range(end - SNAPSHOT_INDEXES_READ, end).boxed().toList()),
-          (offset, bytes) ->
-              SnapshotIndex.parse(bytes, origin, store.shards())
-                  .ifPresent(each -> found.add(0, each)));
+          (offset, bytes) -> parseIndex(bytes).ifPresent(each -> found.add(0, each)));
     }
     found.sort(Comparator.comparingLong(snapshotIndex -> -snapshotIndex.progress(store.shards())));
     return found;

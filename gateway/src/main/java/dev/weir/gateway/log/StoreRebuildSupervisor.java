@@ -4,6 +4,7 @@ import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import java.util.Collections;
 import java.util.function.DoubleSupplier;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
@@ -12,8 +13,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs a {@link LiveResultFollower} to keep a store up to date. Much of what a store holds is
- * offsets, so if a topic is created again or truncated, this empties the store and starts a new
- * follower.
+ * offsets, so if a topic is created again, truncated or given more shards, this empties the store
+ * and starts a new follower.
  */
 public final class StoreRebuildSupervisor implements AutoCloseable {
 
@@ -58,9 +59,11 @@ public final class StoreRebuildSupervisor implements AutoCloseable {
       while (true) {
         ResultTopicIds found = ResultTopicIds.of(admin, topics);
         LiveResultFollower old = results;
-        if (old != null && (found.replaces(origin) || old.isOutOfRange())) {
+        boolean isRaised = Collections.max(store.shardCounts()) > store.shards();
+        if (old != null && (isRaised || found.replaces(origin) || old.isOutOfRange())) {
           LOG.warn(
-              "The results or recounts topic is new or has lost records. Reading both afresh.");
+              "The results or recounts topic {}. Reading both afresh.",
+              isRaised ? "has more shards" : "is new or has lost records");
           results = null;
           old.stop();
           store.clear();

@@ -87,7 +87,13 @@ final class QueryHistoryCatalog {
                   name -> byKey.get(key(name, number - 1)).firstEndMs());
       var history =
           new QueryResultHistory(
-              version.job, query, shards, number, version.firstWindowMs, firstEndMs, shortWindows);
+              version.job,
+              query,
+              version.job.shardsOr(shards),
+              number,
+              version.firstWindowMs,
+              firstEndMs,
+              shortWindows);
       String key = key(query.name(), number);
       int before = lastVersionWith(query.name(), number - 1);
       QueryAcrossVersions earlier = before == 0 ? null : lineages.get(key(query.name(), before));
@@ -121,6 +127,11 @@ final class QueryHistoryCatalog {
 
   ShortWindows shortWindows() {
     return shortWindows;
+  }
+
+  /** Each number of shards that the job has had, in ascending order. */
+  List<Integer> shardCounts() {
+    return versions.stream().map(each -> each.job.shardsOr(shards)).distinct().toList();
   }
 
   int versions() {

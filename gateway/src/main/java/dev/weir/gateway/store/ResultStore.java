@@ -7,6 +7,7 @@ import dev.weir.core.recount.StragglerNotice;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -23,7 +24,6 @@ import java.util.stream.Stream;
  */
 public final class ResultStore {
 
-  private final int shards;
   private final long firstWindowMs;
   private final long budgetBytes;
   private final RecountRate recountRate = new RecountRate();
@@ -31,6 +31,7 @@ public final class ResultStore {
   private final StoreLoadProgress progress;
   private final RangeTotals totals;
   private final StreamCursors cursors;
+  private volatile int shards;
   private volatile String resultsTopicId = "";
   private RowCache cache;
   private long version;
@@ -41,8 +42,7 @@ public final class ResultStore {
   /** For the first version of a job. */
   public ResultStore(Job job, int shards, long firstWindowMs, long budgetBytes) {
     catalog = new QueryHistoryCatalog(job, shards, firstWindowMs);
-    progress = new StoreLoadProgress(shards);
-    this.shards = shards;
+    progress = new StoreLoadProgress();
     this.firstWindowMs = firstWindowMs;
     this.budgetBytes = budgetBytes;
     totals = new RangeTotals(this, catalog, progress, TotalsMemory.beside(budgetBytes));
@@ -58,9 +58,10 @@ public final class ResultStore {
     return cursors;
   }
 
-  /** Forgets everything. */
+  /** Forgets everything, and makes room for every shard that it knows of. */
   public synchronized void clear() {
-    progress.clear();
+    shards = Collections.max(shardCounts());
+    progress.clear(shards);
     newestCommitMs = 0;
     clearings++;
     version++;
@@ -135,6 +136,12 @@ public final class ResultStore {
     return budgetBytes;
   }
 
+  /** Each number of shards that the job has had, or is about to have. */
+  public synchronized List<Integer> shardCounts() {
+    return catalog.shardCounts();
+  }
+
+  /** How many it follows. That changes only when it is cleared. */
   public int shards() {
     return shards;
   }
@@ -364,7 +371,10 @@ public final class ResultStore {
         .flatMap(
             history ->
                 history.periods().windows(0, Long.MAX_VALUE).stream()
-                    .filter(window -> window.size() == history.query().resultShards(shards)))
+                    .filter(
+                        window ->
+                            window.size()
+                                == history.query().resultShards(history.job().shardsOr(shards))))
         .mapToLong(window -> window.get(0).positionMs())
         .max()
         .orElse(0);

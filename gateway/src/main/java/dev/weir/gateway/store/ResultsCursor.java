@@ -1,12 +1,14 @@
 package dev.weir.gateway.store;
 
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.stream.Collectors;
 
 /**
  * A place in the results topic: an offset in each shard's partition. It stands for the set of
  * windows whose results all lie at or before it, and that set is the same on every gateway, in
- * whatever order each happened to read the partitions. Immutable.
+ * whatever order each happened to read the partitions. It may be shorter than the topic, whose
+ * shards can be raised, and is then at the start of the rest. Immutable.
  */
 public final class ResultsCursor {
 
@@ -24,43 +26,43 @@ public final class ResultsCursor {
   }
 
   /** The inverse of {@link #toString}; throws {@link IllegalArgumentException} on anything else. */
-  public static ResultsCursor parse(String text, int shards) {
+  public static ResultsCursor parse(String text, Collection<Integer> shards) {
     long[] offsets = Arrays.stream(text.split("\\.", -1)).mapToLong(Long::parseLong).toArray();
-    if (offsets.length != shards) {
+    if (!shards.contains(offsets.length)) {
       throw new IllegalArgumentException("Expected " + shards + " offsets");
     }
     return new ResultsCursor(offsets);
   }
 
   public long offset(int shard) {
-    return offsets[shard];
+    return shard < offsets.length ? offsets[shard] : -1;
   }
 
   ResultsCursor with(int shard, long offset) {
-    ResultsCursor moved = new ResultsCursor(offsets);
-    moved.offsets[shard] = offset;
-    return moved;
+    long[] moved = new long[Math.max(offsets.length, shard + 1)];
+    Arrays.setAll(moved, each -> each == shard ? offset : offset(each));
+    return new ResultsCursor(moved);
   }
 
   /** This cursor, moved forward to an offset in one shard unless it is past that already. */
   ResultsCursor atLeast(int shard, long offset) {
-    return with(shard, Math.max(offsets[shard], offset));
+    return with(shard, Math.max(offset(shard), offset));
   }
 
   /** This cursor, moved back in each shard in which it is past another. */
   ResultsCursor atMost(ResultsCursor other) {
     ResultsCursor moved = new ResultsCursor(offsets);
-    Arrays.setAll(moved.offsets, shard -> Math.min(offsets[shard], other.offsets[shard]));
+    Arrays.setAll(moved.offsets, shard -> Math.min(offsets[shard], other.offset(shard)));
     return moved;
   }
 
   boolean covers(ShardResult result) {
-    return result.offset() <= offsets[result.shard()];
+    return result.offset() <= offset(result.shard());
   }
 
   boolean covers(ResultsCursor other) {
-    for (int shard = 0; shard < offsets.length; shard++) {
-      if (other.offsets[shard] > offsets[shard]) {
+    for (int shard = 0; shard < other.offsets.length; shard++) {
+      if (other.offsets[shard] > offset(shard)) {
         return false;
       }
     }

@@ -9,7 +9,7 @@ import java.util.List;
  */
 final class StoreLoadProgress {
 
-  private final int shards;
+  private int shards;
 
   // Every result after the tail and up to the head has been added.
   private ResultsCursor tail;
@@ -28,13 +28,9 @@ final class StoreLoadProgress {
   private boolean summed;
   private boolean expectingRecounts;
 
-  StoreLoadProgress(int shards) {
-    this.shards = shards;
-    clear();
-  }
-
   /** Notes that the store has forgotten everything. */
-  void clear() {
+  void clear(int shardsFromNow) {
+    shards = shardsFromNow;
     tail = ResultsCursor.start(shards);
     head = tail;
     recounted = tail;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.core.job.Job;
+import dev.weir.core.job.JobFileRules;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.lab.differential.InProcessCluster.Reading;
 import dev.weir.query.JobFile;
@@ -11,7 +12,10 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
-/** Queries that share no group field put every group in shard 0, and leave the others empty. */
+/**
+ * Before format 4, queries that share no group field put every group in shard 0, and leave the
+ * others empty.
+ */
 class EmptyShardsTest {
 
   private static final String JOB =
@@ -35,7 +39,7 @@ class EmptyShardsTest {
   private final SaleLog log = new SaleLog(new Random(1), 500);
 
   private List<JsonNode> resultsWhileSkipping(int shards) {
-    Job job = JobFile.parse(JOB.formatted(shards));
+    Job job = JobFile.parse(JOB.formatted(shards), JobFileRules.STORED_FORMAT_3);
     return log.resultsOf(job, new Random(2), () -> Reading.SKIPPING_RANGES).stream()
         .map(record -> JsonRecords.read(record, JsonNode.class))
         .toList();

@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.watch.RawResultRecord;
 import dev.weir.engine.JobManifest;
+import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -79,12 +80,12 @@ class ChangeIT {
   }
 
   @Test
-  void aJobsInputAndShardsCannotBeChanged() throws Exception {
-    try (Site site = new Site(folder)) {
+  void aJobsInputCannotBeChangedNorItsShardsLowered() throws Exception {
+    try (Site site = new Site(folder, "30s", JobFile.defaultText() + "\nshards: 3\n")) {
       site.createInput(1, "LogAppendTime");
       site.startNode("--roles=gateway");
       awaitVersion(site, 1);
-      Path sharded = site.write("sharded.yaml", site.jobText() + "shards: 3\n");
+      Path sharded = site.write("sharded.yaml", site.jobText().replace("shards: 3", "shards: 2"));
       Path moved = site.write("moved.yaml", site.jobText().replace(site.input(), "elsewhere"));
 
       MistakesIT.assertExplained(site.start("apply", "--job", sharded), "shards", "namespace");
