@@ -18,6 +18,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Heavy tails, aborted offsets and averages](heavy-tails.md)
 - [A breakdown's rows](merger-rows.md)
 - [One aggregate function, over columns](aggregate-function.md)
+- [Results as blocks of columns](blocks-of-columns.md)
+- [Raising shards, and totals across them](raising-shards.md)
 - [Exact answers that were not, and names that filled a heap](exact-values.md)
 
 ## Reading and shedding
@@ -108,6 +110,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 
 ## Testing and measuring
 
+- [A long tail from the firehose](zipf-load.md)
 - [A suite that takes a quarter of an hour](suite.md)
 - [Proving that what users stored still opens](stored-jobs.md)
 - [An audit of the promises](audit.md)

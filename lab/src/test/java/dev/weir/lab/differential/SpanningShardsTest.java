@@ -52,7 +52,7 @@ class SpanningShardsTest {
   void boundsThatAreAddedOverShardsHoldTheTruth(Reading reading) {
     Map<String, JsonNode> truth = coarse(rows(1, Reading.EXACT));
     Map<String, JsonNode> estimated = coarse(rows(4, reading));
-    
+
     for (String measure : List.of("n", "sold", "mean", "most")) {
       assertThat(estimated.keySet())
           .as(measure)

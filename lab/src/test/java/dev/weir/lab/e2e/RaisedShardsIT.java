@@ -1,5 +1,4 @@
 package dev.weir.lab.e2e;
-import org.junit.jupiter.api.Test;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -13,9 +12,8 @@ import dev.weir.query.JobFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RaisedShardsIT {
   /** With room for two labels the breakdown is sampled on any machine, and so is recounted. */
@@ -58,8 +56,7 @@ class RaisedShardsIT {
               "--duration=0",
               "--max-lag=60");
 
-      Path raised =
-          site.write("raised.yaml", site.jobText().replace("shards: 2", "shards: 3"));
+      Path raised = site.write("raised.yaml", site.jobText().replace("shards: 2", "shards: 3"));
       Site.succeed(site.start("apply", "--job", raised));
       long boundaryMs = JobManifest.read(site.kafka(), site.topics()).orElseThrow().firstWindowMs();
       long toMs = boundaryMs + 2 * Site.WINDOW_MS;
