@@ -22,6 +22,11 @@ final class PaneInputCounts {
 
   private static final int MOST_ERROR = Integer.MAX_VALUE >> ERROR_SHIFT;
 
+  /** The bits of the reasons that older builds know. The next is saved above the error. */
+  private static final int FIRST_REASONS = (1 << ERROR_SHIFT) - 1;
+
+  private static final int NEXT_REASON_SHIFT = Integer.SIZE - 1;
+
   private static final int NO_AGE = LateAge.bitOf(EventTime.LATE);
 
   long events;
@@ -140,7 +145,9 @@ final class PaneInputCounts {
     out.text(obstacle.map(Enum::name).orElse(null));
     // Before job format 4 no age is known, and the number must fit an int.
     long ages = lateAges == NO_AGE ? 0 : (long) lateAges << Integer.SIZE;
-    out.number(ages | PaneResult.bitsOf(reasons) | (long) lateError << ERROR_SHIFT);
+    long bits = PaneResult.bitsOf(reasons);
+    bits = (bits & FIRST_REASONS) | (bits >> ERROR_SHIFT) << NEXT_REASON_SHIFT;
+    out.number(ages | bits | (long) lateError << ERROR_SHIFT);
     Arrays.stream(unlisted).forEach(out::real);
   }
 
@@ -160,8 +167,9 @@ final class PaneInputCounts {
     long saved = in.number();
     int bits = (int) saved;
     read.lateAges = Math.max((int) (saved >> Integer.SIZE), read.late > 0 ? NO_AGE : 0);
-    read.reasons.addAll(PaneResult.reasonsIn(bits));
-    read.lateError = bits >> ERROR_SHIFT;
+    read.reasons.addAll(
+        PaneResult.reasonsIn((bits & FIRST_REASONS) | (bits >>> NEXT_REASON_SHIFT) << ERROR_SHIFT));
+    read.lateError = (bits >> ERROR_SHIFT) & MOST_ERROR;
     Arrays.setAll(read.unlisted, measure -> in.real());
     return read;
   }
