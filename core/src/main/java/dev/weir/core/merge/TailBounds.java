@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import java.util.function.ToDoubleFunction;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.DoubleList;
@@ -18,14 +19,15 @@ import java.util.stream.Stream;
  *
  * <p>A small group's own blocks give a variance, but say next to nothing of what may have been
  * skipped. So it borrows its phantom from the head's groups with about as many events, whose reach
- * allows for all that the shard has learned, and enlarges it if its own events are dearer.
+ * allows for all that the shard has learned, and scales it by its own prices.
  */
 final class TailBounds {
   /** Sizes are classed by powers of 2, and the first class is for no events. */
   private static final int CLASSES = Long.SIZE + 1;
 
-  /** The quantile of a class's reaches that is borrowed. */
-  private static final double BORROWED = 0.9;
+  // Quantiles of a class's reaches: relative to each group's prices, and as they are.
+  private static final double USUAL = 0.75;
+  private static final double LEAST = 0.25;
 
   /** A class with fewer groups is joined by those of the next. */
   private static final int ENOUGH_PEERS = 10;
@@ -35,8 +37,18 @@ final class TailBounds {
 
   private static final double IN_NO_BLOCK = Replicates.pack(new double[Replicates.COUNT]);
 
-  /** What the head's groups of one class have, as a rule. */
-  private record Peers(double reach, double meanEvent, double deviation) {}
+/**
+   * What the head's groups of one class have, as a rule.
+   *
+   * @param leastReach what nearly all of them allow for, whatever their prices
+   * @param reach in a group's own {@link #meanEvent}s, as {@code deviation} is
+   */
+  private record Peers(double typicalEvent, double leastReach, double reach, double deviation) {
+    /** For a class above all of the head's. */
+    Peers doubled() {
+      return new Peers(typicalEvent, leastReach, 2 * reach, deviation);
+    }
+  }
 
   private final TailGroups tail;
   private final int source;
@@ -97,7 +109,7 @@ final class TailBounds {
         byClass.get(classOf(group.events(source))).add(group);
       }
     }
-    Peers last = new Peers(Double.POSITIVE_INFINITY, 1, 0);
+    Peers last = new Peers(1, Double.POSITIVE_INFINITY, 0, 0);
     for (int sizeClass = 0; sizeClass < CLASSES; sizeClass++) {
       List<GroupSums> peers = byClass.get(sizeClass);
       for (int next = sizeClass + 1; next < CLASSES && peers.size() < ENOUGH_PEERS; next++) {
@@ -105,25 +117,33 @@ final class TailBounds {
       }
       last =
           peers.isEmpty()
-              ? new Peers(2 * last.reach(), last.meanEvent(), last.deviation())
+              ? last.doubled()
               : describe(peers, bounds);
       peersByClass[sizeClass] = last;
     }
   }
 
-  private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
-    DoubleList reaches = new DoubleList();
-    DoubleList meanEvents = new DoubleList();
+private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
+    double typical = quantile(peers, 0.5, peer -> peer.extrapolation(source).eventWorth());
+    ToDoubleFunction<GroupSums> unit = peer -> meanEvent(peer.estimator(source).scannedEstimate(), peer.events(source), typical);
     double variances = 0;
     for (GroupSums peer : peers) {
-      reaches.add(bounds.reach(peer, source));
-      meanEvents.add(peer.extrapolation(source).eventWorth());
-      variances += peer.extrapolation(source).varianceForTotals();
+      double each = unit.applyAsDouble(peer);
+      variances += peer.extrapolation(source).varianceForTotals() / (each * each);
     }
     return new Peers(
-        reaches.sorted()[(int) (BORROWED * peers.size())],
-        meanEvents.sorted()[peers.size() / 2],
+        typical,
+        quantile(peers, LEAST, peer -> bounds.reach(peer, source)),
+        quantile(peers, USUAL, peer -> bounds.reach(peer, source) / unit.applyAsDouble(peer)),
         Math.sqrt(variances / peers.size()));
+  }
+
+  private static double quantile(List<GroupSums> peers, double share, ToDoubleFunction<GroupSums> figure) {
+    return peers.stream().mapToDouble(figure).sorted().toArray()[(int) (share * peers.size())];
+  }
+
+  private static double meanEvent(double value, double events, double typical) {
+    return (value + TYPICAL_EVENTS * typical) / (events + TYPICAL_EVENTS);
   }
 
   private static int classOf(double events) {
@@ -139,17 +159,16 @@ final class TailBounds {
   private Bound extrapolated(int group, ConfidenceConstants confidence) {
     double value = tail.value(group, source);
     Peers peers = peersByClass[classOf(events[group])];
-    double dearness =
-        (value / peers.meanEvent() + TYPICAL_EVENTS) / (events[group] + TYPICAL_EVENTS);
-    double reach = peers.reach() * (learned ? Math.max(1, dearness) : 1);
-    double variance = deviations[group] * deviations[group];
+    double mean = meanEvent(value, events[group], peers.typicalEvent());
+    double reach = Math.max(peers.leastReach(), learned ? mean * peers.reach() : 0);
+double variance = deviations[group] * deviations[group];
     double below = learned ? confidence.arm(variance, 0) : skipped[group];
     // A sum of few events is skewed to the right.
     double above = confidence.arm(variance, reach) + reach / 2;
     Bound bound =
         new ErrorMargins(value + skipped[group], below, above).within(value, value + mostSkipped);
     // Over many windows some events do escape, though no row of theirs shows a variance.
-    double error = Math.max(deviations[group], dearness * peers.deviation());
+    double error = Math.max(deviations[group], mean * peers.deviation());
     // Its blocks are not kept apart, so if it is in any, totals must take it to err with all
     // others.
     double replicates = deviations[group] == 0 ? IN_NO_BLOCK : Double.NaN;

@@ -1,5 +1,6 @@
 package dev.weir.lab.bench;
 
+import java.lang.management.ThreadMXBean;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Merger;
@@ -22,13 +23,14 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code weir bench groups}. One thread plays every part, so times include collecting garbage. */
+/** {@code weir bench groups}. One thread plays every part, and times are its CPU, without the collector's. */
 @Command(
     name = "groups",
     showDefaultValues = true,
     description = "Time the path from events to merged rows with many groups, without Kafka.")
 final class ManyGroupsCostCommand implements Runnable {
-  private static final long FIRST_WINDOW_MS = 1_800_000_000_000L;
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+private static final long FIRST_WINDOW_MS = 1_800_000_000_000L;
   private static final int READERS = 2;
   private static final int PARTITIONS = 400;
   private static final int PARTIALS_IN_A_WINDOW = 3;
@@ -195,9 +197,9 @@ final class ManyGroupsCostCommand implements Runnable {
   }
 
   private static long time(Runnable work) {
-    long beganNs = System.nanoTime();
+    long beganNs = THREADS.getCurrentThreadCpuTime();
     work.run();
-    return System.nanoTime() - beganNs;
+    return THREADS.getCurrentThreadCpuTime() - beganNs;
   }
 
   private static long heapBytes() {
