@@ -1,5 +1,6 @@
 package dev.weir.core.merge;
 
+import dev.weir.core.merge.RowBounds.Sampled;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.estimate.Bound;
@@ -26,30 +27,9 @@ import java.util.function.IntFunction;
 /** Turns a window's sums into one query's rows, bounds and flags. */
 public final class ResultBuilder {
 
-  /** A row's bound on one of the query's sources, over the offsets that partials cover. */
-  private interface Sampled {
-    Bound bound(int source, ConfidenceConstants confidence);
 
-    /** A bound on a measure's ratio, if it has a better one than its sums' bounds would give. */
-    default Optional<Bound> ratio(Formula formula) {
-      return Optional.empty();
-    }
-  }
 
-  /**
-   * A measure by its sources.
-   *
-   * @param values counts the values in the top; negative if that cannot be null
-   * @param bottom negative if it is no ratio
-   * @param extremes null unless it is a MIN or a MAX
-   */
-  private record Formula(
-      int measure,
-      int top,
-      int values,
-      int bottom,
-      RationalFactor scale,
-      GroupMinMaxBounds extremes) {}
+
 
   private final CompiledJob compiled;
   private final CompiledJob.Output output;
@@ -57,11 +37,11 @@ public final class ResultBuilder {
   private final WindowSums sums;
   private final SkippedEvents skippedEvents;
   private final ConfidenceConstants alone;
-  private final ConfidenceConstants paired;
+  
   private final Set<Reason> ofWindow;
   private final Set<Reason> ofRowOffTarget;
   private final Set<Reason> ofRowCrowded;
-  private final Formula[] formulas;
+  private final RowBounds rowBounds;
 
   /** Null if no offset is unread. */
   private UnreadInputEstimator unread;
@@ -88,13 +68,14 @@ public final class ResultBuilder {
     query = output.query();
     skippedEvents = sums.unopened();
     alone = ConfidenceConstants.stated(query.confidence());
-    paired = ConfidenceConstants.statedForPair(query.confidence());
+    
     ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
     ofRowOffTarget.addAll(ofWindow);
-    formulas = query.measures().stream().map(m -> formula(compiled, m)).toArray(Formula[]::new);
+    
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
     worstCases = output.sources().stream().mapToDouble(s -> sums.worstCase(s.channel())).toArray();
-    evicted = sums.evicted(output);
+    rowBounds = new RowBounds(compiled, output, sums, worstCases);
+evicted = sums.evicted(output);
     unlistedWorstCases = worstCases.clone();
     evicted.ifPresent(
         lost -> Arrays.setAll(unlistedWorstCases, s -> worstCases[s] + lost.unlisted(s)));
@@ -107,18 +88,7 @@ public final class ResultBuilder {
     return compiled.job().rules().isBeforeFormat4() ? Set.of() : Set.of(Reason.TOO_MANY_GROUPS);
   }
 
-  private Formula formula(CompiledJob compiled, Measure measure) {
-    return new Formula(
-        query.measures().indexOf(measure),
-        output.sourceOf().get(measure.numerator()),
-        compiled.valuesIn(measure.numerator()).map(output.sourceOf()::get).orElse(-1),
-        measure.denominator().map(output.sourceOf()::get).orElse(-1),
-        measure.factor(),
-        switch (measure.numerator().kind()) {
-          case SUM -> null;
-          case MIN, MAX -> new GroupMinMaxBounds(compiled, output, measure, sums);
-        });
-  }
+
 
   public static Result result(
       CompiledJob compiled,
@@ -172,14 +142,14 @@ public final class ResultBuilder {
         output.breakdown() ? sums.breakdown(output).parts().size() : sums.groups(output).size();
     rows =
         new ResultRows(
-            formulas.length, headRows + sums.tail(output).map(TailGroups::rows).orElse(0));
+            query.measures().size(), headRows + sums.tail(output).map(TailGroups::rows).orElse(0));
     if (output.breakdown()) {
       for (BreakdownEstimator.Part part : sums.breakdown(output).parts()) {
         addRow(part.group(), part.key(), ofPart(part, skipped), tooSmall);
       }
     } else if (skipped.isPresent()) {
       for (GroupSums group : sums.groups(output)) {
-        addRow(group, new Extrapolated(group, skipped.get()), tooSmall);
+        addRow(group, rowBounds.extrapolated(group, skipped.get()), tooSmall);
       }
     } else {
       for (GroupSums group : sums.groups(output)) {
@@ -212,16 +182,10 @@ public final class ResultBuilder {
     }
     List<Result.Row> absent = new ArrayList<>();
     for (BreakdownEstimator.Part part : sums.breakdown(output).absentParts()) {
-      Sampled sampled = withLack(ofPart(part, skipped), lackOf(part.group()));
+      Sampled sampled = RowBounds.withLack(ofPart(part, skipped), lackOf(part.group()));
       List<Bound> bounds =
-          Arrays.stream(formulas)
-              .map(
-                  f ->
-                      query.measures().get(f.measure()).isAdditive()
-                          ? bound(f, sampled)
-                          : Bound.UNDEFINED)
-              .toList();
-      absent.add(new Result.Row(part.key(), bounds, Result.Basis.SAMPLED, ofWindow));
+          rowBounds.ofAdditive(sampled);
+absent.add(new Result.Row(part.key(), bounds, Result.Basis.SAMPLED, ofWindow));
     }
     return absent;
   }
@@ -293,7 +257,7 @@ public final class ResultBuilder {
 
   private void addRow(GroupSums group, List<String> key, Sampled sampled, BitSet plannedTooSmall) {
     EvictedAmounts.Lack lack = lackOf(group);
-    Bound[] bounds = bounds(sampled, i -> formulas[i].extremes().bound(group, key), lack);
+    Bound[] bounds = rowBounds.of(sampled, group, key, lack);
     Set<Reason> reasons = judge(bounds, plannedTooSmall.get(rows.size()), lack);
     rows.append(new Result.Row(key, Arrays.asList(bounds), basis(bounds), reasons));
   }
@@ -324,7 +288,7 @@ public final class ResultBuilder {
         Sampled sampled = (source, sure) -> bySource[source].bound(group, sure);
         IntFunction<Bound> ofState =
             i -> states[i].bound(group, compiled.job(), measures.get(i), unseenEvents);
-        addRow(names, group, bounds(sampled, ofState, lack), lack);
+        addRow(names, group, rowBounds.of(sampled, ofState, lack), lack);
       }
     }
   }
@@ -346,27 +310,9 @@ public final class ResultBuilder {
     return evicted.get().lackOf(name, 0, name.length);
   }
 
-  private static Sampled withLack(Sampled held, EvictedAmounts.Lack lack) {
-    return lack == null ? held : (source, sure) -> lack.addTo(held.bound(source, sure), source);
-  }
 
-  /** A row's bounds, given those of its sources and of its measures that are not made of sums. */
-  private Bound[] bounds(Sampled held, IntFunction<Bound> ofExtreme, EvictedAmounts.Lack lack) {
-    Sampled sampled = withLack(held, lack);
-    Bound[] bounds = new Bound[formulas.length];
-    for (int i = 0; i < bounds.length; i++) {
-      if (formulas[i].extremes() == null) {
-        bounds[i] = bound(formulas[i], sampled);
-      } else if (lack == null || !lack.hasAny(formulas[i].top())) {
-        bounds[i] = ofExtreme.apply(i);
-      } else {
-        Measure measure = query.measures().get(i);
-        Bound unseen = MinMaxBounds.unseen(compiled.job(), measure);
-        bounds[i] = MinMaxBounds.combine(measure.numerator().kind(), ofExtreme.apply(i), unseen);
-      }
-    }
-    return bounds;
-  }
+
+
 
   /** A row's reasons, which it also notes for the window. */
   private Set<Reason> judge(Bound[] bounds, boolean plannedTooSmall, EvictedAmounts.Lack lack) {
@@ -374,7 +320,7 @@ public final class ResultBuilder {
     boolean isCrowded = lack != null && lack.perhaps()[0] > 0;
     for (int i = 0; i < bounds.length; i++) {
       onTarget = onTarget && bounds[i].meetsTarget(query.measures().get(i), query.target());
-      isCrowded |= lack != null && formulas[i].extremes() != null && !bounds[i].isExact();
+      isCrowded |= lack != null && !query.measures().get(i).isOfSums() && !bounds[i].isExact();
     }
     anyRowOffTarget |= !onTarget;
     anyRowCrowded |= isCrowded;
@@ -400,70 +346,11 @@ public final class ResultBuilder {
     return Result.Basis.EXACT;
   }
 
-  private Bound bound(Formula formula, Sampled sampled) {
-    Optional<Bound> ratio = formula.bottom() < 0 ? Optional.empty() : sampled.ratio(formula);
-    if (ratio.isPresent()) {
-      return ratio.get().times(formula.scale());
-    }
-    Bound top = sampled.bound(formula.top(), alone);
-    if (formula.bottom() < 0) {
-      return numerator(top, formula, sampled).times(formula.scale());
-    }
-    Bound bottom = sampled.bound(formula.bottom(), alone);
-    if (!top.isExact() && !bottom.isExact()) {
-      top = sampled.bound(formula.top(), paired);
-      bottom = sampled.bound(formula.bottom(), paired);
-    }
-    return numerator(top, formula, sampled)
-        .over(widened(bottom, formula.bottom()), formula.scale());
-  }
 
-  private Bound numerator(Bound top, Formula formula, Sampled sampled) {
-    Bound sum = widened(top, formula.top());
-    return formula.values() < 0 || sum.high() > 0
-        ? sum
-        : sum.ofValues(widened(sampled.bound(formula.values(), alone), formula.values()));
-  }
 
-  /** Widens a bound for rounding, and by the worst case for missing and overflowed events. */
-  private Bound widened(Bound sampled, int source) {
-    return sampled.allowingForRounding().plusAtMost(worstCases[source]);
-  }
 
-  private final class Extrapolated implements Sampled {
-    private final GroupSums group;
-    private final SkippedRangeBounds skipped;
 
-    /** By source, made when first needed. A ratio's sums are often measures of their own too. */
-    private final ErrorMargins[] armsAlone = new ErrorMargins[caps.length];
 
-    Extrapolated(GroupSums group, SkippedRangeBounds skipped) {
-      this.group = group;
-      this.skipped = skipped;
-    }
 
-    @Override
-    public Bound bound(int source, ConfidenceConstants confidence) {
-      ErrorMargins arms =
-          confidence.z() == alone.z() ? armsAlone(source) : skipped.arms(group, source, confidence);
-      return skipped.bound(group, source, arms, confidence);
-    }
 
-    private ErrorMargins armsAlone(int source) {
-      if (armsAlone[source] == null) {
-        armsAlone[source] = skipped.arms(group, source, alone);
-      }
-      return armsAlone[source];
-    }
-
-    @Override
-    public Optional<Bound> ratio(Formula formula) {
-      int top = formula.top();
-      int bottom = formula.bottom();
-      return worstCases[top] > 0 || worstCases[bottom] > 0
-          ? Optional.empty()
-          : skipped.ratio(
-              group, formula.measure(), top, armsAlone(top), bottom, armsAlone(bottom), alone);
-    }
-  }
 }

@@ -26,7 +26,7 @@ enum SourceMutation {
       "false",
       "faults --runs 3"),
   SCALED_UP_OVER_A_LOST_PARTIAL(
-      "merge/ResultBuilder",
+      "merge/RowBounds",
       ".plusAtMost(worstCases[source])",
       ".over(Bound.exact(sums.counts().events() / (double) sums.events()))",
       "faults --runs 3"),
