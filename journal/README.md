@@ -20,6 +20,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [One aggregate function, over columns](aggregate-function.md)
 - [Results as blocks of columns](blocks-of-columns.md)
 - [Raising shards, and totals across them](raising-shards.md)
+- [A million groups, from reader to merged rows](million-groups.md)
 - [Exact answers that were not, and names that filled a heap](exact-values.md)
 
 ## Reading and shedding

@@ -1,18 +1,16 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.merge.RowBounds.Sampled;
 import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
-import dev.weir.core.estimate.ErrorMargins;
-import dev.weir.core.estimate.MinMaxBounds;
 import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
 import dev.weir.core.merge.Result.Reason;
+import dev.weir.core.merge.RowBounds.Sampled;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -27,17 +25,13 @@ import java.util.function.IntFunction;
 /** Turns a window's sums into one query's rows, bounds and flags. */
 public final class ResultBuilder {
 
-
-
-
-
   private final CompiledJob compiled;
   private final CompiledJob.Output output;
   private final Query query;
   private final WindowSums sums;
   private final SkippedEvents skippedEvents;
   private final ConfidenceConstants alone;
-  
+
   private final Set<Reason> ofWindow;
   private final Set<Reason> ofRowOffTarget;
   private final Set<Reason> ofRowCrowded;
@@ -68,14 +62,14 @@ public final class ResultBuilder {
     query = output.query();
     skippedEvents = sums.unopened();
     alone = ConfidenceConstants.stated(query.confidence());
-    
+
     ofRowOffTarget = EnumSet.of(Reason.ACCURACY);
     ofRowOffTarget.addAll(ofWindow);
-    
+
     caps = output.sources().stream().mapToDouble(s -> compiled.cap(s.channel())).toArray();
     worstCases = output.sources().stream().mapToDouble(s -> sums.worstCase(s.channel())).toArray();
     rowBounds = new RowBounds(compiled, output, sums, worstCases);
-evicted = sums.evicted(output);
+    evicted = sums.evicted(output);
     unlistedWorstCases = worstCases.clone();
     evicted.ifPresent(
         lost -> Arrays.setAll(unlistedWorstCases, s -> worstCases[s] + lost.unlisted(s)));
@@ -87,8 +81,6 @@ evicted = sums.evicted(output);
   private static Set<Reason> reasonForCrowding(CompiledJob compiled) {
     return compiled.job().rules().isBeforeFormat4() ? Set.of() : Set.of(Reason.TOO_MANY_GROUPS);
   }
-
-
 
   public static Result result(
       CompiledJob compiled,
@@ -183,9 +175,8 @@ evicted = sums.evicted(output);
     List<Result.Row> absent = new ArrayList<>();
     for (BreakdownEstimator.Part part : sums.breakdown(output).absentParts()) {
       Sampled sampled = RowBounds.withLack(ofPart(part, skipped), lackOf(part.group()));
-      List<Bound> bounds =
-          rowBounds.ofAdditive(sampled);
-absent.add(new Result.Row(part.key(), bounds, Result.Basis.SAMPLED, ofWindow));
+      List<Bound> bounds = rowBounds.ofAdditive(sampled);
+      absent.add(new Result.Row(part.key(), bounds, Result.Basis.SAMPLED, ofWindow));
     }
     return absent;
   }
@@ -310,10 +301,6 @@ absent.add(new Result.Row(part.key(), bounds, Result.Basis.SAMPLED, ofWindow));
     return evicted.get().lackOf(name, 0, name.length);
   }
 
-
-
-
-
   /** A row's reasons, which it also notes for the window. */
   private Set<Reason> judge(Bound[] bounds, boolean plannedTooSmall, EvictedAmounts.Lack lack) {
     boolean onTarget = !plannedTooSmall;
@@ -345,12 +332,4 @@ absent.add(new Result.Row(part.key(), bounds, Result.Basis.SAMPLED, ofWindow));
     }
     return Result.Basis.EXACT;
   }
-
-
-
-
-
-
-
-
 }

@@ -1,26 +1,16 @@
 package dev.weir.core.merge;
 
-import dev.weir.core.aggregate.GroupNames;
-import dev.weir.core.aggregate.StateColumn;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.ErrorMargins;
 import dev.weir.core.estimate.MinMaxBounds;
-import dev.weir.core.estimate.SkippedEvents;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
-import dev.weir.core.merge.Result.Reason;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
-import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.IntFunction;
 
 /** Turns a row's bounds on a query's sources into bounds on its measures. */
@@ -51,7 +41,6 @@ final class RowBounds {
       RationalFactor scale,
       GroupMinMaxBounds extremes) {}
 
-
   private final CompiledJob compiled;
   private final CompiledJob.Output output;
   private final Query query;
@@ -80,7 +69,13 @@ final class RowBounds {
 
   /** The bounds of the sums and counts alone. */
   List<Bound> ofAdditive(Sampled sampled) {
-    return Arrays.stream(formulas).map(f -> query.measures().get(f.measure()).isAdditive() ? bound(f, sampled) : Bound.UNDEFINED).toList();
+    return Arrays.stream(formulas)
+        .map(
+            f ->
+                query.measures().get(f.measure()).isAdditive()
+                    ? bound(f, sampled)
+                    : Bound.UNDEFINED)
+        .toList();
   }
 
   Sampled extrapolated(GroupSums group, SkippedRangeBounds skipped) {
@@ -188,5 +183,4 @@ final class RowBounds {
               group, formula.measure(), top, armsAlone(top), bottom, armsAlone(bottom), alone);
     }
   }
-
 }

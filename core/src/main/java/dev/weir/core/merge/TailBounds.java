@@ -1,9 +1,7 @@
 package dev.weir.core.merge;
 
-import java.util.function.ToDoubleFunction;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.ConfidenceConstants;
-import dev.weir.core.estimate.DoubleList;
 import dev.weir.core.estimate.ErrorMargins;
 import dev.weir.core.estimate.Replicates;
 import dev.weir.core.job.CompiledJob;
@@ -11,6 +9,7 @@ import dev.weir.core.job.Job;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
 /**
@@ -37,7 +36,7 @@ final class TailBounds {
 
   private static final double IN_NO_BLOCK = Replicates.pack(new double[Replicates.COUNT]);
 
-/**
+  /**
    * What the head's groups of one class have, as a rule.
    *
    * @param leastReach what nearly all of them allow for, whatever their prices
@@ -115,17 +114,15 @@ final class TailBounds {
       for (int next = sizeClass + 1; next < CLASSES && peers.size() < ENOUGH_PEERS; next++) {
         peers.addAll(byClass.get(next));
       }
-      last =
-          peers.isEmpty()
-              ? last.doubled()
-              : describe(peers, bounds);
+      last = peers.isEmpty() ? last.doubled() : describe(peers, bounds);
       peersByClass[sizeClass] = last;
     }
   }
 
-private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
+  private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
     double typical = quantile(peers, 0.5, peer -> peer.extrapolation(source).eventWorth());
-    ToDoubleFunction<GroupSums> unit = peer -> meanEvent(peer.estimator(source).scannedEstimate(), peer.events(source), typical);
+    ToDoubleFunction<GroupSums> unit =
+        peer -> meanEvent(peer.estimator(source).scannedEstimate(), peer.events(source), typical);
     double variances = 0;
     for (GroupSums peer : peers) {
       double each = unit.applyAsDouble(peer);
@@ -138,7 +135,8 @@ private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
         Math.sqrt(variances / peers.size()));
   }
 
-  private static double quantile(List<GroupSums> peers, double share, ToDoubleFunction<GroupSums> figure) {
+  private static double quantile(
+      List<GroupSums> peers, double share, ToDoubleFunction<GroupSums> figure) {
     return peers.stream().mapToDouble(figure).sorted().toArray()[(int) (share * peers.size())];
   }
 
@@ -161,7 +159,7 @@ private Peers describe(List<GroupSums> peers, SkippedRangeBounds bounds) {
     Peers peers = peersByClass[classOf(events[group])];
     double mean = meanEvent(value, events[group], peers.typicalEvent());
     double reach = Math.max(peers.leastReach(), learned ? mean * peers.reach() : 0);
-double variance = deviations[group] * deviations[group];
+    double variance = deviations[group] * deviations[group];
     double below = learned ? confidence.arm(variance, 0) : skipped[group];
     // A sum of few events is skewed to the right.
     double above = confidence.arm(variance, reach) + reach / 2;

@@ -1,6 +1,5 @@
 package dev.weir.lab.bench;
 
-import java.lang.management.ThreadMXBean;
 import dev.weir.core.control.LatestSamplePlans;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.merge.Merger;
@@ -14,6 +13,7 @@ import dev.weir.core.sample.Partial;
 import dev.weir.lab.sim.model.SimulatedJobs;
 import dev.weir.query.Decoders;
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -23,14 +23,17 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code weir bench groups}. One thread plays every part, and times are its CPU, without the collector's. */
+/**
+ * {@code weir bench groups}. One thread plays every part, and times are its CPU, without the
+ * collector's.
+ */
 @Command(
     name = "groups",
     showDefaultValues = true,
     description = "Time the path from events to merged rows with many groups, without Kafka.")
 final class ManyGroupsCostCommand implements Runnable {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
-private static final long FIRST_WINDOW_MS = 1_800_000_000_000L;
+  private static final long FIRST_WINDOW_MS = 1_800_000_000_000L;
   private static final int READERS = 2;
   private static final int PARTITIONS = 400;
   private static final int PARTIALS_IN_A_WINDOW = 3;
