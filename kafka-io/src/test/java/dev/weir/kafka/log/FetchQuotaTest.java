@@ -1,5 +1,6 @@
 package dev.weir.kafka.log;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.kafka.log.FetchGate.Fetch;
@@ -109,6 +110,37 @@ class FetchQuotaTest {
       assertThat(reader.fetched / 300e3).isBetween(0.4 * quotaPerMs, 0.5 * quotaPerMs);
       assertThat(reader.gate.quotas(nowMs).get(BROKER)).isBetween(1_700_000L, 2_300_000L);
     }
+  }
+
+  @Test
+  void aNodeThatStartsUnderASpentQuotaHasATenthOfItWithinHalfAMinute() {
+    assertThat(leastShareOfANewNode(20)).isGreaterThan(0.1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: QUOTA-1, a node that starts under a spent quota gets little of it",
+      withExceptions = AssertionError.class)
+  void aNodeThatStartsUnderASpentQuotaHasMostOfItsHalfAfterOneWindow() {
+    assertThat(leastShareOfANewNode(10)).isGreaterThan(0.3);
+  }
+
+  /** Over ten seconds from some age, at the worst of twelve moments to join a node in a burst. */
+  private static double leastShareOfANewNode(int ageSeconds) {
+    double least = 1;
+    for (int burstSeconds = 100; burstSeconds < 160; burstSeconds += 5) {
+      var broker = new FetchQuotaTest();
+      broker.connect(null, 20);
+      Client first = broker.connect(new FetchGate(), 1000);
+      broker.run(20);
+      first.arrivingPerMs = 6000;
+      broker.run(burstSeconds);
+      Client second = broker.connect(new FetchGate(), 3000);
+      broker.run(ageSeconds);
+      broker.run(10);
+      least = Math.min(least, second.fetched / 10e3 / broker.quotaPerMs);
+    }
+    return least;
   }
 
   @Test
