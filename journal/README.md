@@ -112,6 +112,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 ## Testing and measuring
 
 - [A long tail from the firehose](zipf-load.md)
+- [Trying to break the rules on doubt, cuts and unused events](trying-the-three-rules.md)
 - [A suite that takes a quarter of an hour](suite.md)
 - [Proving that what users stored still opens](stored-jobs.md)
 - [An audit of the promises](audit.md)
@@ -325,6 +326,7 @@ Each entry says how a bug showed, its cause, its fix, what that cost, and its te
 - [A quiet tiered partition blocked a bill](bug-tiered-bill.md)
 - [An election during a restart of Weir needed an operator](bug-election-while-down.md)
 - [Other events hid a bill's invalid ones](bug-diluted-tolerance.md)
+- [A node that starts under a spent quota gets little of it (QUOTA-2, open)](bug-new-node-under-quota.md)
 
 ## Superseded
 

@@ -50,6 +50,31 @@ class RandomChangesTest {
     return job.log.stream().filter(counts).mapToInt(Event::cost).sum();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: CHANGE-3, a changed query's first recount counts late events again",
+      withExceptions = AssertionError.class)
+  void recountsCountNoLateEventTwice() {
+    forEachJob(
+        false,
+        (job, random) -> {
+          RandomQuery query = job.queries.firstEntry().getValue();
+          var schedules =
+              job.queries.values().stream().map(q -> q.windows() + q.time() + q.latenessSeconds());
+          if (query.isInEventTime() && schedules.distinct().count() == 1) {
+            ComposedQuery how = query.job().queries().get(1).composition().orElseThrow();
+            long counted =
+                job.publish(true).stream()
+                    .mapToLong(window -> window.composed().orElseThrow().eventsLate())
+                    .sum();
+            assertThat(job.log)
+                .filteredOn(e -> e.arrivedMs() >= how.closeMs(how.windows().endAfter(e.madeMs())))
+                .size()
+                .isGreaterThanOrEqualTo((int) counted);
+          }
+        });
+  }
+
   private static String label(long fromMs, long toMs) {
     return "from %d s to %d s".formatted((fromMs - START_MS) / 1000, (toMs - START_MS) / 1000);
   }

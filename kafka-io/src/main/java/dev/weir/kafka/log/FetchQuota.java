@@ -29,12 +29,6 @@ final class FetchQuota {
   /** The pace rises by the cube of the time since it settled, in units of this. */
   private static final double RISE_MS = 60_000;
 
-  /**
-   * A process that is younger than the broker's window had few bytes in it, and so learns too small
-   * a share. Its unit of time is shorter in proportion, but at least this much of the usual.
-   */
-  private static final double QUICKEST_RISE = 0.3;
-
   /** Part of the rise is the same for all, so that nodes with unequal shares draw level. */
   private static final double EQUAL_RISE_BYTES_PER_MS = 1000;
 
@@ -51,7 +45,6 @@ final class FetchQuota {
   /** The bytes that were fetched in each recent slot of time, as a ring. */
   private final long[] fetched = new long[(int) (SETTLED_MS / SLOT_MS) + 1];
 
-  private final long startedMs;
   private long updatedMs;
   private long learntMs = Long.MIN_VALUE / 2;
   private double allowedPerMs;
@@ -60,7 +53,6 @@ final class FetchQuota {
   private double tokens;
 
   FetchQuota(long nowMs) {
-    startedMs = nowMs;
     updatedMs = nowMs;
   }
 
@@ -122,9 +114,7 @@ final class FetchQuota {
       double leaving = fetchedAgo(WINDOW_MS, SETTLED_MS) / (SETTLED_MS - WINDOW_MS);
       return USED_SHARE * Math.max(allowedPerMs / 8, Math.min(allowedPerMs, leaving));
     }
-    double ageInWindows = (double) (learntMs - startedMs) / WINDOW_MS;
-    double riseMs = RISE_MS * Math.max(QUICKEST_RISE, Math.min(1, ageInWindows));
-    double rise = Math.pow((double) Math.max(0, settledForMs) / riseMs, 3);
+    double rise = Math.pow((double) Math.max(0, settledForMs) / RISE_MS, 3);
     return USED_SHARE * allowedPerMs + rise * (allowedPerMs / 2 + EQUAL_RISE_BYTES_PER_MS);
   }
 

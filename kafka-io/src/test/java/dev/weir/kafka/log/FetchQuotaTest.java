@@ -1,6 +1,5 @@
 package dev.weir.kafka.log;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.kafka.log.FetchGate.Fetch;
@@ -10,6 +9,7 @@ import java.util.concurrent.TimeUnit;
 import org.apache.kafka.common.metrics.MetricConfig;
 import org.apache.kafka.common.metrics.stats.Rate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fetches on a simulated clock, from a broker that measures them with Kafka's own {@link Rate}. */
 class FetchQuotaTest {
@@ -113,20 +113,15 @@ class FetchQuotaTest {
   }
 
   @Test
-  void aNodeThatStartsUnderASpentQuotaHasATenthOfItWithinHalfAMinute() {
-    assertThat(leastShareOfANewNode(20)).isGreaterThan(0.1);
-  }
-
-  @Test
   @ExpectedToFail(
-      value = "Known issue: QUOTA-1, a node that starts under a spent quota gets little of it",
+      value = "Known issue: QUOTA-2, a node that starts under a spent quota gets little of it",
       withExceptions = AssertionError.class)
   void aNodeThatStartsUnderASpentQuotaHasMostOfItsHalfAfterOneWindow() {
-    assertThat(leastShareOfANewNode(10)).isGreaterThan(0.3);
+    assertThat(leastShareOfANewNode()).isGreaterThan(0.3);
   }
 
-  /** Over ten seconds from some age, at the worst of twelve moments to join a node in a burst. */
-  private static double leastShareOfANewNode(int ageSeconds) {
+  /** In its second ten seconds, at the worst of twelve moments to join a node in a burst. */
+  private static double leastShareOfANewNode() {
     double least = 1;
     for (int burstSeconds = 100; burstSeconds < 160; burstSeconds += 5) {
       var broker = new FetchQuotaTest();
@@ -136,7 +131,7 @@ class FetchQuotaTest {
       first.arrivingPerMs = 6000;
       broker.run(burstSeconds);
       Client second = broker.connect(new FetchGate(), 3000);
-      broker.run(ageSeconds);
+      broker.run(10);
       broker.run(10);
       least = Math.min(least, second.fetched / 10e3 / broker.quotaPerMs);
     }

@@ -1,0 +1,25 @@
+# A node that starts under a spent quota gets little of it (QUOTA-2)
+
+It is not fixed.
+
+**How it showed.** Two nodes shared a quota of 0.5 MB/s, with more input than that. Windows were whole until one node was killed and started again. The next twelve missed input.
+
+**Cause, in part.** [A share](fetch-quotas.md) is a process's bytes in the broker's window, over eleven seconds. The new node was throttled after two, and so learnt 64 KB/s where half was 250.
+
+In `FetchQuotaTest`'s simulation at 4 MB/s, a node joined at twelve moments. The figures are its share of the quota, as the mean and the worst.
+
+| Option for a young process | At 10 to 20 s | At 20 to 30 s | At 50 to 60 s | Longest wait of a lone node that starts into a backlog |
+|---|--:|--:|--:|--:|
+| As it is | 12%, 4% | 14%, 4% | 23%, 6% | 0.4 s |
+| Divide by its age, and spend that at once | 46%, 24% | 38%, 22% | 45%, 27% | 1.9 s |
+| Rise three times as soon | 12%, 4% | 21%, 13% | 24%, 14% | 0.3 s |
+
+The second is fair, but a young process cannot tell a quota that others have spent from one that it spent itself in a second, and then overshoots. The third looked free, and was built
+("Let a new node find its share of a quota sooner"). On real nodes it gained nothing, and was taken out. These are the windows that missed input after the kill, in one run each on crowded cores:
+
+| Quota | As it is | Rising sooner |
+|---|--:|--:|
+| 0.5 MB/s | 12 | 13 |
+| 4 MB/s | 1 | 1 |
+
+So the small share does not explain the long tail at 0.5 MB/s, where later windows lacked under 5% of their events. The floor of a few batches to a window may. The simulation has no batches.
