@@ -4,6 +4,7 @@ import dev.weir.core.job.SetupException;
 import dev.weir.engine.HeapBudget;
 import dev.weir.gateway.Gateway;
 import dev.weir.gateway.http.HttpListener;
+import dev.weir.gateway.table.DiskCache;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.net.URI;
 import java.nio.file.Path;
@@ -69,6 +70,13 @@ public final class HttpOptions {
   private Integer historyMb;
 
   @Option(
+      names = "--disk-mb",
+      paramLabel = "N",
+      description =
+          "The disk that the gateway's tables may take, in --data-dir. Default: 16384, or a quarter of what is free.")
+  private Integer diskMb;
+
+  @Option(
       names = "--rebuild-cpus",
       paramLabel = "N",
       description = "The CPU for reading old results after a start. Default: 0.1.")
@@ -95,8 +103,10 @@ public final class HttpOptions {
   }
 
   /** Opens the ports. */
-  public Gateway listen(PrometheusMeterRegistry meters, HeapBudget heap) {
+  public Gateway listen(PrometheusMeterRegistry meters, HeapBudget heap, Path dataDir) {
     Gateway gateway = Gateway.start(options(heap), meters);
+    gateway.useDisk(
+        diskMb == null ? DiskCache.in(dataDir) : new DiskCache(dataDir, (long) diskMb << 20));
     if (monitoringPort != null) {
       gateway.openMonitoringPort(monitoringHost, monitoringPort);
     }
@@ -109,6 +119,7 @@ public final class HttpOptions {
         "Make --monitoring-port 1 to 65535.");
     require(port == null || (port >= 0 && port <= 65_535), "Make --http-port 0 to 65535.");
     require(historyMb == null || historyMb > 0, "Make --history-mb at least 1.");
+    require(diskMb == null || diskMb >= 0, "Make --disk-mb 0 or more.");
     require(rebuildCpus > 0, "Make --rebuild-cpus more than 0.");
     require(
         (keystore == null) == (passwordFile == null),

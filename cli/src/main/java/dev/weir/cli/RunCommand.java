@@ -45,7 +45,7 @@ final class RunCommand implements Callable<Integer> {
       required = true,
       paramLabel = "DIR",
       description =
-          "The node's own folder. All state is in Kafka; a note here only shows a restore of Kafka.")
+          "The node's own folder. All state is in Kafka; it holds a gateway's cache, and a note that shows a restore of Kafka.")
   private Path dataDir;
 
   @Option(
@@ -144,7 +144,7 @@ final class RunCommand implements Callable<Integer> {
    */
   private Gateway listen(
       PrometheusMeterRegistry meters, HeapBudget heap, BooleanSupplier isKafkaSound) {
-    Gateway gateway = http.listen(meters, heap);
+    Gateway gateway = http.listen(meters, heap, dataDir);
     Thread.setDefaultUncaughtExceptionHandler(gateway::threadDied);
     gateway.beUnreadyFor(RepeatedFailure::obstacles);
     var detector =

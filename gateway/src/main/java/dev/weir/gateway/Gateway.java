@@ -15,6 +15,8 @@ import dev.weir.gateway.http.Router;
 import dev.weir.gateway.log.ClusterStateFollower;
 import dev.weir.gateway.log.StoreRebuildSupervisor;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.StoreRoom;
+import dev.weir.gateway.table.DiskCache;
 import dev.weir.kafka.KafkaSettings;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
@@ -35,8 +37,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A node's HTTP port. From the start it serves health, metrics and the dashboard's files. Once told
  * to {@link #serve} a job it also follows that job's results into a {@link ResultStore}, and
- * answers from there. All that it writes to Kafka is a cache of sums, so any number of gateways can
- * run, and any can die.
+ * answers from there. All that it writes to Kafka is sums that any gateway can work out, so any
+ * number of gateways can run, and any can die.
  */
 public final class Gateway implements AutoCloseable {
 
@@ -85,6 +87,7 @@ public final class Gateway implements AutoCloseable {
   private final HttpListener listener;
   private volatile HttpListener monitoring;
   private final String urlHost;
+  private volatile DiskCache disk = DiskCache.NONE;
   private volatile StoreRebuildSupervisor follower;
   private volatile CoverageAuditMetrics auditMetrics;
   private volatile ClusterStateFollower brokerWatcher;
@@ -115,6 +118,11 @@ public final class Gateway implements AutoCloseable {
     return new Gateway(options, address, meters);
   }
 
+  /** Keeps the tables of the job that it will serve on a disk, and not in the heap. */
+  public void useDisk(DiskCache cache) {
+    disk = cache;
+  }
+
   /** Also serves health and metrics, without tokens, on a second port. Returns its number. */
   public int openMonitoringPort(String host, int port) {
     monitoring = MonitoringPort.open(resolve(host, "--monitoring-host"), port, router);
@@ -141,14 +149,19 @@ public final class Gateway implements AutoCloseable {
     JobManifest manifest = known.first();
     Job job = known.job(manifest);
     ResultStore store =
-        new ResultStore(job, manifest.shards(), manifest.firstWindowMs(), options.historyBytes());
+        new ResultStore(
+            job,
+            manifest.shards(),
+            manifest.firstWindowMs(),
+            new StoreRoom(options.historyBytes(), disk));
     known
         .versions()
         .forEach(
             each ->
-                store.addJobVersion(each.jobVersion(), known.outline(each), each.firstWindowMs()));
+                store.addJobVersion(
+                    each.jobVersion(), known.outline(each), each.firstWindowMs()));
     store.clear();
-    store.advanceTo(clock.getAsLong());
+store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
     follower = new StoreRebuildSupervisor(kafka, store, history, cpus, this::wake);
@@ -162,6 +175,7 @@ public final class Gateway implements AutoCloseable {
     router.serve(source, patience);
     ResultStore store = source.store();
     Gauge.builder("weir.gateway.history.bytes", store::bytes).register(meters);
+    Gauge.builder("weir.gateway.disk.bytes", disk::fileBytes).register(meters);
     Gauge.builder("weir.gateway.rebuilding", () -> store.rebuilding() ? 1 : 0).register(meters);
     Gauge.builder("weir.gateway.ready", () -> store.ready() ? 1 : 0)
         .description("1 once the gateway can total the whole of the last day")

@@ -7,7 +7,6 @@ import static dev.weir.gateway.Log.exact;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
@@ -57,7 +56,6 @@ final class ComposedLog {
   /** The job began early enough to owe every window that ends after {@link Log#START}. */
   final ResultStore store = new ResultStore(JOB, 2, START - 50_000, Long.MAX_VALUE);
 
-  private final GroupInterner groups = new GroupInterner();
   private long nextOffset;
 
   ComposedLog() {
@@ -144,7 +142,7 @@ final class ComposedLog {
             0,
             "reasons",
             List.of());
-    ShardResultParser parser = new ShardResultParser(JOB, recount, 0, groups);
+    ShardResultParser parser = new ShardResultParser(JOB, recount, 0);
     rows.forEach(row -> write(parser, "row", heading, row));
     write(
         parser,

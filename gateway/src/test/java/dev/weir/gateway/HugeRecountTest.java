@@ -2,7 +2,6 @@ package dev.weir.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.ShardResult;
 import java.io.IOException;
@@ -14,8 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class HugeRecountTest {
 
   private final Log log = new Log(1);
-  private final ShardResultParser parser =
-      new ShardResultParser(Log.JOB, true, 0, new GroupInterner()).limitedTo(5000);
+  private final ShardResultParser parser = new ShardResultParser(Log.JOB, true, 0).limitedTo(5000);
   private long offset;
 
   @Test

@@ -5,7 +5,6 @@ import static dev.weir.gateway.Log.WINDOW;
 import static dev.weir.gateway.Log.bound;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.kafka.JsonRecords;
@@ -47,7 +46,7 @@ class JunkTest {
   private static List<ShardResult> damaged(Log log, int nth, Mutator mutator) {
     List<byte[]> records =
         log.window(nth, 0).row("c1", "east", bound(9, 8, 11), 3, 1, "accuracy").records();
-    ShardResultParser parser = new ShardResultParser(Log.JOB, false, 0, new GroupInterner());
+    ShardResultParser parser = new ShardResultParser(Log.JOB, false, 0);
     for (int index = 0; index < records.size(); index++) {
       byte[] json = index == nth % 2 ? mutator.damage(records.get(index)) : records.get(index);
       try {

@@ -3,12 +3,12 @@ package dev.weir.gateway;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.table.DiskCache;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
 import java.io.IOException;
@@ -39,7 +39,6 @@ public final class Log {
   private int jobVersion = 1;
   private final long firstMs;
   private final long[] nextOffsets;
-  private final GroupInterner groups = new GroupInterner();
 
   public Log(int shards) {
     this(shards, START);
@@ -224,7 +223,8 @@ public final class Log {
     }
 
     private ShardResult commit(ResultTopic topic, long delayMs) {
-      ShardResultParser parser = new ShardResultParser(ofJob, ofVersion, topic, shard, groups);
+      ShardResultParser parser =
+          new ShardResultParser(ofJob, ofVersion, topic, shard, DiskCache.NONE);
       try {
         for (byte[] json : records()) {
           parser.read(json, 0, json.length, nextOffsets[shard]++);

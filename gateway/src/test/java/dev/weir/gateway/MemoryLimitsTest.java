@@ -4,6 +4,7 @@ import static dev.weir.gateway.Served.PACING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.auth.TokenVerifier;
 import dev.weir.gateway.store.ResultStore;
@@ -65,20 +66,45 @@ class MemoryLimitsTest {
   }
 
   @Test
-  void aTotalOfTooManyGroupsIsRefusedAndThoseOfFewerAreStillGiven() throws Exception {
+  void totalsOfManyGroupsAreAddedUpInSlicesAndOnlyWhatMustHoldThemAllIsRefused() throws Exception {
     for (int window = 0; window < 5; window++) {
       publish(window, 3000, nth -> "c" + nth);
     }
     String[] everyone = bearer("analyst", Map.of());
 
-    assertThat(served.get(PACING + "totals?last=1h&by=campaign_id&top=1", everyone).text())
-        .contains("more groups than");
+    JsonNode last =
+        served
+            .get(PACING + "totals?last=1h&by=campaign_id&top=2&sort=-campaign_id", everyone)
+            .json();
+    assertThat(last.get("groups").asInt()).isEqualTo(15_000);
+    assertThat(last.findValuesAsText("campaign_id")).containsExactly("c9999", "c9998");
     assertThat(
             served.get(PACING + "totals?last=1h", everyone).json().at("/rows/0/pace/spend").asInt())
         .isEqualTo(15_000);
     assertThat(summary(everyone)).contains("more groups than");
     assertThat(summary(bearer("manager", Map.of("campaign_id", Set.of("c1")))))
         .contains("\"groups\":1,");
+  }
+
+  @Test
+  void theLeadersAmongManyGroupsAreThoseOfAFullSort() throws Exception {
+    for (int window = 0; window < 3; window++) {
+      Log.Draft draft = log.window(window, 0);
+      for (int n = 0; n < 9000; n++) {
+        draft.row("c" + n / 3, "r" + n % 3, Log.bound(n + 1, n, n + 2), 10_000, 9000 - n);
+      }
+      served.add(draft.commit());
+    }
+    String[] everyone = bearer("analyst", Map.of());
+    String totals = PACING + "totals?last=1h&by=campaign_id&top=2";
+
+    for (var leaders :
+        Map.of("", "c2999,c2998", "&sort=-ctr", "c0,c1", "&search=C17", "c1799,c1798").entrySet()) {
+      String picked = "&campaign_id=" + leaders.getValue().replace(",", "&campaign_id=");
+      assertThat(served.get(totals + leaders.getKey(), everyone).json().get("rows"))
+          .hasSize(2)
+          .isEqualTo(served.get(totals + leaders.getKey() + picked, everyone).json().get("rows"));
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardQuarterHourSums;
+import dev.weir.gateway.table.PageSpace;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -133,7 +134,7 @@ class PaceTest {
         saved.sums().stream()
             .flatMap(
                 sums ->
-                    ShardQuarterHourSums.parse(sums.toBytes(), store::rulesOfSaved, group -> group)
+                    ShardQuarterHourSums.parse(sums.toBytes(), store::rulesOfSaved, PageSpace.HEAP)
                         .stream())
             .toList();
     store.clear();

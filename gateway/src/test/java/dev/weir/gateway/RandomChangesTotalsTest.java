@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.weir.engine.compose.RandomlyChangedJob;
 import dev.weir.engine.compose.RandomlyChangedJob.Published;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultsCursor;
@@ -26,7 +25,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomChangesTotalsTest {
 
   private final Served served = new Served(Gateway.Options.local(0));
-  private final GroupInterner groups = new GroupInterner();
   private RandomlyChangedJob job;
   private List<Published> results;
   private long nextOffset;
@@ -71,8 +69,7 @@ class RandomChangesTotalsTest {
   }
 
   private ShardResult parse(Published window, boolean isRecount) throws IOException {
-    var parser =
-        new ShardResultParser(window.query().job(), window.version(), isRecount, 0, groups);
+    var parser = new ShardResultParser(window.query().job(), window.version(), isRecount, 0);
     for (byte[] json : job.records(window, isRecount)) {
       parser.read(json, 0, json.length, nextOffset++);
     }

@@ -176,6 +176,16 @@ public record TopicNames(String namespace, int jobVersion) {
     return namespace + ".sums";
   }
 
+  /** The index of all durable rollups in one partition, and those of whole days in the other. */
+  public String rollups() {
+    return namespace + ".rollups";
+  }
+
+  /** The durable rollups of quarters of an hour. */
+  public String quarterHours() {
+    return namespace + ".quarter-hours";
+  }
+
   /** The results that a composer adds into windows, one partition for each shard. */
   public String panes() {
     return namespace + ".panes";
@@ -228,6 +238,8 @@ public record TopicNames(String namespace, int jobVersion) {
         clock(),
         status(),
         sums(),
+        rollups(),
+        quarterHours(),
         deadLetters());
   }
 

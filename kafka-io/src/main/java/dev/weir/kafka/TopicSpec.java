@@ -59,6 +59,8 @@ public record TopicSpec(
         keptFor(Duration.ofHours(6), topics.partials(), shards),
         keptFor(Duration.ofMinutes(10), topics.rescue(), 2).neverFlushed(),
         keptFor(Duration.ofDays(2), topics.sums(), 2),
+        keptLong(Duration.ofDays(400), topics.rollups(), 2),
+        keptLong(Duration.ofDays(65), topics.quarterHours(), 1),
         compacted(topics.inputEnds(), 2).flushed(),
         compacted(topics.plan(), shards),
         compacted(topics.ledger(), shards).flushed(),
@@ -99,6 +101,12 @@ public record TopicSpec(
             "retention.ms", Long.toString(retention.toMillis()),
             "retention.bytes", UNLIMITED,
             "segment.ms", Long.toString(retention.toMillis() / 2)));
+  }
+
+  private static TopicSpec keptLong(Duration retention, String name, int partitions) {
+    return keptFor(retention, name, partitions)
+        .flushed()
+        .preferring("segment.ms", Long.toString(Duration.ofDays(7).toMillis()));
   }
 
   private static TopicSpec keptForEver(String name) {

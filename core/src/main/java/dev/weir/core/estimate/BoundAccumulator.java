@@ -1,6 +1,7 @@
 package dev.weir.core.estimate;
 
 import java.util.Arrays;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * Adds up bounds, for a fixed number of measures at once. This is the rule for totals, and for
@@ -222,6 +223,12 @@ public final class BoundAccumulator {
 
   public static double estimate(double[] sums, int measure) {
     return sums[WIDTH * measure + ESTIMATE];
+  }
+
+  /** The same from sums that lie elsewhere, but NaN if every term was null. */
+  public static double estimateOrNaN(IntToDoubleFunction sums, int measure) {
+    int at = WIDTH * measure;
+    return sums.applyAsDouble(at + VALUES) == 0 ? Double.NaN : sums.applyAsDouble(at + ESTIMATE);
   }
 
   public static double[] least(double[] some, double[] others) {

@@ -8,16 +8,14 @@ import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.CumulativeSeries;
-import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
+import dev.weir.gateway.store.RangeTotals;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.TotalsRules;
 import dev.weir.gateway.store.WindowResult;
-import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -146,7 +144,7 @@ final class ResultsApi {
     RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
     int top = params.count("top", MOST_TOTALS);
     Optional<String> sort = params.one("sort");
-    String search = params.one("search").orElse("").toLowerCase(Locale.ROOT);
+    String search = params.one("search").orElse("");
     AuthorizedGroupFilter selection =
         AuthorizedGroupFilter.take(job, query, params, access).forTotals(job);
     List<String> names = AuthorizedGroupFilter.names(job, query);
@@ -156,15 +154,10 @@ final class ResultsApi {
     List<Measure> measures = totalled(query);
     int[] positions = by.stream().mapToInt(names::indexOf).toArray();
     List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
-    Comparator<GroupTotal> order =
-        sort.map(key -> order(key, by, byFields, measures)).orElse(LARGEST_FIRST);
+    TotalsOrder order = TotalsOrder.of(sort, search, top, byFields, measures);
     RequestedWindowRange range = resolve(asked, query);
-    TotalsAdder.Sum sum = new TotalsAdder(store, job, selection, range, alone).add(positions);
-    List<GroupTotal> all =
-        sum.totals().stream()
-            .filter(total -> search.isEmpty() || mentions(total.group(), search))
-            .sorted(order)
-            .toList();
+    var ranking = new TotalsAdder(store, job, selection, range, alone).rank(positions, order);
+    RangeTotals.Sum sum = ranking.first();
     TotalsResponse totals =
         new TotalsResponse(
             query,
@@ -175,8 +168,8 @@ final class ResultsApi {
             ShownUnusedEvents.of(sum.unused(), job, access.readsEveryGroup()),
             byFields,
             measures,
-            all.size(),
-            all.stream().limit(top).toList());
+            ranking.matches(),
+            sum.totals());
     return csv ? CsvFormat.totals(totals) : JsonFormat.totals(totals);
   }
 
@@ -240,41 +233,6 @@ final class ResultsApi {
   private static double size(GroupTotal total) {
     double estimate = total.bounds().get(0).estimate();
     return Double.isNaN(estimate) ? Double.NEGATIVE_INFINITY : estimate;
-  }
-
-  /** By a field or a measure's estimate; descending if its name follows a minus sign. */
-  private static Comparator<GroupTotal> order(
-      String key, List<String> by, List<Field> byFields, List<Measure> measures) {
-    boolean descending = key.startsWith("-");
-    String name = key.substring(descending ? 1 : 0);
-    List<String> names = measures.stream().map(Measure::name).toList();
-    if (by.contains(name)) {
-      Field field = byFields.get(by.indexOf(name));
-      Comparator<String> ascending =
-          field.isText() || field.type() == Field.Type.BOOLEAN
-              ? Comparator.naturalOrder()
-              : Comparator.comparing(BigDecimal::new);
-      Comparator<String> values = descending ? ascending.reversed() : ascending;
-      return Comparator.comparing(
-              (GroupTotal total) -> total.group().value(by.indexOf(name)),
-              Comparator.nullsLast(values))
-          .thenComparing(GroupTotal::group);
-    }
-    if (!names.contains(name)) {
-      throw ApiError.badRequest(
-          "Choose 'sort' from 'by' or from: " + String.join(", ", names) + ".");
-    }
-    // An undefined estimate is NaN, which comes last with either sign.
-    return Comparator.comparingDouble(
-            (GroupTotal total) ->
-                (descending ? -1 : 1) * total.bounds().get(names.indexOf(name)).estimate())
-        .thenComparing(GroupTotal::group);
-  }
-
-  private static boolean mentions(GroupKeyValues group, String lowerCase) {
-    return IntStream.range(0, group.size())
-        .mapToObj(group::value)
-        .anyMatch(value -> value != null && value.toLowerCase(Locale.ROOT).contains(lowerCase));
   }
 
   private List<String> takeBy() {

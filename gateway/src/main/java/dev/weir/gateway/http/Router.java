@@ -36,10 +36,10 @@ public final class Router extends Handler.Abstract {
   private static final int MOST_PLAIN_REQUESTS_PER_CONNECTION = 64;
 
   /**
-   * How often a request may read old rows. Its range may move on meanwhile, and a breakdown needs
-   * the rows of two queries.
+   * How often a request may read old rows. Its range may move on meanwhile, each end may need a
+   * rollup and rows, and each query and version reads its own.
    */
-  private static final int MOST_READS = 3;
+  private static final int MOST_READS = 16;
 
   private static final String TOO_MANY_OLD_RANGES =
       "You have too many requests waiting for old windows or large totals. Send fewer, or begin and end ranges on"

@@ -6,8 +6,8 @@ import dev.weir.gateway.store.BreakdownTotals;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.RangeTotals;
+import dev.weir.gateway.store.RangeTotals.Sum;
 import dev.weir.gateway.store.ResultStore;
-import dev.weir.gateway.store.TotalsAccumulator;
 import dev.weir.gateway.store.TotalsOfWholes;
 import dev.weir.gateway.store.UnusedEvents;
 import dev.weir.gateway.store.WindowCountsByCertainty;
@@ -27,10 +27,47 @@ record TotalsAdder(
     RequestedWindowRange range,
     boolean alone) {
 
-  record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts, UnusedEvents unused) {}
+  /**
+   * The first totals in some order.
+   *
+   * @param matches how many there are in all
+   */
+  record Ranking(Sum first, int matches) {}
+
+  Ranking rank(int[] by, TotalsOrder order) {
+    if (alone && by.length > 0 && !drawsOnWholes()) {
+      return rankByEstimates(by, order);
+    }
+    Sum sum = add(by);
+    List<GroupTotal> all = order.arrange(sum.totals());
+    return new Ranking(
+        new Sum(all.stream().limit(order.top()).toList(), sum.counts(), sum.unused()), all.size());
+  }
+
+  /** Works out whole totals only for the keys whose estimates put them first. */
+  private Ranking rankByEstimates(int[] by, TotalsOrder order) {
+    GroupFilter filter = selection.filter();
+    TotalsOrder.Leaders leaders =
+        order.leadersOf(
+            store
+                .totals()
+                .estimates(
+                    selection.query(), range.fromMs(), range.toMs(), filter, by, order.measure()));
+    for (int index = 0; index < by.length; index++) {
+      int at = index;
+      filter = filter.and(by[at], leaders.keys().stream().map(key -> key.value(at)).toList());
+    }
+    Sum sum = sum(selection.query(), filter, by);
+    List<GroupTotal> first =
+        sum.totals().stream().filter(total -> leaders.keys().contains(total.group())).toList();
+    return new Ranking(
+        new Sum(order.arrange(first), sum.counts(), sum.unused()), leaders.matches());
+  }
 
   Sum add(int[] by) {
-    requireMemory(by);
+    if (!drawsOnWholes()) {
+      return sum(selection.query(), selection.filter(), by);
+    }
     List<Query> wholes =
         job.queries().stream()
             .filter(other -> QueryAccess.mayRead(job, other, selection.access()))
@@ -44,11 +81,10 @@ record TotalsAdder(
   }
 
   void requireMemory(int[] by) {
-    requireMemory(selection.query(), selection.filter(), by);
-  }
-
-  private void requireMemory(Query query, GroupFilter filter, int[] by) {
-    long bytes = store.totals().bytesToTotal(query, range.fromMs(), range.toMs(), filter, by);
+    long bytes =
+        store
+            .totals()
+            .bytesToTotal(selection.query(), range.fromMs(), range.toMs(), selection.filter(), by);
     store.totals().memory().require(bytes, alone);
   }
 
@@ -63,6 +99,7 @@ record TotalsAdder(
         || store.firstPositionMs(whole) > range.fromMs()) {
       return Optional.empty();
     }
+    requireMemory(by);
     List<BreakdownTotals.Pair> pairs =
         BreakdownTotals.Pair.match(
             totals.recountedWindows(whole, range.fromMs(), range.toMs()),
@@ -90,9 +127,9 @@ record TotalsAdder(
         .map(
             wholes -> {
               Sum own = sum(query, selection.filter(), by);
-              GroupTotal most = restated(whole, wholes).totals.get(0);
+              GroupTotal most = restated(whole, wholes).totals().get(0);
               return new Sum(
-                  List.of(wholes.limit(own.totals.get(0), most)), own.counts, own.unused);
+                  List.of(wholes.limit(own.totals().get(0), most)), own.counts(), own.unused());
             });
   }
 
@@ -106,14 +143,18 @@ record TotalsAdder(
   }
 
   private Sum restated(Query whole, TotalsOfWholes wholes) {
-    requireMemory(whole, wholes.filter(), wholes.by());
+
     Sum sum = sum(whole, wholes.filter(), wholes.by());
-    return new Sum(wholes.restate(sum.totals), sum.counts, sum.unused);
+    return new Sum(wholes.restate(sum.totals()), sum.counts(), sum.unused());
   }
 
   private Sum sum(Query query, GroupFilter filter, int[] by) {
-    TotalsAccumulator sums = store.totals().sum(query, range.fromMs(), range.toMs(), filter, by);
-    return new Sum(sums.totals(), sums.counts(), sums.unused());
+    return store.totals().sum(query, range.fromMs(), range.toMs(), filter, by, alone);
+  }
+
+  private boolean drawsOnWholes() {
+    Query query = selection.query();
+    return query.composition().isEmpty() && job.isBreakdown(query);
   }
 
   private WindowCountsByCertainty countsOf(Query query) {

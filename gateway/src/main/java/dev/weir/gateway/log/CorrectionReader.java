@@ -22,6 +22,7 @@ final class CorrectionReader implements AutoCloseable {
   private final KafkaSettings kafka;
   private final RepeatedFailure failures = RepeatedFailure.tolerated("Corrections cannot be read");
   private final ResultStore store;
+  private final long resumeMs;
   private final ResultReaderFactory readers;
   private final List<ShardResult> news = new ArrayList<>();
 
@@ -30,7 +31,9 @@ final class CorrectionReader implements AutoCloseable {
 
   private long waitsUntilMs;
 
-  CorrectionReader(KafkaSettings kafka, ResultStore store, ResultReaderFactory readers) {
+  CorrectionReader(
+      KafkaSettings kafka, ResultStore store, ResultReaderFactory readers, long resumeMs) {
+    this.resumeMs = resumeMs;
     this.kafka = kafka;
     this.store = store;
     this.readers = readers;
@@ -71,7 +74,8 @@ final class CorrectionReader implements AutoCloseable {
   private void open() {
     String topic = readers.nameOf(ResultTopic.CORRECTIONS);
     try (Admin admin = kafka.admin()) {
-      long[] positions = new OffsetsByTime(admin, topic, store.shards()).last(store.horizonMs());
+      long[] positions =
+          new OffsetsByTime(admin, topic, store.shards()).last(store.horizonMs(), resumeMs);
       var reader = readers.open(ResultTopic.CORRECTIONS, positions, news::addAll);
       tail = new TopicTailer(kafka, topic, positions, reader::take);
       waitsUntilMs = TopicTailer.nowMs() + PATIENCE_MS;

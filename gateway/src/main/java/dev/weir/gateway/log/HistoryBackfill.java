@@ -15,9 +15,9 @@ import org.apache.kafka.clients.admin.Admin;
 
 /**
  * Loads the results from before a gateway's start into its store, newest first because those are
- * wanted soonest. It reads an hour if a snapshot gave the day's sums, and otherwise the whole day.
- * That is gigabytes of JSON and a reader may share the process, so it uses only a share of one
- * core.
+ * wanted soonest. It reads an hour if a snapshot gave the day's sums, and otherwise the whole day,
+ * or back to where the durable rollups end. That is gigabytes of JSON and a reader may share the
+ * process, so it uses only a share of one core.
  */
 final class HistoryBackfill implements RetryingThread.Work {
 
@@ -35,6 +35,7 @@ final class HistoryBackfill implements RetryingThread.Work {
   private final DoubleSupplier cpus;
   private final String topic;
   private final long startMs;
+  private final long resumeMs;
   private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
   private final long[] positions;
 
@@ -57,6 +58,7 @@ final class HistoryBackfill implements RetryingThread.Work {
     this.cpus = cpus;
     this.topic = new TopicNames(store.job().namespace()).results();
     this.startMs = fromMs;
+    this.resumeMs = Math.min(fromMs, store.archive().resumeMs());
     this.positions = new long[from.length];
     this.loadedFrom = from;
     this.loadedFromMs = fromMs;
@@ -73,11 +75,15 @@ final class HistoryBackfill implements RetryingThread.Work {
         long[] earliest = offsets.earliest();
         long[] from = summed ? store.firstOffsets(fromMs) : offsets.at(fromMs);
         Arrays.setAll(from, s -> Math.max(earliest[s], Math.min(from[s], loadedFrom[s])));
-        long reachMs = summed ? store.resultHorizonMs() : store.horizonMs();
+        long reachMs =
+            summed ? store.resultHorizonMs() : Math.max(store.horizonMs(), startMs - resumeMs);
         boolean last = fromMs < startMs - reachMs || Arrays.equals(from, earliest);
         System.arraycopy(from, 0, positions, 0, from.length);
         resultReader =
-            readers.open(ResultTopic.RESULTS, from, results -> results.forEach(store::add));
+            readers.open(
+                ResultTopic.RESULTS,
+                from,
+                results -> results.forEach(each -> OldData.readFor(() -> store.add(each))));
         while (IntStream.range(0, positions.length).anyMatch(this::unfinished)) {
           RetryingThread.stopIfClosed();
           tail.poll(this::unfinished, TopicTailer.WAIT_MS);

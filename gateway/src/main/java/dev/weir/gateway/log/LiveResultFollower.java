@@ -14,6 +14,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.DoubleSupplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +45,8 @@ final class LiveResultFollower implements AutoCloseable {
   private final DoubleSupplier rebuildCpus;
   private final Runnable onWindow;
   private final ResultReaderFactory readers;
+  private final RollupTopics rollups;
+  private final int firstShards;
   private final RetryingThread following = new RetryingThread("weir-results", this::follow);
 
   private final List<RetryingThread> others = new CopyOnWriteArrayList<>();
@@ -99,6 +102,8 @@ final class LiveResultFollower implements AutoCloseable {
     this.store = store;
     readers = new ResultReaderFactory(store, history);
 
+    rollups = new RollupTopics(kafka, topics, history.get().first().id());
+    firstShards = history.get().first().shards();
     this.rebuildCpus = rebuildCpus;
     this.onWindow = onWindow;
   }
@@ -107,6 +112,7 @@ final class LiveResultFollower implements AutoCloseable {
     store.follow(origin.resultsId());
     store.expectRecounts(true);
     store.readOldRowsFrom(new KafkaEvictedRowReader(kafka, store.shards(), readers));
+    store.archive().readFrom(rollups);
     following.start();
   }
 
@@ -172,7 +178,12 @@ final class LiveResultFollower implements AutoCloseable {
 
   private void restore(Admin admin) {
     long beganMs = TopicTailer.nowMs();
-    SnapshotTopic topic = new SnapshotTopic(kafka, origin, store, readers.groups());
+    try {
+      store.archive().setWritten(rollups.readIndexInto(store.archive()));
+    } catch (AuthorizationException e) {
+      LOG.warn("Let this gateway read {}, or its totals reach back only a day", topics.rollups());
+    }
+    SnapshotTopic topic = new SnapshotTopic(rollups, origin, store, firstShards);
     Optional<DaySumsSnapshot> snapshot = topic.load(admin);
     snapshot.ifPresent(store::restore);
     restored = snapshot.isPresent();
@@ -186,7 +197,7 @@ final class LiveResultFollower implements AutoCloseable {
   private void add(List<ShardResult> committed) {
     boolean completed = false;
     for (ShardResult result : committed) {
-      completed |= store.add(result);
+      completed |= OldData.readFor(() -> store.add(result));
     }
     if (completed) {
       lastWindowAtMs = TopicTailer.nowMs();
@@ -207,7 +218,14 @@ final class LiveResultFollower implements AutoCloseable {
           new HistoryBackfill(kafka, store, readers, rebuildCpus, start.offsets, start.timeMs));
     }
     recounts = run("weir-recounts", new RecountFollower(kafka, store, readers, () -> addedAsOfMs));
-    run("weir-saver", new SnapshotSaver(store, sums));
+    run("weir-saver", new SnapshotSaver(store, sums, rollups));
+    run("weir-runs", this::mergeRuns);
+  }
+
+  private void mergeRuns() throws InterruptedException {
+    while (true) {
+      Thread.sleep(store.ready() && store.totals().mergeNextRun() ? 0 : TopicTailer.WAIT_MS);
+    }
   }
 
   private RetryingThread run(String name, RetryingThread.Work work) {

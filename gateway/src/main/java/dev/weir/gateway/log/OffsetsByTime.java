@@ -78,8 +78,11 @@ record OffsetsByTime(Admin admin, String topic, int partitions) {
     return all.stream().map(answers::get).mapToLong(part).toArray();
   }
 
-  /** Where to read from, to get all that was written in so long before the newest record. */
-  long[] last(long lengthMs) {
-    return at(newestMs() - lengthMs);
+  /**
+   * Where to read from, to get all that was written in so long before the newest record, or since a
+   * time.
+   */
+  long[] last(long lengthMs, long sinceMs) {
+    return at(Math.min(newestMs() - lengthMs, sinceMs));
   }
 }

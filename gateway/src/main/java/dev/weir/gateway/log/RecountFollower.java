@@ -12,7 +12,6 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -47,6 +46,7 @@ final class RecountFollower implements RetryingThread.Work {
   private final ResultReaderFactory readers;
   private final LongSupplier resultsCompleteAsOfMs;
   private final String topic;
+  private final long resumeMs;
 
   /** For each shard, the recounts that have been read and not yet added. */
   private final List<Queue<Seen>> waiting = new ArrayList<>();
@@ -64,6 +64,7 @@ final class RecountFollower implements RetryingThread.Work {
     this.kafka = kafka;
     this.store = store;
     this.readers = readers;
+    this.resumeMs = store.archive().resumeMs();
     this.resultsCompleteAsOfMs = resultsCompleteAsOfMs;
     this.topic = readers.nameOf(ResultTopic.RECOUNTS);
     IntStream.range(0, store.shards()).forEach(shard -> waiting.add(new ArrayDeque<>()));
@@ -90,7 +91,7 @@ final class RecountFollower implements RetryingThread.Work {
     }
     try (TopicTailer tail = new TopicTailer(kafka, topic, positions, epochs, resultReader::take);
         StragglerNoticeReader notices = readers.openNotices(kafka);
-        CorrectionReader corrections = new CorrectionReader(kafka, store, readers)) {
+        CorrectionReader corrections = new CorrectionReader(kafka, store, readers, resumeMs)) {
       while (true) {
         RetryingThread.stopIfClosed();
         notices.takeNews();
@@ -164,10 +165,14 @@ final class RecountFollower implements RetryingThread.Work {
         && one.summary().query().equals(other.summary().query());
   }
 
-  /** A recount is written after its window, so those before the horizon are of no use. */
+  /**
+   * A recount is written after its window, so those before the horizon matter only if no rollup has
+   * them.
+   */
   private long[] start() {
     try (Admin admin = kafka.admin()) {
-      long[] offsets = new OffsetsByTime(admin, topic, store.shards()).last(store.horizonMs());
+      long[] offsets =
+          new OffsetsByTime(admin, topic, store.shards()).last(store.horizonMs(), resumeMs);
       ResultsCursor done = store.snapshot().recounts();
       Arrays.setAll(offsets, shard -> Math.max(offsets[shard], done.offset(shard) + 1));
       return offsets;
@@ -176,25 +181,19 @@ final class RecountFollower implements RetryingThread.Work {
 
   private void add(ShardResult[] recount, long seenMs) throws InterruptedException {
     // Its result was committed first, but may not have been read yet.
-    while (!Arrays.stream(recount).allMatch(store::hasResultOf)
+    while (!OldData.readFor(() -> Arrays.stream(recount).allMatch(store::hasResultOf))
         && resultsCompleteAsOfMs.getAsLong() <= seenMs) {
       Thread.sleep(PAUSE_MS);
     }
-    while (true) {
-      try {
-        store.addRecount(recount);
-        return;
-      } catch (UnanswerableException notYet) {
-        Optional<UnanswerableException> failure = notYet.read();
-        if (failure.isPresent() && failure.get().why() == UnanswerableException.Why.FORGOTTEN) {
-          LOG.warn(
-              "Totals cannot use the recount of {}: {}",
-              recount[0].positionMs(),
-              failure.get().getMessage());
-          return;
-        }
-        Thread.sleep(failure.isPresent() ? TopicTailer.WAIT_MS : 0);
-      }
+    try {
+      OldData.readFor(
+          () -> {
+            store.addRecount(recount);
+            return null;
+          });
+    } catch (UnanswerableException gone) {
+      LOG.warn(
+          "Totals cannot use the recount of {}: {}", recount[0].positionMs(), gone.getMessage());
     }
   }
 }

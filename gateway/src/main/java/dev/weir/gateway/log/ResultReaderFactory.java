@@ -23,7 +23,6 @@ final class ResultReaderFactory {
 
   private final ResultStore store;
   private final JobHistoryFollower history;
-  private final GroupInterner groups = new GroupInterner();
 
   ResultReaderFactory(ResultStore store, JobHistoryFollower history) {
     this.store = store;
@@ -45,11 +44,14 @@ final class ResultReaderFactory {
     // Mergers limit a result's rows, but a recount can have any number.
     long mostBytes =
         topic != ResultTopic.RESULTS
-            ? Math.max(LEAST_RECOUNT_BYTES, store.budgetBytes() / store.shards())
+            ? Math.max(LEAST_RECOUNT_BYTES, store.room().dayBytes() / store.shards())
             : Long.MAX_VALUE;
     return store
         .job(version)
-        .map(job -> new ShardResultParser(job, version, topic, shard, groups).limitedTo(mostBytes));
+        .map(
+            job ->
+                new ShardResultParser(job, version, topic, shard, store.room().disk())
+                    .limitedTo(mostBytes));
   }
 
   StragglerNoticeReader openNotices(KafkaSettings kafka) {
@@ -61,12 +63,9 @@ final class ResultReaderFactory {
     JobHistory known = history.get();
     for (int next = store.jobVersions(); next < known.versions().size(); next++) {
       JobManifest version = known.versions().get(next);
-      store.addJobVersion(version.jobVersion(), known.outline(version), version.firstWindowMs());
+      store.addJobVersion(
+          version.jobVersion(), known.outline(version), version.firstWindowMs());
     }
-  }
-
-  GroupInterner groups() {
-    return groups;
   }
 
   String nameOf(ResultTopic topic) {

@@ -10,12 +10,13 @@ import dev.weir.core.merge.ResultRows;
 import dev.weir.engine.block.ResultBlock;
 import dev.weir.engine.result.ResultRecordReader;
 import dev.weir.engine.result.ShardWindowRecord;
-import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.ResultLocation;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.ShardRows;
+import dev.weir.gateway.table.DiskCache;
+import dev.weir.gateway.table.SortableName;
 import dev.weir.kafka.BlockHeader;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -73,7 +74,7 @@ public final class ShardResultParser {
   private final int jobVersion;
   private final ResultTopic topic;
   private final int shard;
-  private final GroupInterner groups;
+  private final DiskCache disk;
   private final Map<String, Shape> queries = new HashMap<>();
   private final Map<String, Begun> rowsByQuery = new HashMap<>();
   private final List<Uncommitted> uncommitted = new ArrayList<>();
@@ -84,24 +85,27 @@ public final class ShardResultParser {
   private final Records records = new Records();
 
   /** For the results topic or, since it has the same records, the recounts topic. */
-  public ShardResultParser(Job job, boolean recounts, int shard, GroupInterner groups) {
-    this(job, 1, recounts, shard, groups);
+  public ShardResultParser(Job job, boolean recounts, int shard) {
+    this(job, 1, recounts, shard);
   }
 
   /** The same for any version of a job. */
-  public ShardResultParser(
-      Job job, int jobVersion, boolean recounts, int shard, GroupInterner groups) {
-    this(job, jobVersion, recounts ? ResultTopic.RECOUNTS : ResultTopic.RESULTS, shard, groups);
+  public ShardResultParser(Job job, int jobVersion, boolean recounts, int shard) {
+    this(
+        job,
+        jobVersion,
+        recounts ? ResultTopic.RECOUNTS : ResultTopic.RESULTS,
+        shard,
+        DiskCache.NONE);
   }
 
   /** The same for any topic. */
-  public ShardResultParser(
-      Job job, int jobVersion, ResultTopic topic, int shard, GroupInterner groups) {
+  public ShardResultParser(Job job, int jobVersion, ResultTopic topic, int shard, DiskCache disk) {
     this.jobVersion = jobVersion;
     this.job = job;
     this.topic = topic;
     this.shard = shard;
-    this.groups = groups;
+    this.disk = disk;
     List<String> names =
         job.queries().stream()
             .flatMap(q -> q.columns().stream())
@@ -165,32 +169,27 @@ public final class ShardResultParser {
   private void addRows(Shape shape, ResultBlock.Rows from, ShardRows.Builder to) {
     ResultRows columns = from.columns();
     List<List<String>> reasons = from.reasonsByFlagCode();
-    int measures = columns.measures();
+    boolean isText = shape.groupFields.stream().allMatch(Field::isText);
     for (int row = 0; row < columns.size() && to.bytes() <= mostBytes; row++) {
-      List<String> held = columns.names().values(row);
-      String[] values = new String[shape.fields.length];
-      Arrays.setAll(values, i -> shape.groupFields.get(i).literal(held.get(i)));
-      List<ServedBound> bounds = new ArrayList<>(measures);
-      double[] errors = new double[2 * measures];
-      for (int m = 0; m < measures; m++) {
-        errors[m] = columns.standardError(row, m);
-        errors[measures + m] = columns.replicates(row, m);
-        bounds.add(
-            new ServedBound(
-                columns.estimate(row, m),
-                columns.low(row, m),
-                Double.isNaN(columns.high(row, m))
-                    ? Double.POSITIVE_INFINITY
-                    : columns.high(row, m)));
+      for (int m = 0; m < columns.measures(); m++) {
+        double high =
+            Double.isNaN(columns.high(row, m)) ? Double.POSITIVE_INFINITY : columns.high(row, m);
+        var bound = new ServedBound(columns.estimate(row, m), columns.low(row, m), high);
+        to.setMeasure(m, bound, columns.standardError(row, m), columns.replicates(row, m));
       }
+      byte[] name = isText ? SortableName.respell(columns.names(), row) : null;
       to.add(
-          groups.intern(new GroupKeyValues(values)),
-          bounds,
-          errors,
+          name != null ? name : spell(shape, columns.names().values(row)),
           columns.flags(row).basis(),
           from.uncertain().get(row),
           reasons.get(columns.flagCode(row)));
     }
+  }
+
+  private static byte[] spell(Shape shape, List<String> held) {
+    String[] values = new String[shape.fields.length];
+    Arrays.setAll(values, i -> shape.groupFields.get(i).literal(held.get(i)));
+    return SortableName.spell(values);
   }
 
   private final class Records implements ResultRecordReader.Handler {
@@ -261,7 +260,8 @@ public final class ShardResultParser {
   }
 
   private ShardRows.Builder noRows(String query) {
-    return new ShardRows.Builder(queries.get(query).ordered);
+    Shape shape = queries.get(query);
+    return new ShardRows.Builder(shape.fields.length, shape.measures.length, shape.ordered, disk);
   }
 
   private void addRow(Shape shape, ShardRows.Builder rows) {
@@ -270,22 +270,14 @@ public final class ShardResultParser {
       String value = reader.groupValue(shape.fields[position]);
       values[position] = value == null ? null : shape.groupFields.get(position).canonical(value);
     }
-    List<ServedBound> bounds = new ArrayList<>(shape.measures.length);
-    double[] errors = new double[2 * shape.measures.length];
-    for (int measure : shape.measures) {
-      errors[bounds.size()] = reader.standardError(measure);
-      errors[shape.measures.length + bounds.size()] = reader.replicates(measure);
-      bounds.add(
-          new ServedBound(reader.estimate(measure), reader.low(measure), reader.high(measure)));
-    }
     if (rows.bytes() <= mostBytes) {
-      rows.add(
-          groups.intern(new GroupKeyValues(values)),
-          bounds,
-          errors,
-          reader.basis(),
-          reader.isUncertain(),
-          reader.reasons());
+      for (int index = 0; index < shape.measures.length; index++) {
+        int measure = shape.measures[index];
+        var bound =
+            new ServedBound(reader.estimate(measure), reader.low(measure), reader.high(measure));
+        rows.setMeasure(index, bound, reader.standardError(measure), reader.replicates(measure));
+      }
+      rows.add(SortableName.spell(values), reader.basis(), reader.isUncertain(), reader.reasons());
     }
   }
 
@@ -308,7 +300,7 @@ public final class ShardResultParser {
                   .map(any -> new ShardResult.Widened(published, begun.widened.build()))));
     } else if (begun.rows.bytes() > mostBytes) {
       LOG.warn(
-          "Totals cannot use the {} rows of {} at {}. Raise --history-mb.",
+          "Totals cannot use the {} rows of {} at {}. Raise --disk-mb.",
           summary.rows(),
           summary.query(),
           Instant.ofEpochMilli(summary.startMs()));

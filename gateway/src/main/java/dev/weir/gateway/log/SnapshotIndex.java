@@ -4,6 +4,7 @@ import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.ResultsCursor;
+import dev.weir.gateway.store.SavedPart;
 import dev.weir.gateway.store.ShardQuarterHourSums;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -12,8 +13,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A {@link DaySumsSnapshot} as it is saved: its cursors, and where in the sums topic each of its
- * parts is.
+ * A {@link DaySumsSnapshot} as it is saved: its cursors, and where in Kafka each of its parts is.
  *
  * @param origin names the job and the topics to which the cursors refer
  */
@@ -21,21 +21,12 @@ record SnapshotIndex(
     String origin,
     ResultsCursor results,
     ResultsCursor recounts,
-    Map<ShardQuarterHourSums.Key, Part> parts) {
+    Map<ShardQuarterHourSums.Key, SavedPart> parts) {
 
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
 
-  record Part(ShardQuarterHourSums.Edition edition, long offset) {
-
-    /**
-     * Whether a new index can refer to this saved part instead of saving the given edition again.
-     */
-    boolean standsFor(ShardQuarterHourSums.Edition other) {
-      return edition.results() == other.results()
-          && edition.recounts() == other.recounts()
-          && (edition.hasSums() || !other.hasSums());
-    }
-  }
+  /** What gateways of format 3 and earlier saved. */
+  private static final int OLDER_VERSION = 1;
 
   /** Grows with each result and recount. */
   long progress(int shards) {
@@ -47,15 +38,15 @@ record SnapshotIndex(
     long lacking = 0;
     for (ShardQuarterHourSums sums : snapshot.sums()) {
       ShardQuarterHourSums.Edition theirs = sums.edition();
-      Part part = parts.get(sums.key());
-      lacking += Math.max(0, theirs.results() - (part == null ? 0 : part.edition.results()));
-      lacking += Math.max(0, theirs.recounts() - (part == null ? 0 : part.edition.recounts()));
+      SavedPart part = parts.get(sums.key());
+      lacking += Math.max(0, theirs.results() - (part == null ? 0 : part.edition().results()));
+      lacking += Math.max(0, theirs.recounts() - (part == null ? 0 : part.edition().recounts()));
     }
     return lacking;
   }
 
   byte[] toBytes(int shards) {
-    WireWriter out = new WireWriter().number(VERSION).text(origin);
+    WireWriter out = new WireWriter().number(VERSION).text(origin).number(shards);
     for (ResultsCursor cursor : new ResultsCursor[] {results, recounts}) {
       IntStream.range(0, shards).forEach(shard -> out.number(cursor.offset(shard)));
     }
@@ -63,30 +54,35 @@ record SnapshotIndex(
     parts.forEach(
         (key, part) -> {
           out.text(key.query()).number(key.shard()).number(key.periodMs());
-          out.number(part.edition.results()).number(part.edition.recounts());
-          out.flag(part.edition.hasSums()).number(part.offset);
+          part.write(out);
         });
     return out.seal();
   }
 
-  /** Empty unless the bytes are whole, of this version, and from this origin. */
+  /**
+   * Empty unless the bytes are whole, of a known version, and from this origin. The shards are
+   * those of the job's first version.
+   */
   static Optional<SnapshotIndex> parse(byte[] bytes, String origin, int shards) {
-    return WireReader.parse(
-        bytes,
-        in -> in.number() == VERSION && origin.equals(in.text()) ? read(in, origin, shards) : null);
+    return WireReader.parse(bytes, in -> read(in, origin, shards));
   }
 
   private static SnapshotIndex read(WireReader in, String origin, int shards) {
-    ResultsCursor results = cursor(in, shards);
-    ResultsCursor recounts = cursor(in, shards);
-    Map<ShardQuarterHourSums.Key, Part> parts = new HashMap<>();
+    long version = in.number();
+    if ((version != VERSION && version != OLDER_VERSION) || !origin.equals(in.text())) {
+      return null;
+    }
+    int itsShards = version == VERSION ? in.count() : shards;
+    ResultsCursor results = cursor(in, itsShards);
+    ResultsCursor recounts = cursor(in, itsShards);
+    Map<ShardQuarterHourSums.Key, SavedPart> parts = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
       var key = new ShardQuarterHourSums.Key(in.text(), in.integer(), in.number());
-      var edition = new ShardQuarterHourSums.Edition(in.integer(), in.integer(), in.flag());
-      if (key.shard() < 0 || key.shard() >= shards) {
+
+      if (key.shard() < 0 || key.shard() >= itsShards) {
         return null;
       }
-      parts.put(key, new Part(edition, in.number()));
+      parts.put(key, version == VERSION ? SavedPart.read(in) : SavedPart.readOlder(in));
     }
     return new SnapshotIndex(origin, results, recounts, parts);
   }

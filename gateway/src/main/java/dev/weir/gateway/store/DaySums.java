@@ -1,44 +1,63 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.job.Job;
-import java.util.ArrayList;
-import java.util.Collection;
+import dev.weir.core.job.ResultSchedule;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * One query's last day, as {@link QuarterHourSums}s. Guarded by the {@link ResultStore}; what it
+ * The {@link QuarterHourSums} of one query that a gateway holds: those of the last day, and for a
+ * while any older one that is being changed or divided. Guarded by the {@link ResultStore}; what it
  * hands out is immutable.
  */
 final class DaySums {
 
+  /** How long an older period stays after it was last needed. */
+  private static final long REVIVED_FOR_MS = 120_000;
+
+  /** If rollups cannot be written for longer than results are kept, the oldest are given up. */
+  private static final int MOST_PERIODS = 9 * 96;
+
   private final TotalsRules rules;
   private final int shards;
-  private final ShortWindows shortWindows;
-  private final long windowMs;
   private final long horizonMs;
   private final NavigableMap<Long, QuarterHourSums> byStart = new TreeMap<>();
-  private final HeldGroups groups = new HeldGroups();
+  private final SavedPeriods saved = new SavedPeriods();
 
-  /** The starts of the periods that have changed since their size was last checked. */
+  /** When each period that was read back from Kafka was last needed, by its start. */
+  private final Map<Long, Long> revivedAtMs = new HashMap<>();
+
+  /** The starts of the periods that have terms to merge. */
   private final Set<Long> grown = new HashSet<>();
 
   private long bytes;
+  private long entries;
+  private long nowMs;
 
-  DaySums(Job job, TotalsRules rules, int shards, ShortWindows shortWindows) {
-    this.shortWindows = shortWindows;
+  /** The start of the newest period or, once the query has ended, the time. */
+  private long newestMs;
+
+  DaySums(Job job, TotalsRules rules, int shards) {
     this.rules = rules;
     this.shards = shards;
-    this.windowMs = rules.schedule().slideMs();
     this.horizonMs = RetentionHorizons.ofTotalsMs(job);
+  }
+
+  void note(SavedPeriod period) {
+    saved.note(period);
+    newestMs = Math.max(newestMs, period.startMs());
+  }
+
+  SavedPeriods saved() {
+    return saved;
   }
 
   /** Adds a result, unless it is here already. */
@@ -55,7 +74,7 @@ final class DaySums {
   }
 
   Optional<WindowIndexEntry> entry(long startMs, int shard) {
-    return Optional.ofNullable(byStart.get(QuarterHourSums.startOf(startMs)))
+    return held(QuarterHourSums.startOf(startMs))
         .flatMap(period -> period.shards().get(shard).entry(startMs));
   }
 
@@ -63,242 +82,184 @@ final class DaySums {
     long startMs = sums.key().periodMs();
     replace(startMs, period(startMs).with(sums));
     grown.add(startMs);
-    while (byStart.firstKey() < byStart.lastKey() - horizonMs - QuarterHourSums.LENGTH_MS) {
-      forgetOldest();
+    newestMs = Math.max(newestMs, startMs);
+  }
+
+  /** Puts merged sums in the place of those that they were made from, if those are still there. */
+  void swap(ShardQuarterHourSums before, ShardQuarterHourSums merged) {
+    if (period(before.key().periodMs()).shards().contains(before)) {
+      put(merged);
+    }
+  }
+
+  List<ShardQuarterHourSums> unmerged() {
+    List<ShardQuarterHourSums> all =
+        grown.stream()
+            .flatMap(startMs -> period(startMs).shards().stream())
+            .filter(sums -> sums.unmergedTerms() > 0)
+            .toList();
+    grown.clear();
+    all.forEach(sums -> grown.add(sums.key().periodMs()));
+    return all;
+  }
+
+  Optional<QuarterHourSums> held(long startMs) {
+    return Optional.ofNullable(byStart.get(startMs));
+  }
+
+  /** By their starts. */
+  NavigableMap<Long, QuarterHourSums> held() {
+    return byStart;
+  }
+
+  /** What must be read back before a period's single windows are used or changed, if anything. */
+  Optional<SavedPeriod> toRevive(long startMs) {
+    revivedAtMs.replace(startMs, nowMs);
+    QuarterHourSums own = byStart.get(startMs);
+    return saved
+        .quarter(startMs)
+        .filter(
+            its -> own == null || (!own.hasSums() && own.summary().progress() <= its.progress()));
+  }
+
+  void revive(SavedPeriod period, List<ShardQuarterHourSums> sums) {
+    if (toRevive(period.startMs()).equals(Optional.of(period))) {
+      sums.forEach(this::put);
+      revivedAtMs.put(period.startMs(), nowMs);
     }
   }
 
   private QuarterHourSums period(long startMs) {
-    QuarterHourSums period = byStart.get(startMs);
-    return period == null ? new QuarterHourSums(rules, shards, startMs) : period;
+    return held(startMs).orElseGet(() -> new QuarterHourSums(rules, shards, startMs));
   }
 
   private void replace(long startMs, QuarterHourSums period) {
-    QuarterHourSums before = byStart.put(startMs, period);
-    bytes += period.bytes() - (before == null ? 0 : before.bytes());
-    List<ColumnarTable> old = before == null ? new ArrayList<>() : new ArrayList<>(before.tables());
-    for (ColumnarTable table : period.tables()) {
-      if (!old.remove(table)) {
-        groups.hold(table);
-      }
+    forget(startMs);
+    if (period.entries() > 0) {
+      byStart.put(startMs, period);
+      bytes += period.bytes();
+      entries += period.entries();
     }
-    old.forEach(groups::release);
   }
 
-  private void forgetOldest() {
-    QuarterHourSums oldest = byStart.pollFirstEntry().getValue();
-    bytes -= oldest.bytes();
-    oldest.tables().forEach(groups::release);
-  }
-
-  /** Gives up the rollups of any period in which one takes more than this to add to or to save. */
-  void limitRollupsTo(long mostBytes) {
-    for (long startMs : grown) {
-      QuarterHourSums period = period(startMs);
-      if (period.tables().stream().anyMatch(table -> table.unpackedBytes() > mostBytes)) {
-        replace(startMs, period.withoutSums());
-      }
+  private void forget(long startMs) {
+    QuarterHourSums period = byStart.remove(startMs);
+    if (period != null) {
+      bytes -= period.bytes();
+      entries -= period.entries();
     }
-    grown.clear();
   }
 
-  int groups() {
-    return groups.size();
+  /** Whether a period is before the last day. */
+  boolean isOld(long startMs) {
+    return startMs < oldestRecentMs();
+  }
+
+  private long oldestRecentMs() {
+    return newestMs - horizonMs - QuarterHourSums.LENGTH_MS;
+  }
+
+  /** Whether the last window that starts before a time was due a while ago. */
+  boolean hasPassed(long timeMs) {
+    ResultSchedule schedule = rules.schedule();
+    return schedule.dueMs(schedule.roundUp(timeMs)) + rules.job().windowLengthMs() < nowMs;
+  }
+
+  /** Whether it has sums that no durable rollup has. */
+  boolean isUnsaved(QuarterHourSums period) {
+    QuarterSummary own = period.summary();
+    return period.hasSums()
+        && saved.quarter(own.startMs()).filter(its -> its.progress() >= own.progress()).isEmpty();
   }
 
   /**
-   * Frees memory by dropping the oldest period's rollups, but not its index entries. Returns false
-   * if no rollups are left.
+   * Lets go of the periods that have grown old.
+   *
+   * @param willBeSaved whether those that are not saved yet should wait for that
    */
-  boolean shrink() {
-    var oldest =
-        byStart.entrySet().stream()
-            .filter(
-                period ->
-                    period.getValue().shards().stream().anyMatch(ShardQuarterHourSums::hasSums))
-            .findFirst();
-    oldest.ifPresent(period -> replace(period.getKey(), period.getValue().withoutSums()));
-    return oldest.isPresent();
+  void advanceTo(long timeMs, boolean hasEnded, boolean willBeSaved) {
+    nowMs = Math.max(nowMs, timeMs);
+    newestMs = hasEnded ? Math.max(newestMs, nowMs) : newestMs;
+    revivedAtMs.values().removeIf(atMs -> atMs < nowMs - REVIVED_FOR_MS);
+    for (long startMs : List.copyOf(byStart.headMap(oldestRecentMs()).keySet())) {
+      boolean isNeeded =
+          revivedAtMs.containsKey(startMs) || (willBeSaved && isUnsaved(period(startMs)));
+      if (!isNeeded || byStart.size() > MOST_PERIODS) {
+        forget(startMs);
+      }
+    }
   }
 
-  void clear() {
-    while (!byStart.isEmpty()) {
-      forgetOldest();
-    }
+  /**
+   * Frees room by dropping the oldest period's rollups, but not its index entries. Returns false if
+   * no rollups are left.
+   */
+  boolean shrink() {
+    Optional<Long> oldestMs =
+        byStart.keySet().stream()
+            .filter(startMs -> !revivedAtMs.containsKey(startMs))
+            .filter(
+                startMs ->
+                    period(startMs).shards().stream().anyMatch(ShardQuarterHourSums::hasSums))
+            .findFirst();
+    oldestMs.ifPresent(startMs -> replace(startMs, period(startMs).withoutSums()));
+    return oldestMs.isPresent();
   }
 
   long bytes() {
-    return bytes + groups.bytes();
+    return bytes;
   }
 
+  /** The part of that which is in the heap even if its tables are not. */
+  long heapBytes() {
+    return entries * WindowIndexEntry.BYTES;
+  }
+
+  /** What a new gateway must begin with: the last day, and whatever is not saved elsewhere. */
   Stream<ShardQuarterHourSums> all() {
-    return byStart.values().stream().flatMap(period -> period.shards().stream());
+    return byStart.entrySet().stream()
+        .filter(period -> !isOld(period.getKey()) || isUnsaved(period.getValue()))
+        .flatMap(period -> period.getValue().shards().stream());
   }
 
-  /** For each window that starts in a range, the entries of the shards that have published it. */
+  /** For each window that it holds in a range, the entries of the shards that have published it. */
   List<List<WindowIndexEntry>> windows(long fromMs, long toMs) {
-    return periods(fromMs, toMs).stream().flatMap(p -> p.windows(fromMs, toMs).stream()).toList();
+    return byStart.subMap(QuarterHourSums.startOf(fromMs), toMs).values().stream()
+        .flatMap(period -> period.windows(fromMs, toMs).stream())
+        .toList();
   }
 
-  /** The end of the newest window that every shard has published. */
+  /** Of the quarters that have windows in a range, held or saved, in order. */
+  List<QuarterSummary> summaries(long fromMs, long toMs) {
+    if (fromMs >= toMs) {
+      return List.of();
+    }
+    long firstMs = QuarterHourSums.startOf(fromMs);
+    return Stream.concat(
+            saved.quarters().subMap(firstMs, toMs).values().stream()
+                .filter(period -> !byStart.containsKey(period.startMs()))
+                .map(period -> period.summary().orElseThrow()),
+            byStart.subMap(firstMs, toMs).values().stream().map(QuarterHourSums::summary))
+        .filter(summary -> summary.overlaps(fromMs, toMs))
+        .sorted(Comparator.comparingLong(QuarterSummary::firstMs))
+        .toList();
+  }
+
+  /** The end of the newest window that every shard has published, or else that any has. */
   Optional<Long> newestEndMs() {
-    for (QuarterHourSums period : byStart.descendingMap().values()) {
-      Optional<Long> endMs =
-          period.windows(0, Long.MAX_VALUE).stream()
-              .filter(window -> window.size() == shards)
-              .map(window -> window.get(0).positionMs() + windowMs)
-              .max(Long::compare);
-      if (endMs.isPresent()) {
-        return endMs;
-      }
-    }
-    return Optional.empty();
-  }
-
-  private Collection<QuarterHourSums> periods(long fromMs, long toMs) {
-    return fromMs == toMs
-        ? List.of()
-        : byStart.subMap(QuarterHourSums.startOf(fromMs), toMs).values();
-  }
-
-  WindowCountsByCertainty counts(long fromMs, long toMs) {
-    return QuarterHourSums.counts(windows(fromMs, toMs), shards)
-        .plus(reopened(shortIn(fromMs, toMs)))
-        .outOf((int) ((toMs - fromMs) / windowMs));
-  }
-
-  /**
-   * The events that were counted here as unused, and that a range of windows may lack. The range
-   * may be of another version.
-   *
-   * <p>In event time a window counts the late and wild events that came while it was the next to
-   * close. A range may lack those that came during it, whose times may be wrong, and those that
-   * came at any time after it with times that may be in it.
-   */
-  UnusedEvents unusedFor(long fromMs, long toMs) {
-    UnusedEvents own = counted(fromMs, toMs);
-    if (!rules.query().isInEventTime() || fromMs == toMs) {
-      return own;
-    }
-    long latenessMs = rules.schedule().latenessMs();
-    UnusedEvents during = counted(fromMs - latenessMs - windowMs + 1, toMs - latenessMs);
-    UnusedEvents after =
-        periods(toMs - latenessMs, Long.MAX_VALUE).stream()
-            .filter(period -> period.unused().late() > 0)
-            .flatMap(period -> period.events(toMs - latenessMs, Long.MAX_VALUE))
-            .filter(events -> events.mayHaveLateEventsOf(fromMs, toMs))
-            .map(WindowEvents::unused)
-            .reduce(UnusedEvents.NONE, UnusedEvents::plus);
-    return new UnusedEvents(
-        own.all(),
-        own.invalid() + counted(toMs, toMs + latenessMs).invalid(),
-        during.late() + after.late(),
-        during.wild(),
-        during.lateError() + after.lateError());
-  }
-
-  /** What the windows that start in a range have counted. */
-  private UnusedEvents counted(long fromMs, long toMs) {
-    return periods(fromMs, toMs).stream()
-        .map(period -> period.unused(fromMs, toMs))
-        .reduce(UnusedEvents.NONE, UnusedEvents::plus);
-  }
-
-  /** How many windows in a range lack what came before their version, and are not yet recounted. */
-  private int cutByChange(long fromMs, long toMs) {
-    long untilMs = Math.min(toMs, rules.predatesChangeUntilMs());
-    return fromMs < untilMs
-        ? QuarterHourSums.counts(windows(fromMs, untilMs), shards).uncounted()
-        : 0;
-  }
-
-  /** The doubt about the cuts at which a range begins and ends. */
-  WindowEdges edges(long fromMs, long toMs) {
-    return edgesOfWindow(fromMs).then(edgesOfWindow(toMs - windowMs));
-  }
-
-  /** A shard that did not know the cuts says nothing of them, and has wide rows instead. */
-  private WindowEdges edgesOfWindow(long positionMs) {
-    return entries(positionMs).stream()
-        .map(WindowIndexEntry::edges)
-        .filter(edges -> !edges.isSound())
-        .findAny()
-        .orElse(WindowEdges.SOUND);
-  }
-
-  boolean lacksStragglers(long fromMs, long toMs) {
-    return !shortIn(fromMs, toMs).isEmpty();
-  }
-
-  /** The entries of each window in a range that lacks stragglers. */
-  private List<List<WindowIndexEntry>> shortIn(long fromMs, long toMs) {
-    return shortWindows.in(rules, fromMs, toMs, this::entries).stream().map(this::entries).toList();
-  }
-
-  private List<WindowIndexEntry> entries(long positionMs) {
-    return windows(positionMs, positionMs + 1).stream().flatMap(List::stream).toList();
-  }
-
-  private WindowCountsByCertainty reopened(List<List<WindowIndexEntry>> windows) {
-    return QuarterHourSums.counts(windows, shards).toReopen();
-  }
-
-  /**
-   * Covers each range between some window boundaries: with rollups where they fit, and with single
-   * windows at the edges.
-   *
-   * @param rows gives the rows of single windows, or throws {@link UnanswerableException}
-   */
-  List<RangeContributions> spans(
-      List<Long> boundsMs, Function<List<ResultLocation>, List<ShardResult>> rows) {
-    List<RangeContributions> spans = new ArrayList<>();
-    List<List<List<WindowIndexEntry>>> edges = new ArrayList<>();
-    for (int index = 1; index < boundsMs.size(); index++) {
-      long fromMs = boundsMs.get(index - 1);
-      long toMs = boundsMs.get(index);
-      RangeContributions span = new RangeContributions(rules);
-      List<List<WindowIndexEntry>> edge = new ArrayList<>();
-      for (QuarterHourSums period : periods(fromMs, toMs)) {
-        span.drawsOn(period);
-        if (period.fits(fromMs, toMs)) {
-          span.addAll(period.whole(rules));
-        } else {
-          edge.addAll(period.windows(fromMs, toMs));
-        }
-      }
-      span.count(QuarterHourSums.counts(edge, shards));
-      span.count(RangeEvents.of(edge));
-      span.count(RangeEvents.ofCutByChange(cutByChange(fromMs, toMs)));
-      List<List<WindowIndexEntry>> lacking = shortIn(fromMs, toMs);
-      if (!lacking.isEmpty()) {
-        span.add(List.of(new UnboundedContribution(rules)));
-        span.count(reopened(lacking));
-      }
-      span.countRestAsMissing((int) ((toMs - fromMs) / windowMs));
-      if (fromMs < toMs) {
-        span.extendBy(edges(fromMs, toMs));
-      }
-      spans.add(span);
-      edges.add(edge);
-    }
-    // All are asked for at once, so that whatever must be read from Kafka is read in one go.
-    Iterator<ShardResult> found =
-        rows.apply(
-                edges.stream()
-                    .flatMap(List::stream)
-                    .flatMap(List::stream)
-                    .map(WindowIndexEntry::best)
-                    .toList())
-            .iterator();
-    for (int index = 0; index < spans.size(); index++) {
-      for (List<WindowIndexEntry> window : edges.get(index)) {
-        List<ShardContribution> pieces = new ArrayList<>();
-        window.forEach(
-            e -> pieces.add(new ShardContribution.Single(found.next(), e.certainty(), rules)));
-        spans.get(index).add(pieces);
-      }
-    }
-    return spans;
+    Optional<Long> savedMs =
+        Optional.ofNullable(saved.quarters().lastEntry())
+            .filter(last -> !byStart.containsKey(last.getKey()))
+            .flatMap(last -> last.getValue().summary())
+            .map(QuarterSummary::lastMs);
+    Optional<Long> heldMs =
+        byStart.descendingMap().values().stream()
+            .map(QuarterHourSums::newestWholeMs)
+            .flatMap(Optional::stream)
+            .findFirst();
+    return Stream.concat(savedMs.stream(), heldMs.stream())
+        .max(Long::compare)
+        .map(ms -> ms + rules.schedule().slideMs());
   }
 
   /** How the bounds of each recounted window in a range held. */

@@ -1,7 +1,5 @@
 package dev.weir.gateway.store;
 
-import dev.weir.core.wire.WireReader;
-import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.Comparator;
 
@@ -33,49 +31,10 @@ public final class GroupKeyValues implements Comparable<GroupKeyValues> {
     return new GroupKeyValues(kept);
   }
 
-  /** By UTF-16 unit, since a name may hold half a surrogate pair, which UTF-8 cannot. */
-  void write(WireWriter out) {
-    for (String value : values) {
-      out.flag(value != null);
-      if (value != null) {
-        out.number(value.length());
-        value.chars().forEach(out::number);
-      }
-    }
-  }
-
-  static GroupKeyValues read(WireReader in, int size) {
-    String[] values = new String[size];
-    for (int position = 0; position < size; position++) {
-      if (in.flag()) {
-        char[] units = new char[in.count()];
-        for (int unit = 0; unit < units.length; unit++) {
-          units[unit] = (char) in.number();
-        }
-        values[position] = new String(units);
-      }
-    }
-    return new GroupKeyValues(values);
-  }
-
-  long characters() {
-    long characters = 0;
-    for (String value : values) {
-      characters += value == null ? 0 : value.length();
-    }
-    return characters;
-  }
-
-  /** Roughly the heap that this object and its strings take. */
-  public long bytes() {
-    long bytes = 48;
-    for (String value : values) {
-      bytes += bytesOf(value);
-    }
-    return bytes;
-  }
-
-  /** The same for one value. A string takes two bytes a character unless all are Latin-1. */
+  /**
+   * Roughly the heap that a value takes. A string takes two bytes a character unless all are
+   * Latin-1.
+   */
   public static long bytesOf(String value) {
     return value == null
         ? 4

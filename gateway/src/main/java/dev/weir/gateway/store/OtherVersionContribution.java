@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
+import dev.weir.gateway.table.ColumnarTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -104,13 +105,27 @@ final class OtherVersionContribution implements ShardContribution {
   }
 
   @Override
-  public int[] select(GroupFilter filter) {
-    return piece.select(filter);
+  public ColumnarTable table() {
+    return piece.table();
   }
 
   @Override
-  public GroupKeyValues group(int row) {
-    return piece.group(row);
+  public List<ShardContribution> terms() {
+    return piece.terms().stream().map(this::around).toList();
+  }
+
+  @Override
+  public ShardContribution withRowsOf(RowSelection selection) {
+    return around(piece.withRowsOf(selection));
+  }
+
+  private ShardContribution around(ShardContribution other) {
+    return new OtherVersionContribution(other, own, sources, isSureEnough);
+  }
+
+  @Override
+  public double estimate(int row, int slot) {
+    return sources.get(slot).isSame() ? piece.estimate(row, sources.get(slot).slot()) : 0;
   }
 
   @Override

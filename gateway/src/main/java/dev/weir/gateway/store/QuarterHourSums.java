@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -24,8 +25,8 @@ final class QuarterHourSums {
 
   // Worked out when first needed, under the store's lock.
   private NavigableMap<Long, List<WindowIndexEntry>> byWindow;
-  private RangeContributions whole;
-  private UnusedEvents unused;
+  private PeriodRollups rollups;
+  private QuarterSummary summary;
 
   QuarterHourSums(TotalsRules rules, int shardCount, long startMs) {
     this(
@@ -82,53 +83,34 @@ final class QuarterHourSums {
     return byWindow;
   }
 
-  /** Whether its sums can stand for its part of a range, since it has no window outside that. */
-  boolean fits(long fromMs, long toMs) {
-    return isWithin(fromMs, toMs) && hasSums();
-  }
-
-  private boolean isWithin(long fromMs, long toMs) {
-    return byWindow().lowerKey(fromMs) == null && byWindow().ceilingKey(toMs) == null;
-  }
-
   /** Each shard's counts, for the windows that start in a range. */
   Stream<WindowEvents> events(long fromMs, long toMs) {
     return windows(fromMs, toMs).stream().flatMap(List::stream).map(WindowIndexEntry::events);
   }
 
-  /** What all its windows have counted. */
-  UnusedEvents unused() {
-    if (unused == null) {
-      unused = addUnused(0, Long.MAX_VALUE);
+  PeriodRollups rollups() {
+    if (rollups == null) {
+      rollups = PeriodRollups.ofQuarter(shards);
     }
-    return unused;
+    return rollups;
   }
 
-  UnusedEvents unused(long fromMs, long toMs) {
-    return isWithin(fromMs, toMs) ? unused() : addUnused(fromMs, toMs);
-  }
-
-  private UnusedEvents addUnused(long fromMs, long toMs) {
-    return events(fromMs, toMs)
-        .map(WindowEvents::unused)
-        .reduce(UnusedEvents.NONE, UnusedEvents::plus);
-  }
-
-  /** Covers all of its windows with its rollups. */
-  RangeContributions whole(TotalsRules rules) {
-    if (whole == null) {
-      whole = new RangeContributions(rules);
-      for (Certainty certainty : Certainty.values()) {
-        whole.add(
-            shards.stream()
-                .filter(shard -> shard.entries().stream().anyMatch(e -> e.certainty() == certainty))
-                .map(shard -> shard.rollup(certainty))
-                .toList());
-      }
-      whole.count(counts(byWindow().values(), shards.size()));
-      whole.count(RangeEvents.of(byWindow().values()));
+  QuarterSummary summary() {
+    if (summary == null) {
+      summary = QuarterSummary.of(byWindow(), shards.size());
     }
-    return whole;
+    return summary;
+  }
+
+  /** The position of the newest window that every shard has published. */
+  Optional<Long> newestWholeMs() {
+    return byWindow().descendingKeySet().stream()
+        .filter(ms -> byWindow.get(ms).size() == shards.size())
+        .findFirst();
+  }
+
+  int entries() {
+    return shards.stream().mapToInt(shard -> shard.entries().size()).sum();
   }
 
   /** Counts the windows that every shard has published. */
@@ -150,10 +132,6 @@ final class QuarterHourSums {
       }
     }
     return counts;
-  }
-
-  List<ColumnarTable> tables() {
-    return shards.stream().flatMap(ShardQuarterHourSums::tables).toList();
   }
 
   long bytes() {

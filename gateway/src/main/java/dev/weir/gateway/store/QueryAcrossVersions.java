@@ -110,9 +110,13 @@ final class QueryAcrossVersions {
     return last().endPositionMs() < Long.MAX_VALUE;
   }
 
-  /** About how many different groups it holds. */
-  long groups() {
-    return versions.stream().mapToLong(QueryResultHistory::groups).sum();
+  /** The position of the first window that has a durable rollup, if any has. */
+  Optional<Long> savedFromMs() {
+    return versions.stream()
+        .flatMap(each -> each.periods().saved().quarters().values().stream().limit(1))
+        .flatMap(first -> first.summary().stream())
+        .map(QuarterSummary::firstMs)
+        .findFirst();
   }
 
   /** The end of the newest complete window in the sums. */
@@ -139,7 +143,13 @@ final class QueryAcrossVersions {
     for (QueryResultHistory version : versions) {
       fromMs = Math.max(fromMs, version.resultsFromMs());
     }
-    return counts(scheduleAt(fromMs).roundUp(fromMs), endMs).missing() > 0;
+    return parts(scheduleAt(fromMs).roundUp(fromMs), endMs).stream()
+        .anyMatch(
+            part ->
+                part.history.periods().windows(part.fromMs, part.toMs).stream()
+                        .filter(window -> window.size() == part.history.shards())
+                        .count()
+                    < windowsIn(part.fromMs, part.toMs));
   }
 
   long windowsIn(long fromMs, long toMs) {
@@ -164,8 +174,8 @@ final class QueryAcrossVersions {
             .allMatch(
                 part ->
                     part.history.isSampledLike(as)
-                        && part.history.periods().edges(part.fromMs, part.toMs).isSound()
-                        && !part.history.periods().lacksStragglers(part.fromMs, part.toMs));
+                        && part.history.facts().edges(part.fromMs, part.toMs).isSound()
+                        && part.history.facts().shortIn(part.fromMs, part.toMs).isEmpty());
   }
 
   List<WindowResult> windows(long fromMs, long toMs) {
@@ -197,14 +207,14 @@ final class QueryAcrossVersions {
 
   WindowCountsByCertainty counts(long fromMs, long toMs) {
     return parts(fromMs, toMs).stream()
-        .map(part -> part.history.periods().counts(part.fromMs, part.toMs))
+        .map(part -> part.history.facts().counts(part.fromMs, part.toMs))
         .reduce(WindowCountsByCertainty.NONE, WindowCountsByCertainty::plus);
   }
 
   /** The unused events that a range may lack. Any version may have counted them. */
   UnusedEvents unusedFor(long fromMs, long toMs) {
     return versions.stream()
-        .map(each -> each.periods().unusedFor(fromMs, toMs))
+        .map(each -> each.facts().unusedFor(fromMs, toMs))
         .reduce(UnusedEvents.NONE, UnusedEvents::plus);
   }
 
@@ -217,7 +227,7 @@ final class QueryAcrossVersions {
       List<Long> within =
           boundsMs.stream().map(ms -> Math.max(part.fromMs, Math.min(part.toMs, ms))).toList();
       List<RangeContributions> own =
-          history.periods().spans(within, wanted -> rows.at(history, wanted));
+          history.cover().spans(within, wanted -> rows.at(history, wanted));
       UnaryOperator<ShardContribution> convert = OtherVersionContribution.converter(history, as);
       for (int index = 0; index < spans.size(); index++) {
         spans.get(index).addAll(own.get(index), convert);

@@ -12,6 +12,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -27,11 +29,11 @@ final class QueryHistoryCatalog {
    */
   private static final int BREAKDOWN_WEIGHT = 8;
 
-  private static final long LEAST_ROLLUP_BYTES = 8 << 20;
-
   private record Version(Job job, long firstWindowMs) {}
 
   private final int shards;
+private final RollupArchive archive;
+  private final MergedRuns runs = new MergedRuns();
   private final List<Version> versions = new ArrayList<>();
   private final Map<String, QueryResultHistory> byKey = new LinkedHashMap<>();
   private final IdentityHashMap<Query, String> keys = new IdentityHashMap<>();
@@ -42,8 +44,8 @@ final class QueryHistoryCatalog {
   /** The number of the version that holds now. */
   private int current = 1;
 
-  QueryHistoryCatalog(Job job, int shards, long firstWindowMs) {
-    this.shards = shards;
+  QueryHistoryCatalog(Job job, int shards, long firstWindowMs, RollupArchive archive) {
+    this.shards = shards; this.archive = archive;
     versions.add(new Version(job, firstWindowMs));
     open(1);
   }
@@ -64,7 +66,8 @@ final class QueryHistoryCatalog {
 
   /** Forgets every result. */
   void clear() {
-    shortWindows.forgetBefore(Long.MAX_VALUE);
+    shortWindows.clear();
+    runs.clear();
     IntStream.rangeClosed(1, versions.size()).forEach(this::open);
   }
 
@@ -87,13 +90,7 @@ final class QueryHistoryCatalog {
                   name -> byKey.get(key(name, number - 1)).firstEndMs());
       var history =
           new QueryResultHistory(
-              version.job,
-              query,
-              version.job.shardsOr(shards),
-              number,
-              version.firstWindowMs,
-              firstEndMs,
-              shortWindows);
+              version.job, query, version.job.shardsOr(shards), number, version.firstWindowMs, firstEndMs, this);
       String key = key(query.name(), number);
       int before = lastVersionWith(query.name(), number - 1);
       QueryAcrossVersions earlier = before == 0 ? null : lineages.get(key(query.name(), before));
@@ -121,12 +118,19 @@ final class QueryHistoryCatalog {
     while (current < versions.size() && versions.get(current).firstWindowMs <= timeMs) {
       current++;
     }
-    byKey.values().forEach(history -> history.forgetIfLongOver(timeMs));
-    shortWindows.forgetBefore(timeMs - 2 * RetentionHorizons.ofTotalsMs(job(current)));
+    byKey.values().forEach(history -> history.advanceTo(timeMs));
   }
 
   ShortWindows shortWindows() {
     return shortWindows;
+  }
+
+  MergedRuns runs() {
+    return runs;
+  }
+
+  RangeCover coverOf(TotalsRules rules, int shards, DaySums periods) {
+    return new RangeCover(new RangeFacts(rules, shards, periods, shortWindows, archive), runs);
   }
 
   /** Each number of shards that the job has had, in ascending order. */
@@ -198,14 +202,20 @@ final class QueryHistoryCatalog {
   }
 
   /** Evicts from the heaviest histories until all fit in a budget, or none can shrink further. */
-  void shrinkTo(long budgetBytes) {
-    all().forEach(history -> history.limitRollupsTo(Math.max(LEAST_ROLLUP_BYTES, budgetBytes / 2)));
+  void shrinkTo(StoreRoom room) {
+    shrinkWhile(() -> bytes() > room.dayBytes(), QueryResultHistory::shrink);
+    shrinkWhile(
+        () -> all().stream().mapToLong(QueryResultHistory::heapBytes).sum() > room.heapBytes(),
+        QueryResultHistory::forgetOldestResult);
+  }
+
+  private void shrinkWhile(BooleanSupplier isTooLarge, Predicate<QueryResultHistory> shrink) {
     boolean shrunk = true;
-    while (shrunk && bytes() > budgetBytes) {
+    while (shrunk && isTooLarge.getAsBoolean()) {
       shrunk =
           all().stream()
               .sorted(Comparator.comparingLong(QueryHistoryCatalog::weight).reversed())
-              .anyMatch(QueryResultHistory::shrink);
+              .anyMatch(shrink);
     }
   }
 

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,6 +22,9 @@ import java.util.stream.IntStream;
  * of {@link DaySums}. Guarded by the {@link ResultStore}; what it hands out is immutable.
  */
 final class QueryResultHistory {
+
+  /** What is known of one result, apart from its table. */
+  private static final int RESULT_HEAP_BYTES = 2048;
 
   private final Job job;
   private final int jobVersion;
@@ -36,8 +40,8 @@ final class QueryResultHistory {
   private final NavigableMap<Long, ShardResult[]> byWindow = new TreeMap<>();
   private final List<NavigableMap<Long, ShardResult>> byOffset = new ArrayList<>();
   private final DaySums periods;
-  private final List<ShardResult> notRolledUp = new ArrayList<>();
-  private final HeldGroups groups = new HeldGroups();
+  private final RangeCover cover;
+
   private WindowResult latest;
   private boolean longOver;
   private long newestCommitMs;
@@ -54,13 +58,14 @@ final class QueryResultHistory {
       int jobVersion,
       long firstWindowMs,
       long firstEndMs,
-      ShortWindows shortWindows) {
+      QueryHistoryCatalog catalog) {
     this.job = job;
     this.jobVersion = jobVersion;
     this.rules = new TotalsRules(job, query, jobVersion, firstWindowMs);
     this.query = query;
     this.shards = query.resultShards(jobShards);
-    this.periods = new DaySums(job, rules, shards, shortWindows);
+    this.periods = new DaySums(job, rules, shards);
+    this.cover = catalog.coverOf(rules, shards, periods);
     this.schedule = ResultSchedule.of(job, query);
     this.horizonMs = RetentionHorizons.ofRowsMs(job, query);
     this.forgotten = ResultsCursor.start(jobShards);
@@ -135,7 +140,7 @@ final class QueryResultHistory {
   }
 
   /** An earlier version gets no more results, and so must be told when its own have grown old. */
-  void forgetIfLongOver(long nowMs) {
+  void advanceTo(long nowMs) {
     longOver = nowMs - horizonMs > Math.max(endPositionMs, newestCommitMs);
     if (latest != null && longOver) {
       byOffset.stream()
@@ -144,9 +149,8 @@ final class QueryResultHistory {
           .forEach(this::forget);
       latest = null;
     }
-    if (nowMs - RetentionHorizons.ofTotalsMs(job) - QuarterHourSums.LENGTH_MS > endPositionMs) {
-      periods().clear();
-    }
+    periods.advanceTo(
+        nowMs, nowMs > endPositionMs, rules.slots() > 0 && facts().archive().isWritten());
   }
 
   /** Whether it ended, and last had a result, longer ago than rows are kept. */
@@ -197,34 +201,48 @@ final class QueryResultHistory {
     parts[shard] = result;
     byOffset.get(shard).put(result.offset(), result);
     rowBytes += result.bytes();
-    groups.hold(result.rows().table());
+
     Optional<WindowResult> window = whole(parts);
     if (window.isPresent() && (latest == null || window.get().endMs() > latest.endMs())) {
       latest = window.get();
     }
-    notRolledUp.add(result);
-    if (notRolledUp.size() > 2 * shards) {
-      periods();
-    }
+    periods.add(result);
     newestCommitMs = Math.max(newestCommitMs, result.committedMs());
     expire();
     return window.isPresent();
   }
 
-  /** The periods, brought up to date. That is put off so that subscribers need not wait for it. */
   DaySums periods() {
-    notRolledUp.forEach(periods::add);
-    notRolledUp.clear();
     return periods;
   }
 
-  /** Notes that the results which are known only from a snapshot will never be read. */
-  void forgetUnread() {
-    periods()
+  RangeFacts facts() {
+    return cover.facts();
+  }
+
+  RangeCover cover() {
+    return cover;
+  }
+
+  int shards() {
+    return shards;
+  }
+
+  /**
+   * Notes that the results which are known only from saved sums will never be read. Their offsets
+   * may be of a results topic that has since lost them, so none counts past a cursor.
+   */
+  void forgetUnread(ResultsCursor upTo) {
+    ResultsCursor before = forgotten;
+    periods
         .all()
         .flatMap(sums -> sums.entries().stream())
         .filter(entry -> rows(entry.result()).isEmpty())
         .forEach(entry -> markForgotten(entry.result()));
+    forgotten = forgotten.atMost(upTo);
+    for (int shard = 0; shard < shards; shard++) {
+      forgotten = forgotten.atLeast(shard, before.offset(shard));
+    }
   }
 
   /** The rows at a place in the log, if they are in memory. */
@@ -245,9 +263,15 @@ final class QueryResultHistory {
    */
   boolean shrink() {
     Optional<ShardResult> oldest = oldestResult();
-    if ((oldest.isEmpty() || periods.bytes() > 4 * resultBytes()) && periods.shrink()) {
+    if ((oldest.isEmpty() || periods.bytes() > 4 * rowBytes) && periods.shrink()) {
       return true;
     }
+    return forgetOldestResult();
+  }
+
+  /** Returns false if there is none to spare. */
+  boolean forgetOldestResult() {
+    Optional<ShardResult> oldest = oldestResult();
     oldest.ifPresent(this::forget);
     return oldest.isPresent();
   }
@@ -261,9 +285,7 @@ final class QueryResultHistory {
   }
 
   private void forget(ShardResult result) {
-    if (notRolledUp.contains(result)) {
-      periods();
-    }
+
     int shard = result.shard();
     byOffset.get(shard).remove(result.offset());
     ShardResult[] parts = byWindow.get(result.positionMs());
@@ -272,7 +294,7 @@ final class QueryResultHistory {
       byWindow.remove(result.positionMs());
     }
     rowBytes -= result.bytes();
-    groups.release(result.rows().table());
+
     markForgotten(result.location());
   }
 
@@ -283,20 +305,12 @@ final class QueryResultHistory {
   }
 
   long bytes() {
-    return resultBytes() + periods.bytes();
+    return rowBytes + periods.bytes();
   }
 
-  private long resultBytes() {
-    return rowBytes + groups.bytes();
-  }
-
-  /** About how many different groups it holds. */
-  int groups() {
-    return Math.max(groups.size(), periods.groups());
-  }
-
-  void limitRollupsTo(long bytes) {
-    periods.limitRollupsTo(bytes);
+  /** What it takes of the heap even if its tables are on disk. */
+  long heapBytes() {
+    return periods.heapBytes() + RESULT_HEAP_BYTES * byOffset.stream().mapToLong(Map::size).sum();
   }
 
   Optional<WindowResult> latest() {

@@ -2,6 +2,7 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.edge.WindowEdges;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,9 @@ import java.util.function.UnaryOperator;
  * under the store's lock, and added up outside it. Once handed out it never changes.
  */
 public final class RangeContributions {
+
+  private static final int ROWS_PER_SAMPLE = 128;
+  private static final int SAMPLES_PER_SLICE = 64;
 
   private final TotalsRules rules;
 
@@ -37,13 +41,6 @@ public final class RangeContributions {
       stretches.add(List.copyOf(shards));
       hasBreakdown |= rules.isBreakdown();
     }
-  }
-
-  void addAll(RangeContributions other) {
-    stretches.addAll(other.stretches);
-    count(other.counts);
-    count(other.events);
-    hasBreakdown |= other.hasBreakdown;
   }
 
   /** Adds another range, whose pieces may have to be converted. */
@@ -106,10 +103,6 @@ public final class RangeContributions {
     unusedSoFar = unused;
   }
 
-  void countRestAsMissing(int windows) {
-    counts = counts.outOf(windows);
-  }
-
   public WindowCountsByCertainty counts() {
     return counts;
   }
@@ -131,16 +124,74 @@ public final class RangeContributions {
   long bytesToTotal(GroupFilter filter, int[] by, long limit) {
     Set<GroupKeyValues> groups = new HashSet<>();
     Set<GroupKeyValues> keys = new HashSet<>();
+    RowSelection selection = new RowSelection(filter);
     long bytes = 0;
-    for (ShardContribution piece : stretches.stream().flatMap(List::stream).toList()) {
-      for (int row : piece.select(filter)) {
-        if (bytes <= limit && groups.add(piece.group(row))) {
-          keys.add(piece.group(row).project(by));
+    for (ShardContribution term : terms()) {
+      for (var rows = selection.rowsOf(term.table()).iterator();
+          bytes <= limit && rows.hasNext(); ) {
+        GroupKeyValues group = term.group(rows.nextInt());
+        if (groups.add(group)) {
+          keys.add(group.project(by));
           bytes = TotalsMemory.bytesFor(rules, groups.size(), keys.size());
         }
       }
     }
     return bytes;
+  }
+
+  TotalsRules rules() {
+    return rules;
+  }
+
+  /** Every table that it adds up. */
+  List<ShardContribution> terms() {
+    return stretches.stream()
+        .flatMap(List::stream)
+        .flatMap(piece -> piece.terms().stream())
+        .toList();
+  }
+
+  /** No more than the groups that it has. */
+  long leastGroups() {
+    return stretches.stream()
+        .mapToLong(
+            shards ->
+                shards.stream()
+                    .mapToLong(
+                        piece ->
+                            piece.terms().stream()
+                                .mapToInt(term -> term.table().size())
+                                .max()
+                                .orElse(0))
+                    .sum())
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * Divides the groups by their names, into slices of a few thousand rows. There is at least one.
+   */
+  List<RowSelection> slices(GroupFilter filter) {
+    List<byte[]> samples = new ArrayList<>();
+    RowSelection candidates = new RowSelection(filter.onlyAt(position -> position == 0));
+    long seen = 0;
+    for (ShardContribution term : terms()) {
+      for (var rows = candidates.rowsOf(term.table()).iterator(); rows.hasNext(); ) {
+        int row = rows.nextInt();
+        if (++seen % ROWS_PER_SAMPLE == 0) {
+          samples.add(term.table().name(row));
+        }
+      }
+    }
+    samples.sort(Arrays::compareUnsigned);
+    List<RowSelection> slices = new ArrayList<>();
+    byte[] from = null;
+    for (int index = SAMPLES_PER_SLICE; index < samples.size(); index += SAMPLES_PER_SLICE) {
+      slices.add(new RowSelection(filter, from, samples.get(index)));
+      from = samples.get(index);
+    }
+    slices.add(new RowSelection(filter, from, null));
+    return slices;
   }
 
   /** The totals, in a form to which later spans can be added. */

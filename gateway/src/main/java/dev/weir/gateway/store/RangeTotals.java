@@ -1,14 +1,33 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.job.Query;
+import dev.weir.core.job.WindowArithmetic;
+import dev.weir.gateway.table.DiskCache;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
 
 /**
  * What a {@link ResultStore} can add up over a range of windows. Thread safe. It takes the store's
  * lock to find immutable pieces, never to add them up.
  */
 public final class RangeTotals {
+
+  private static final int MOST_SPANS = 256;
+
+  /** With fewer inexact windows than this, a merged run does more for a total than a cache. */
+  private static final int MANY_WINDOWS = 720;
+
+  private record Asked(QueryResultHistory history, long startMs, long fromMs, long toMs) {}
+
+  /** The totals of a range, and what holds for all of them. */
+  public record Sum(List<GroupTotal> totals, WindowCountsByCertainty counts, UnusedEvents unused) {}
+
+  /** Those that were worked out since the store last changed. Guarded by the store. */
+  private final Map<Asked, RangeContributions> knownSpans = new HashMap<>();
 
   private final ResultStore store;
   private final QueryHistoryCatalog catalog;
@@ -55,7 +74,20 @@ public final class RangeTotals {
 
   /** What takes a total that began at {@code startMs} on from one boundary to another. */
   public RangeContributions continuation(Query query, long startMs, long fromMs, long toMs) {
-    return spans(query, startMs, List.of(fromMs, toMs)).get(0);
+    synchronized (store) {
+      progress.requireSumsFrom(fromMs);
+      if (knownSpans.size() == MOST_SPANS) {
+        forgetSpans();
+      }
+      return knownSpans.computeIfAbsent(
+          new Asked(catalog.history(query), startMs, fromMs, toMs),
+          any -> spans(query, startMs, List.of(fromMs, toMs)).get(0));
+    }
+  }
+
+  /** The store calls this, with its lock, at every change. */
+  void forgetSpans() {
+    knownSpans.clear();
   }
 
   /** The late and invalid events that a range may lack. */
@@ -69,32 +101,101 @@ public final class RangeTotals {
     return memory;
   }
 
-  /** About the most memory that any total of a query needs. */
-  private long mostBytesToTotal(Query query) {
-    synchronized (store) {
-      long groups = catalog.lineage(query).groups() + store.cachedGroups();
-      return TotalsMemory.bytesFor(catalog.history(query).rules(), groups, groups);
-    }
-  }
-
-  /** The memory that totals of a span need, or 0 if it is too little to be worth counting. */
+  /** The memory that the totals of a span need, if all their groups are held at once. */
   public long bytesToTotal(Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
-    return mostBytesToTotal(query) <= memory.smallBytes()
-        ? 0
-        : span(query, fromMs, toMs).bytesToTotal(filter, by, memory.mostBytes());
+    return span(query, fromMs, toMs).bytesToTotal(filter, by, memory.mostBytes());
   }
 
-  /** The totals of a span. It is quicker for a long range that is asked about again. */
-  public TotalsAccumulator sum(Query query, long fromMs, long toMs, GroupFilter filter, int[] by) {
-    long cutMs = roundUp(query, RepeatedTotalsCache.cutMs(fromMs, toMs, filter));
-    if (cutMs == fromMs || cutMs >= toMs) {
-      return span(query, fromMs, toMs).running(filter, by);
+  /**
+   * The totals of a span, over any number of groups.
+   *
+   * @param alone whether this is the one thread that may add up large totals
+   */
+  public Sum sum(Query query, long fromMs, long toMs, GroupFilter filter, int[] by, boolean alone) {
+    RangeContributions span = span(query, fromMs, toMs);
+    TotalsRules rules = span.rules();
+    List<GroupTotal> totals =
+        alone
+            ? TotalsAccumulator.totalsInSlices(
+                rules,
+                span,
+                filter,
+                by,
+                keys -> memory.require(TotalsMemory.bytesFor(rules, 0, keys), true))
+            : smallSum(query, span, fromMs, toMs, filter, by).totals();
+    return new Sum(totals, span.counts(), span.unusedSoFar());
+  }
+
+  private TotalsAccumulator smallSum(
+      Query query, RangeContributions span, long fromMs, long toMs, GroupFilter filter, int[] by) {
+    IntConsumer limit =
+        groups ->
+            memory.requireSmall(
+                TotalsMemory.bytesFor(span.rules(), groups, by.length == 0 ? 1 : groups));
+    if (filter.allowedAt(0).isEmpty()) {
+      limit.accept((int) span.leastGroups());
     }
-    List<RangeContributions> parts = spans(query, fromMs, List.of(fromMs, cutMs, toMs));
-    TotalsAccumulator totals =
-        early.running(store.keyOf(query), fromMs, cutMs, parts.get(0), filter, by);
-    totals.add(parts.get(1));
+    TotalsAccumulator totals = new TotalsAccumulator(span.rules(), filter, by).watchedBy(limit);
+    boolean isWorthCaching =
+        span.counts().estimated() + span.counts().open() > MANY_WINDOWS
+            && fromMs > store.newestCommitMs() - store.horizonMs();
+    long cutMs =
+        isWorthCaching ? roundUp(query, RepeatedTotalsCache.cutMs(fromMs, toMs, filter)) : fromMs;
+    if (cutMs == fromMs || cutMs >= toMs) {
+      totals.add(span);
+      return totals;
+    }
+    totals = early.running(store.keyOf(query), fromMs, cutMs, span(query, fromMs, cutMs), totals);
+    totals.watchedBy(limit).add(continuation(query, fromMs, cutMs, toMs));
     return totals;
+  }
+
+  /**
+   * One of the measures' estimates for each total of a span. Only for the thread that runs alone.
+   */
+  public KeyEstimates estimates(
+      Query query, long fromMs, long toMs, GroupFilter filter, int[] by, int measure) {
+    RangeContributions span = span(query, fromMs, toMs);
+    KeyEstimates estimates = new KeyEstimates(span.rules(), by, measure);
+    RowSelection selection = new RowSelection(filter);
+    span.terms().forEach(term -> estimates.add(term, selection, memory.mostBytes() / 2));
+    return estimates;
+  }
+
+  /**
+   * Merges the rollups of one long range that has been asked about, or of today in UTC, which soon
+   * will be. It may take seconds, and says whether there was anything to do.
+   */
+  public boolean mergeNextRun() {
+    DiskCache disk = store.room().disk();
+    try {
+      if (!catalog
+          .runs()
+          .mergeNext(
+              store.archive(),
+              disk.forPagesOf(DiskCache.Lifetime.SECONDS),
+              disk.forPagesOf(DiskCache.Lifetime.AN_HOUR),
+              store.room().mergedRunsBytes())) {
+        Query first = store.job().queries().get(0);
+        store
+            .latestEndMs(first)
+            .ifPresent(
+                endMs ->
+                    span(
+                        first,
+                        Math.max(
+                            store.firstPositionMs(first),
+                            roundUp(first, WindowArithmetic.floor(endMs, SavedPeriod.DAY_MS))),
+                        endMs));
+        return false;
+      }
+    } catch (UnanswerableException notNow) {
+      return false;
+    }
+    synchronized (store) {
+      forgetSpans();
+    }
+    return true;
   }
 
   /** The same span, cut at the first window boundary from each multiple of a step. */
@@ -130,6 +231,7 @@ public final class RangeTotals {
   /** How the bounds of the windows that start in a range have held, as far as recounts show. */
   public CoverageAudit audit(Query query, long fromMs, long toMs) {
     synchronized (store) {
+      store.requireWithinHorizon(query, fromMs);
       return totalled(query, fromMs).audit(catalog.history(query), fromMs, toMs);
     }
   }
@@ -137,7 +239,15 @@ public final class RangeTotals {
   /** A query's lineage, if its sums have all that there is from a time on. */
   private QueryAcrossVersions totalled(Query query, long fromMs) {
     progress.requireSumsFrom(fromMs);
-    store.requireWithinHorizon(query, fromMs);
-    return catalog.lineage(query);
+    QueryAcrossVersions lineage = catalog.lineage(query);
+    long oldestMs =
+        Math.min(store.horizonStartMs(query), lineage.savedFromMs().orElse(Long.MAX_VALUE));
+    if (fromMs < oldestMs) {
+      throw new UnanswerableException(
+          UnanswerableException.Why.FORGOTTEN,
+          "Totals reach back to %s. Start there or later."
+              .formatted(Instant.ofEpochMilli(oldestMs)));
+    }
+    return lineage;
   }
 }

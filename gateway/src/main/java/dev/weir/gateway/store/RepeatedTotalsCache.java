@@ -1,16 +1,16 @@
 package dev.weir.gateway.store;
 
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
- * Remembers the early part of long totals for one value of the first group field. A pacing bot asks
- * for the same total after every window, and hundreds ask in the same instant, but only the end of
- * the range has changed. The part that is remembered ends an hour or two ago, since most recounts
- * are of windows later than that. It is used only while none of its periods has changed.
+ * Remembers the early part of long totals for one value of the first group field, where too few
+ * windows are exact for {@link MergedRuns} to help. A pacing bot asks for the same total after
+ * every window, and hundreds ask in the same instant, but only the end of the range has changed.
+ * The part that is remembered ends an hour or two ago, since most recounts are of windows later
+ * than that. It is used only while none of its periods has changed.
  *
  * <p>Thread safe.
  */
@@ -40,16 +40,17 @@ final class RepeatedTotalsCache {
     return Math.max(fromMs, (toMs - offsetMs) / HOUR_MS * HOUR_MS + offsetMs - HOUR_MS);
   }
 
-  /** The same as {@link RangeContributions#running}, for the span of this range. */
+  /** Some empty totals with the span of this range added, or a copy of such. */
   TotalsAccumulator running(
-      String query, long fromMs, long toMs, RangeContributions span, GroupFilter filter, int[] by) {
-    Key key = new Key(query, filter, Arrays.stream(by).boxed().toList(), fromMs);
+      String query, long fromMs, long toMs, RangeContributions span, TotalsAccumulator empty) {
+    Key key = new Key(query, empty.filter(), empty.by(), fromMs);
     Early early = get(key);
     if (early == null
         || early.toMs != toMs
         || early.edition != span.edition()
         || !early.sums.counts().equals(span.counts())) {
-      early = new Early(toMs, span.edition(), span.running(filter, by));
+      empty.add(span);
+      early = new Early(toMs, span.edition(), empty);
       if (early.sums.groups() > MOST_GROUPS) {
         return early.sums;
       }

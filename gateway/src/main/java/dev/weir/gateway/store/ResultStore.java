@@ -1,13 +1,16 @@
 package dev.weir.gateway.store;
 
+import java.util.Collections;
+
+
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.recount.StragglerNotice;
+import dev.weir.gateway.table.DiskCache;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -16,36 +19,46 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The recent part of the results topic, in bounded memory. It knows which part that is, and refuses
- * a question that reaches outside it, so two gateways give the same answer or one gives none.
+ * The recent part of the results topic and the index of its rollups, in bounded room. It knows
+ * which part that is, and refuses a question that reaches outside it, so two gateways give the same
+ * answer or one gives none.
  *
  * <p>Thread safe. The lock is held to find immutable pieces, never to add them up or send them.
  * {@link RangeTotals} and {@link StreamCursors} share it.
  */
 public final class ResultStore {
 
+  /** Results that come faster than the store is tidied are merged once there are so many. */
+  private static final int MOST_UNMERGED_TERMS = 16;
+
   private final long firstWindowMs;
-  private final long budgetBytes;
+  private final StoreRoom room;
+  private final RollupArchive archive = new RollupArchive(this);
   private final RecountRate recountRate = new RecountRate();
   private final QueryHistoryCatalog catalog;
   private final StoreLoadProgress progress;
   private final RangeTotals totals;
   private final StreamCursors cursors;
-  private volatile int shards;
   private volatile String resultsTopicId = "";
+  private volatile int shards;
   private RowCache cache;
   private long version;
   private long recounts;
   private long newestCommitMs;
   private int clearings;
 
-  /** For the first version of a job. */
+  /** One that keeps everything in the heap. */
   public ResultStore(Job job, int shards, long firstWindowMs, long budgetBytes) {
-    catalog = new QueryHistoryCatalog(job, shards, firstWindowMs);
+    this(job, shards, firstWindowMs, new StoreRoom(budgetBytes, DiskCache.NONE));
+  }
+
+  /** For the first version of a job. */
+  public ResultStore(Job job, int shards, long firstWindowMs, StoreRoom room) {
+    catalog = new QueryHistoryCatalog(job, shards, firstWindowMs, archive);
     progress = new StoreLoadProgress();
     this.firstWindowMs = firstWindowMs;
-    this.budgetBytes = budgetBytes;
-    totals = new RangeTotals(this, catalog, progress, TotalsMemory.beside(budgetBytes));
+    this.room = room;
+    totals = new RangeTotals(this, catalog, progress, TotalsMemory.beside(room.heapBytes()));
     cursors = new StreamCursors(this, catalog, progress);
     clear();
   }
@@ -62,12 +75,14 @@ public final class ResultStore {
   public synchronized void clear() {
     shards = Collections.max(shardCounts());
     progress.clear(shards);
+    archive.clear();
+    totals.forgetSpans();
     newestCommitMs = 0;
     clearings++;
     version++;
     recounts++;
     long windowsHeld = RetentionHorizons.ofRowsMs(job()) / job().windowLengthMs();
-    cache = new RowCache(budgetBytes / 4, Math.toIntExact(windowsHeld * shards));
+    cache = new RowCache(room, Math.toIntExact(windowsHeld * shards));
     catalog.clear();
   }
 
@@ -75,6 +90,7 @@ public final class ResultStore {
   public synchronized void addJobVersion(int number, Job job, long fromMs) {
     if (number == catalog.versions() + 1) {
       catalog.add(job, fromMs);
+      totals.forgetSpans();
     }
   }
 
@@ -132,8 +148,16 @@ public final class ResultStore {
     return catalog.firstWindowMs(catalog.current());
   }
 
-  public long budgetBytes() {
-    return budgetBytes;
+  public StoreRoom room() {
+    return room;
+  }
+
+  public RollupArchive archive() {
+    return archive;
+  }
+
+  QueryHistoryCatalog catalog() {
+    return catalog;
   }
 
   /** Each number of shards that the job has had, or is about to have. */
@@ -142,7 +166,7 @@ public final class ResultStore {
   }
 
   /** How many it follows. That changes only when it is cleared. */
-  public int shards() {
+public int shards() {
     return shards;
   }
 
@@ -194,12 +218,26 @@ public final class ResultStore {
   }
 
   /** Lets totals and recounts use rows that are no longer in memory. */
-  public synchronized void readOldRowsFrom(EvictedRowReader archive) {
-    cache.readFrom(archive);
+  public synchronized void readOldRowsFrom(EvictedRowReader source) {
+    cache.readFrom(source);
   }
 
-  /** Adds a result unless it is here already, and says whether it completed a window. */
-  public synchronized boolean add(ShardResult result) {
+  /**
+   * Adds a result unless it is here already, and says whether it completed a window.
+   *
+   * @throws UnanswerableException if an old rollup must be read first
+   */
+  public boolean add(ShardResult result) {
+    boolean completed = addUnmerged(result);
+    ShardQuarterHourSums sums = sumsOf(result);
+    if (sums.unmergedTerms() > MOST_UNMERGED_TERMS) {
+      merge(sums);
+    }
+    return completed;
+  }
+
+  private synchronized boolean addUnmerged(ShardResult result) {
+    archive.requireQuarterOf(result);
     boolean completed = catalog.history(result).add(result);
     catalog.advanceTo(result.committedMs());
     TotalsRules rules = catalog.history(result).rules();
@@ -211,13 +249,14 @@ public final class ResultStore {
     progress.addedResult(result);
     newestCommitMs = Math.max(newestCommitMs, result.committedMs());
     version++;
-    catalog.shrinkTo(budgetBytes);
+    changed();
     return completed;
   }
 
   /** Opens totals over the window before a boundary, until a recount has its stragglers. */
   public synchronized void add(StragglerNotice notice) {
     if (catalog.shortWindows().note(notice.boundaryMs(), notice.offsets())) {
+      totals.forgetSpans();
       recounts++;
       version++;
     }
@@ -228,12 +267,9 @@ public final class ResultStore {
     return !catalog.shortWindows().isEmpty();
   }
 
+  /** Throws {@link UnanswerableException} if an old rollup must be read first. */
   public synchronized boolean hasResultOf(ShardResult recount) {
-    return catalog
-        .history(recount)
-        .periods()
-        .entry(recount.positionMs(), recount.shard())
-        .isPresent();
+    return heldSumsOf(recount).entry(recount.positionMs()).isPresent();
   }
 
   /**
@@ -250,18 +286,24 @@ public final class ResultStore {
     do {
       changes.clear();
       Map<ShardResult, ShardQuarterHourSums> before = new HashMap<>();
-      Stream.of(shardsOfWindow).forEach(recount -> before.put(recount, sumsOf(recount)));
+      Stream.of(shardsOfWindow).forEach(recount -> before.put(recount, heldSumsOf(recount)));
       before.entrySet().removeIf(each -> !each.getValue().canUse(each.getKey()));
       List<ResultLocation> needed = new ArrayList<>();
       before.forEach((recount, sums) -> needed.addAll(sums.neededFor(recount)));
       Map<ResultLocation, ShardResult> rows = new HashMap<>();
       rows(history, needed).forEach(result -> rows.put(result.location(), result));
-      before.forEach((recount, sums) -> changes.put(recount, sums.recounted(recount, rows)));
+      before.forEach(
+          (recount, sums) -> changes.put(recount, sums.recounted(recount, rows).merged(room)));
     } while (!finishRecount(shardsOfWindow, changes));
   }
 
   private synchronized QueryResultHistory historyOf(ShardResult result) {
     return catalog.history(result);
+  }
+
+  private synchronized ShardQuarterHourSums heldSumsOf(ShardResult recount) {
+    archive.requireQuarterOf(recount);
+    return sumsOf(recount);
   }
 
   private synchronized ShardQuarterHourSums sumsOf(ShardResult recount) {
@@ -284,7 +326,7 @@ public final class ResultStore {
     }
     version += changes.size();
     recounts += changes.size();
-    catalog.shrinkTo(budgetBytes);
+    changed();
     return true;
   }
 
@@ -348,7 +390,7 @@ public final class ResultStore {
     snapshot.sums().forEach(this::put);
     progress.restored(snapshot);
     version += snapshot.sums().stream().mapToLong(sums -> sums.entries().size()).sum();
-    catalog.shrinkTo(budgetBytes);
+    changed();
   }
 
   /** Where to read from, to get every result of the windows that start at or after a time. */
@@ -371,19 +413,39 @@ public final class ResultStore {
         .flatMap(
             history ->
                 history.periods().windows(0, Long.MAX_VALUE).stream()
-                    .filter(
-                        window ->
-                            window.size()
-                                == history.query().resultShards(history.job().shardsOr(shards))))
+                    .filter(window -> window.size() == history.shards()))
         .mapToLong(window -> window.get(0).positionMs())
         .max()
         .orElse(0);
   }
 
   /** Does the work that {@link #add} put off. Call it when nobody is waiting. */
-  public synchronized void tidy() {
-    catalog.all().forEach(QueryResultHistory::periods);
-    catalog.shrinkTo(budgetBytes);
+  public void tidy() {
+    unmerged().forEach(this::merge);
+    room.disk().reclaim(usedBytes());
+  }
+
+  private synchronized List<ShardQuarterHourSums> unmerged() {
+    return catalog.all().stream()
+        .flatMap(history -> history.periods().unmerged().stream())
+        .toList();
+  }
+
+  private void merge(ShardQuarterHourSums sums) {
+    ShardQuarterHourSums merged = sums.merged(room);
+    synchronized (this) {
+      catalog.history(sums.key().query()).orElseThrow().periods().swap(sums, merged);
+      changed();
+    }
+  }
+
+  private synchronized long usedBytes() {
+    return catalog.bytes() + cache.bytes() + archive.bytes() + catalog.runs().bytes();
+  }
+
+  private void changed() {
+    catalog.shrinkTo(room);
+    totals.forgetSpans();
   }
 
   /**
@@ -396,7 +458,7 @@ public final class ResultStore {
   public synchronized void loaded(ResultsCursor after, long fromMs) {
     progress.loaded(after, fromMs);
     if (fromMs == 0) {
-      catalog.all().forEach(QueryResultHistory::forgetUnread);
+      catalog.all().forEach(history -> history.forgetUnread(after));
     }
   }
 
@@ -431,10 +493,10 @@ public final class ResultStore {
     return latest;
   }
 
-  /** Where that window ends. The sums still know this when a replaced query's rows are gone. */
+  /** Where that window ends. The sums still know this when its rows are gone. */
   public synchronized Optional<Long> latestEndMs(Query query) {
     QueryAcrossVersions lineage = catalog.lineage(query);
-    return lineage.hasAnEnd() && summed()
+    return (lineage.hasAnEnd() || lineage.latest().isEmpty()) && summed()
         ? lineage.summedToMs()
         : latest(query).map(WindowResult::endMs);
   }
@@ -452,15 +514,15 @@ public final class ResultStore {
     return catalog.lineage(query).held(fromMs);
   }
 
-  /** How many different groups the rows that were read again have. */
-  synchronized int cachedGroups() {
-    return cache.groups();
+  /** From when it knows a query's single windows. */
+  synchronized long horizonStartMs(Query query) {
+    QueryAcrossVersions lineage = catalog.lineage(query);
+    return lineage.latest().map(WindowResult::endMs).or(lineage::summedToMs).orElse(0L)
+        - horizonMs();
   }
 
   synchronized void requireWithinHorizon(Query query, long fromMs) {
-    QueryAcrossVersions lineage = catalog.lineage(query);
-    long oldestMs =
-        lineage.latest().map(WindowResult::endMs).or(lineage::summedToMs).orElse(0L) - horizonMs();
+    long oldestMs = horizonStartMs(query);
     if (fromMs < oldestMs) {
       throw new UnanswerableException(
           UnanswerableException.Why.FORGOTTEN,

@@ -4,23 +4,40 @@ import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.Replicates;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.table.ColumnarTable;
+import dev.weir.gateway.table.OlderTables;
+import dev.weir.gateway.table.PageSpace;
+import dev.weir.gateway.table.TableMerge;
+import dev.weir.gateway.table.TableWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 
-/** One shard's sums by group over some windows that are all of one certainty. Immutable. */
+/**
+ * Sums by group over some windows that are all of one certainty, and unless they are exact, of one
+ * shard. Immutable.
+ *
+ * <p>Adding to it only notes a term. The terms are {@link #merged} when nobody is waiting, and
+ * until then a total merges just the rows that it wants, with the same outcome.
+ */
 final class Rollup implements ShardContribution {
+
+  /** Reads a table of some fields and columns. */
+  interface TableReader {
+    ColumnarTable read(WireReader in, int fields, int width, PageSpace space);
+  }
+
+  /** What holds for all of its rows. */
+  private record Heading(Set<String> reasons, boolean hasUnseen, UnlistedAllowance unlisted) {}
 
   private final TotalsRules rules;
   private final Certainty certainty;
-  private final Set<String> reasons;
-  private final boolean hasUnseen;
-  private final UnlistedAllowance unlisted;
+  private final Heading heading;
+
+  /** What it is the sum of, until that is merged into the tables. */
+  private final List<ShardContribution> unmerged;
 
   /**
    * A row holds a group's {@link BoundAccumulator}, then its peaks, then its {@link
@@ -34,157 +51,179 @@ final class Rollup implements ShardContribution {
   private final int peaksColumn;
   private final int besideColumn;
 
-  Rollup(TotalsRules rules, Certainty certainty) {
-    this(
-        rules,
-        certainty,
-        Set.of(),
-        false,
-        rules.noneUnlisted(),
-        ColumnarTable.EMPTY,
-        ColumnarTable.EMPTY);
-  }
-
   private Rollup(
       TotalsRules rules,
       Certainty certainty,
-      Set<String> reasons,
-      boolean hasUnseen,
-      UnlistedAllowance unlisted,
+      Heading heading,
+      List<ShardContribution> unmerged,
       ColumnarTable table,
       ColumnarTable replicates) {
     this.rules = rules;
     this.certainty = certainty;
-    this.reasons = reasons;
-    this.hasUnseen = hasUnseen;
-    this.unlisted = unlisted;
+    this.heading = heading;
+    this.unmerged = unmerged;
     this.table = table;
     this.replicates = replicates;
     peaksColumn = rules.zero().length;
     besideColumn = peaksColumn + rules.slots();
   }
 
-  /** A piece's rows, which are sorted by group, while they are being added to a new rollup's. */
-  private static final class Source {
-    final ShardContribution piece;
-    final UnlistedAllowance unlisted;
-    final int rows;
-    int next;
-
-    Source(ShardContribution piece) {
-      this.piece = piece;
-      unlisted = piece.unlisted();
-      rows = piece.select(GroupFilter.ALL).length;
+  static Rollup sumOf(
+      TotalsRules rules, Certainty certainty, List<? extends ShardContribution> terms) {
+    Set<String> reasons = new HashSet<>();
+    boolean hasUnseen = false;
+    UnlistedAllowance unlisted = rules.noneUnlisted();
+    for (ShardContribution term : terms) {
+      reasons.addAll(term.reasons());
+      hasUnseen |= term.hasUnseen();
+      unlisted = unlisted.plus(term.unlisted());
     }
+    Heading heading = new Heading(reasons, hasUnseen, unlisted);
+    List<ShardContribution> telling =
+        terms.stream()
+            .flatMap(term -> term.terms().stream())
+            .filter(term -> term.table().size() > 0 || !term.unlisted().isNone())
+            .toList();
+    return telling.size() == 1 && telling.get(0) instanceof Rollup only
+        ? new Rollup(rules, certainty, heading, List.of(), only.table, only.replicates)
+        : new Rollup(rules, certainty, heading, telling, ColumnarTable.EMPTY, ColumnarTable.EMPTY);
+  }
 
-    boolean isAt(GroupKeyValues group) {
-      return next < rows && piece.group(next).compareTo(group) == 0;
-    }
+  static Rollup none(TotalsRules rules, Certainty certainty) {
+    return sumOf(rules, certainty, List.of());
   }
 
   Rollup plus(List<ShardResult> results) {
-    List<Source> sources = new ArrayList<>(List.of(new Source(this)));
-    results.forEach(result -> sources.add(new Source(new Single(result, certainty, rules))));
-    List<GroupKeyValues> groups = List.of();
-    Set<String> allReasons = new HashSet<>();
-    boolean anyUnseen = false;
-    UnlistedAllowance allUnlisted = rules.noneUnlisted();
-    for (Source source : sources) {
-      groups = union(groups, source);
-      allReasons.addAll(source.piece.reasons());
-      anyUnseen |= source.piece.hasUnseen();
-      allUnlisted = allUnlisted.plus(source.unlisted);
+    List<ShardContribution> terms = new ArrayList<>(List.of(this));
+    results.forEach(result -> terms.add(new Single(result, certainty, rules)));
+    return sumOf(rules, certainty, terms);
+  }
+
+  int unmergedTerms() {
+    return unmerged.size();
+  }
+
+  @Override
+  public List<ShardContribution> terms() {
+    return unmerged.isEmpty() ? List.of(this) : unmerged;
+  }
+
+  Rollup merged(PageSpace space) {
+    return merged(RowSelection.ALL, space);
+  }
+
+  @Override
+  public Rollup withRowsOf(RowSelection selection) {
+    return merged(selection, PageSpace.HEAP);
+  }
+
+  private Rollup merged(RowSelection selection, PageSpace space) {
+    if (unmerged.isEmpty()) {
+      return this;
     }
-    // One row at a time, since a quarter of an hour can have far more groups than any window.
-    Iterator<double[]> rows = groups.stream().map(group -> takeRow(group, sources)).iterator();
-    ColumnarTable sums = ColumnarTable.of(groups, rows);
     return new Rollup(
         rules,
         certainty,
-        allReasons,
-        anyUnseen,
-        allUnlisted,
-        sums,
-        anyUnseen ? replicatesOf(groups, sources) : ColumnarTable.EMPTY);
+        heading,
+        List.of(),
+        mergeSums(selection, space),
+        hasReplicates() ? mergeReplicates(selection, space) : ColumnarTable.EMPTY);
   }
 
-  private ColumnarTable replicatesOf(List<GroupKeyValues> groups, List<Source> sources) {
-    sources.forEach(source -> source.next = 0);
-    return ColumnarTable.of(
-            groups, groups.stream().map(group -> takeReplicates(group, sources)).iterator())
-        .unlessAllZero();
+  private TableMerge mergeOf(RowSelection selection) {
+    TableMerge merge = new TableMerge();
+    unmerged.forEach(term -> merge.add(term.table(), selection.rowsOf(term.table())));
+    return merge;
   }
 
-  private double[] takeReplicates(GroupKeyValues group, List<Source> sources) {
-    double[] sums = Replicates.zero(rules.slots());
-    for (Source source : sources) {
-      if (source.isAt(group)) {
-        source.piece.addReplicates(sums, source.next++);
-      }
-    }
-    return sums;
-  }
-
-  /** Both are sorted by group, so one pass pairs them. */
-  private static List<GroupKeyValues> union(List<GroupKeyValues> groups, Source source) {
-    List<GroupKeyValues> both = new ArrayList<>(Math.max(groups.size(), source.rows));
-    int old = 0;
-    for (int row = 0; row < source.rows; row++) {
-      GroupKeyValues group = source.piece.group(row);
-      while (old < groups.size() && groups.get(old).compareTo(group) < 0) {
-        both.add(groups.get(old++));
-      }
-      boolean known = old < groups.size() && groups.get(old).compareTo(group) == 0;
-      both.add(known ? groups.get(old++) : group);
-    }
-    both.addAll(groups.subList(old, groups.size()));
-    return both;
-  }
-
-  /** Adds up the next group, and moves past it in the sources that have it. */
-  private double[] takeRow(GroupKeyValues group, List<Source> sources) {
+  private ColumnarTable mergeSums(RowSelection selection, PageSpace space) {
+    List<UnlistedAllowance> unlisted = unmerged.stream().map(ShardContribution::unlisted).toList();
+    boolean listsAll = heading.unlisted.isNone();
     double[] sums = rules.zero();
     double[] peaks = rules.noCeilings();
-    UnlistedAllowance beside = rules.noneUnlisted();
-    for (Source source : sources) {
-      if (source.isAt(group)) {
-        source.piece.addRow(sums, peaks, source.next);
-        beside = beside.plus(source.piece.unlistedBeside(source.next++));
-      } else {
-        beside = beside.plus(source.unlisted);
+    double[] cells = new double[width()];
+    TableWriter out = new TableWriter(rules.groupFields(), cells.length, space);
+    for (TableMerge merge = mergeOf(selection); merge.next(); ) {
+      Arrays.fill(sums, 0);
+      Arrays.fill(peaks, 0);
+      for (int term = 0; term < unmerged.size(); term++) {
+        int row = merge.rowIn(term);
+        if (row != TableMerge.ABSENT) {
+          unmerged.get(term).addRow(sums, peaks, row);
+        }
       }
+      System.arraycopy(sums, 0, cells, 0, sums.length);
+      System.arraycopy(peaks, 0, cells, peaksColumn, peaks.length);
+      if (!listsAll) {
+        besideOf(merge, unlisted).copyTo(cells, besideColumn);
+      }
+      out.add(merge.name(), cells);
     }
-    double[] cells = Arrays.copyOf(sums, besideColumn + beside.width());
-    System.arraycopy(peaks, 0, cells, peaksColumn, peaks.length);
-    beside.copyTo(cells, besideColumn);
-    return cells;
+    return out.finish();
   }
 
-  ColumnarTable table() {
+  private UnlistedAllowance besideOf(TableMerge merge, List<UnlistedAllowance> unlisted) {
+    UnlistedAllowance beside = rules.noneUnlisted();
+    for (int term = 0; term < unmerged.size(); term++) {
+      int row = merge.rowIn(term);
+      beside =
+          beside.plus(
+              row == TableMerge.ABSENT
+                  ? unlisted.get(term)
+                  : unmerged.get(term).unlistedBeside(row));
+    }
+    return beside;
+  }
+
+  private ColumnarTable mergeReplicates(RowSelection selection, PageSpace space) {
+    double[] sums = Replicates.zero(rules.slots());
+    TableWriter out = new TableWriter(rules.groupFields(), sums.length, space);
+    for (TableMerge merge = mergeOf(selection); merge.next(); ) {
+      Arrays.fill(sums, 0);
+      for (int term = 0; term < unmerged.size(); term++) {
+        if (merge.rowIn(term) != TableMerge.ABSENT) {
+          unmerged.get(term).addReplicates(sums, merge.rowIn(term));
+        }
+      }
+      out.add(merge.name(), sums);
+    }
+    return out.finish();
+  }
+
+  private int width() {
+    return besideColumn + heading.unlisted.width();
+  }
+
+  @Override
+  public ColumnarTable table() {
+    if (!unmerged.isEmpty()) {
+      throw new IllegalStateException("Its terms must be merged first");
+    }
     return table;
-  }
-
-  @Override
-  public int[] select(GroupFilter filter) {
-    return table.select(filter);
-  }
-
-  @Override
-  public GroupKeyValues group(int row) {
-    return table.group(row);
   }
 
   @Override
   public void addRow(double[] sums, double[] peaks, int row) {
     table.addTo(sums, row);
     for (int slot = 0; slot < peaks.length; slot++) {
-      peaks[slot] = Math.max(peaks[slot], table.get(row, peaksColumn + slot));
+      double peak = table.get(row, peaksColumn + slot);
+      peaks[slot] = peak > peaks[slot] ? peak : peaks[slot];
     }
   }
 
   @Override
+  public double estimate(int row, int slot) {
+    return BoundAccumulator.estimateOrNaN(column -> table.get(row, column), slot);
+  }
+
+  @Override
+  public boolean hasReplicates() {
+    return replicates.size() > 0 || unmerged.stream().anyMatch(ShardContribution::hasReplicates);
+  }
+
+  @Override
   public double[] addReplicates(double[] sums, int row) {
-    if (!hasReplicates()) {
+    if (replicates.size() == 0) {
       return sums;
     }
     double[] all = sums == null ? Replicates.zero(rules.slots()) : sums;
@@ -194,19 +233,19 @@ final class Rollup implements ShardContribution {
 
   @Override
   public UnlistedAllowance unlisted() {
-    return unlisted;
+    return heading.unlisted;
   }
 
   @Override
   public UnlistedAllowance unlistedBeside(int row) {
-    return unlisted.isNone()
-        ? unlisted
+    return heading.unlisted.isNone()
+        ? heading.unlisted
         : UnlistedAllowance.ofCells(rules.slots(), cell -> table.get(row, besideColumn + cell));
   }
 
   @Override
   public Set<String> reasons() {
-    return reasons;
+    return heading.reasons;
   }
 
   @Override
@@ -216,53 +255,48 @@ final class Rollup implements ShardContribution {
 
   @Override
   public boolean hasUnseen() {
-    return hasUnseen;
+    return heading.hasUnseen;
   }
 
+  /** Without the windows that are not merged yet, which count as results. */
   long bytes() {
-    return table.bytes() + replicates.bytes() + 256;
+    long bytes = table.bytes() + replicates.bytes() + 256;
+    for (ShardContribution term : unmerged) {
+      bytes += term instanceof Rollup earlier ? earlier.bytes() : 0;
+    }
+    return bytes;
   }
 
   void write(WireWriter out) {
-    out.number(reasons.size());
-    reasons.forEach(out::text);
-    out.flag(hasUnseen);
-    unlisted.write(out);
-    table.write(out);
+    Rollup whole = merged(PageSpace.HEAP);
+    out.list(List.copyOf(heading.reasons), (reason, to) -> to.text(reason)).flag(heading.hasUnseen);
+    heading.unlisted.write(out);
+    whole.table.write(out);
+    whole.replicates.write(out);
   }
 
   /** Reads what a rollup of the same query and certainty as this one wrote. */
-  Rollup read(WireReader in, UnaryOperator<GroupKeyValues> sharing) {
-    Set<String> theirReasons = new HashSet<>();
-    for (int left = in.count(); left > 0; left--) {
-      theirReasons.add(Objects.requireNonNull(in.text()));
-    }
-    boolean theirUnseen = in.flag();
-    UnlistedAllowance theirUnlisted = UnlistedAllowance.read(in, rules.slots());
-    int fields = rules.query().stated().groupBy().size();
-    ColumnarTable theirTable =
-        ColumnarTable.read(in, fields, besideColumn + unlisted.width(), sharing);
+  Rollup read(WireReader in, PageSpace space) {
+    return read(in, space, ColumnarTable::read, ColumnarTable::read);
+  }
+
+  /** The same for one that a gateway of format 3 or earlier saved. */
+  Rollup readOlder(WireReader in, PageSpace space) {
+    return read(in, space, OlderTables::read, (from, fields, width, to) -> ColumnarTable.EMPTY);
+  }
+
+  private Rollup read(WireReader in, PageSpace space, TableReader sums, TableReader ofReplicates) {
+    Heading theirs =
+        new Heading(
+            Set.copyOf(in.list(WireReader::text)),
+            in.flag(),
+            UnlistedAllowance.read(in, rules.slots()));
     return new Rollup(
         rules,
         certainty,
-        theirReasons,
-        theirUnseen,
-        theirUnlisted,
-        theirTable,
-        ColumnarTable.EMPTY);
-  }
-
-  boolean hasReplicates() {
-    return replicates.size() > 0;
-  }
-
-  void writeReplicates(WireWriter out) {
-    replicates.write(out);
-  }
-
-  Rollup readReplicates(WireReader in, UnaryOperator<GroupKeyValues> sharing) {
-    int fields = rules.query().stated().groupBy().size();
-    ColumnarTable read = ColumnarTable.read(in, fields, Replicates.WIDTH * rules.slots(), sharing);
-    return new Rollup(rules, certainty, reasons, hasUnseen, unlisted, table, read);
+        theirs,
+        List.of(),
+        sums.read(in, rules.groupFields(), width(), space),
+        ofReplicates.read(in, rules.groupFields(), Replicates.WIDTH * rules.slots(), space));
   }
 }

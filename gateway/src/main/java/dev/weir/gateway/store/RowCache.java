@@ -17,13 +17,13 @@ final class RowCache {
 
   private static final Logger LOG = LoggerFactory.getLogger(RowCache.class);
 
-  private final long budgetBytes;
+  private final StoreRoom room;
   private final int mostAtOnce;
   private final Map<ResultLocation, ShardResult> leastRecentFirst =
       new LinkedHashMap<>(16, 0.75f, true);
   private final Lock reading = new ReentrantLock(true);
   private volatile EvictedRowReader archive = EvictedRowReader.NONE;
-  private final HeldGroups groups = new HeldGroups();
+
   private long rowBytes;
 
   /**
@@ -32,8 +32,8 @@ final class RowCache {
    */
   private Set<ResultLocation> pinned = Set.of();
 
-  RowCache(long budgetBytes, int mostAtOnce) {
-    this.budgetBytes = budgetBytes;
+  RowCache(StoreRoom room, int mostAtOnce) {
+    this.room = room;
     this.mostAtOnce = mostAtOnce;
   }
 
@@ -44,31 +44,22 @@ final class RowCache {
   synchronized void put(ShardResult result) {
     ShardResult before = leastRecentFirst.put(result.location(), result);
     rowBytes += result.bytes();
-    groups.hold(result.rows().table());
+
     if (before != null) {
-      release(before);
+      rowBytes -= before.bytes();
     }
     var oldest = leastRecentFirst.values().iterator();
-    while (bytes() > budgetBytes && oldest.hasNext()) {
+    while (bytes() > room.oldRowsBytes() && oldest.hasNext()) {
       ShardResult candidate = oldest.next();
       if (!pinned.contains(candidate.location())) {
-        release(candidate);
+        rowBytes -= candidate.bytes();
         oldest.remove();
       }
     }
   }
 
-  private void release(ShardResult result) {
-    rowBytes -= result.bytes();
-    groups.release(result.rows().table());
-  }
-
-  private long bytes() {
-    return rowBytes + groups.bytes();
-  }
-
-  synchronized int groups() {
-    return groups.size();
+  synchronized long bytes() {
+    return rowBytes;
   }
 
   /**
@@ -121,7 +112,7 @@ final class RowCache {
 
   private synchronized void putWithinReason(ShardResult result) {
     put(result);
-    if (bytes() / 4 > budgetBytes) {
+    if (bytes() / 4 > room.oldRowsBytes()) {
       pinned = Set.of();
       put(result);
       throw tooMuch();
@@ -132,6 +123,6 @@ final class RowCache {
     return new UnanswerableException(
         UnanswerableException.Why.FORGOTTEN,
         "That needs more single windows than this gateway can hold. Use quarters of an hour for"
-            + " the range and any step, or start later, or raise --history-mb.");
+            + " the range and any step, or start later, or raise --disk-mb.");
   }
 }

@@ -2,14 +2,37 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.Replicates;
+import dev.weir.gateway.table.ColumnarTable;
+import java.util.List;
 import java.util.Set;
 
 /** One shard's part of a total: a window's rows, or a {@link Rollup} of many windows. */
 interface ShardContribution {
 
-  int[] select(GroupFilter filter);
+  /** What it is the sum of. Each term has its rows at hand. */
+  default List<ShardContribution> terms() {
+    return List.of(this);
+  }
 
-  GroupKeyValues group(int row);
+  /** The same with at least some rows at hand, as the methods that take a row need. */
+  default ShardContribution withRowsOf(RowSelection selection) {
+    return this;
+  }
+
+  /** It numbers and names the rows. */
+  ColumnarTable table();
+
+  default GroupKeyValues group(int row) {
+    return new GroupKeyValues(table().values(row));
+  }
+
+  /** What a row adds to the estimate of a slot, or NaN for a null. */
+  double estimate(int row, int slot);
+
+  /** Whether any row may have some. */
+  default boolean hasReplicates() {
+    return false;
+  }
 
   /**
    * Adds a row to some {@link BoundAccumulator}, and raises each peak to the row's busiest window.
@@ -49,13 +72,18 @@ interface ShardContribution {
       implements ShardContribution {
 
     @Override
-    public int[] select(GroupFilter filter) {
-      return result.rows().select(filter);
+    public ColumnarTable table() {
+      return result.rows().table();
     }
 
     @Override
-    public GroupKeyValues group(int row) {
-      return result.rows().group(row);
+    public double estimate(int row, int slot) {
+      return totalling.estimateOf(result.rows(), row, slot);
+    }
+
+    @Override
+    public boolean hasReplicates() {
+      return result.rows().anyExtrapolated();
     }
 
     @Override

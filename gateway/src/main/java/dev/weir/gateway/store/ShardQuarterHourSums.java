@@ -2,7 +2,10 @@ package dev.weir.gateway.store;
 
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import dev.weir.gateway.table.DiskCache;
+import dev.weir.gateway.table.PageSpace;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
@@ -10,8 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /**
  * All that is kept of one query and shard for one {@link QuarterHourSums}: a {@link
@@ -24,7 +25,10 @@ import java.util.stream.Stream;
  */
 public final class ShardQuarterHourSums {
 
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
+
+  /** What gateways of format 3 and earlier saved. */
+  private static final int OLDER_VERSION = 3;
 
   /** Identifies the sums of one query, shard and quarter of an hour. */
   public record Key(String query, int shard, long periodMs) {}
@@ -51,7 +55,7 @@ public final class ShardQuarterHourSums {
         List.of(),
         new EnumMap<>(Certainty.class));
     for (Certainty certainty : Certainty.values()) {
-      rollups.put(certainty, new Rollup(totalling, certainty));
+      rollups.put(certainty, Rollup.none(totalling, certainty));
     }
   }
 
@@ -94,8 +98,27 @@ public final class ShardQuarterHourSums {
     return !rollups.isEmpty();
   }
 
-  Rollup rollup(Certainty certainty) {
-    return rollups.get(certainty);
+  /** The rollups of the certainties that its windows have. */
+  Map<Certainty, Rollup> rollupsInUse() {
+    Map<Certainty, Rollup> used = new EnumMap<>(Certainty.class);
+    entries.forEach(entry -> used.computeIfAbsent(entry.certainty(), rollups::get));
+    return used;
+  }
+
+  int unmergedTerms() {
+    return rollups.values().stream().mapToInt(Rollup::unmergedTerms).sum();
+  }
+
+  /** The same with its rollups merged, or without them if they have grown too large to save. */
+  ShardQuarterHourSums merged(StoreRoom room) {
+    boolean isFull =
+        (entries.size() + 1) * totalling.schedule().slideMs() > QuarterHourSums.LENGTH_MS;
+    PageSpace space =
+        room.disk().forPagesOf(isFull ? DiskCache.Lifetime.A_DAY : DiskCache.Lifetime.SECONDS);
+    Map<Certainty, Rollup> sums = new EnumMap<>(rollups);
+    sums.replaceAll((certainty, rollup) -> rollup.merged(space));
+    var merged = new ShardQuarterHourSums(totalling, key, entries, sums);
+    return merged.bytes() > room.largestRollupBytes() ? withoutSums() : merged;
   }
 
   ShardQuarterHourSums withoutSums() {
@@ -161,7 +184,7 @@ public final class ShardQuarterHourSums {
     if (hasSums()) {
       List<ShardResult> others =
           neededFor(recount).stream().filter(at -> !at.equals(old.best())).map(rows::get).toList();
-      sums.put(old.certainty(), new Rollup(totalling, old.certainty()).plus(others));
+      sums.put(old.certainty(), Rollup.none(totalling, old.certainty()).plus(others));
       sums.put(certainty, sums.get(certainty).plus(List.of(recount)));
     }
     changed.set(
@@ -180,8 +203,9 @@ public final class ShardQuarterHourSums {
     return new ShardQuarterHourSums(totalling, key, changed, sums);
   }
 
-  Stream<ColumnarTable> tables() {
-    return rollups.values().stream().map(Rollup::table);
+  /** Enough bytes to write some rollups and a usual index, so that no large array is doubled. */
+  static int roomFor(Collection<Rollup> rollups) {
+    return Math.toIntExact(rollups.stream().mapToLong(Rollup::bytes).sum() * 65 / 64);
   }
 
   long bytes() {
@@ -192,35 +216,37 @@ public final class ShardQuarterHourSums {
 
   public byte[] toBytes() {
     WireWriter out =
-        new WireWriter().number(VERSION).text(key.query).number(key.shard).number(key.periodMs);
+        new WireWriter(roomFor(rollups.values()))
+            .number(VERSION)
+            .text(key.query)
+            .number(key.shard)
+            .number(key.periodMs);
     out.number(entries.size());
     entries.forEach(entry -> entry.write(out));
     out.flag(hasSums());
     rollups.values().forEach(rollup -> rollup.write(out));
-    // These come last, where older gateways do not look.
+
     entries.forEach(entry -> entry.events().write(out));
     entries.forEach(entry -> entry.events().writeUnused(out));
-    if (rollups.values().stream().anyMatch(Rollup::hasReplicates)) {
-      rollups.values().forEach(rollup -> rollup.writeReplicates(out));
-    }
+
     return out.seal();
   }
 
   /**
-   * Empty unless the bytes are whole, of this version, and about a query of this job.
+   * Empty unless the bytes are whole, of a known version, and about a query of this job.
    *
    * @param rules gives those of a {@link Key}'s query, or null if the job has no such query
-   * @param sharing gives the object that is already in use for a group
    */
   public static Optional<ShardQuarterHourSums> parse(
-      byte[] bytes, Function<String, TotalsRules> rules, UnaryOperator<GroupKeyValues> sharing) {
-    return WireReader.parse(bytes, in -> in.number() == VERSION ? read(in, rules, sharing) : null);
+      byte[] bytes, Function<String, TotalsRules> rules, PageSpace space) {
+    return WireReader.parse(bytes, in -> read(in, rules, space));
   }
 
   private static ShardQuarterHourSums read(
-      WireReader in, Function<String, TotalsRules> rules, UnaryOperator<GroupKeyValues> sharing) {
+      WireReader in, Function<String, TotalsRules> rules, PageSpace space) {
+    long version = in.number();
     TotalsRules totalling = rules.apply(in.text());
-    if (totalling == null) {
+    if (totalling == null || (version != VERSION && version != OLDER_VERSION)) {
       return null;
     }
     ShardQuarterHourSums empty = new ShardQuarterHourSums(totalling, in.integer(), in.number());
@@ -237,7 +263,11 @@ public final class ShardQuarterHourSums {
     }
     Map<Certainty, Rollup> sums = new EnumMap<>(Certainty.class);
     if (in.flag()) {
-      empty.rollups.forEach((certainty, like) -> sums.put(certainty, like.read(in, sharing)));
+      empty.rollups.forEach(
+          (certainty, like) ->
+              sums.put(
+                  certainty,
+                  version == VERSION ? like.read(in, space) : like.readOlder(in, space)));
     }
     if (in.remaining() > Integer.BYTES) {
       entries.replaceAll(entry -> entry.with(WindowEvents.read(in)));
@@ -250,9 +280,7 @@ public final class ShardQuarterHourSums {
             .anyMatch(each -> each.reasons().contains(GroupTotal.INVALID_INPUT))) {
       entries.replaceAll(entry -> entry.with(WindowEvents.UNKNOWN));
     }
-    if (in.remaining() > Integer.BYTES) {
-      sums.replaceAll((certainty, rollup) -> rollup.readReplicates(in, sharing));
-    }
+
     return new ShardQuarterHourSums(empty.totalling, empty.key, entries, sums);
   }
 }

@@ -1,58 +1,52 @@
 package dev.weir.gateway.store;
 
 import dev.weir.core.merge.Result.Basis;
+import dev.weir.gateway.table.ColumnarTable;
+import dev.weir.gateway.table.DiskCache;
+import dev.weir.gateway.table.TableSorter;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The rows of one shard's result for one query and window. Immutable. */
 public final class ShardRows {
 
-  // Column 0 indexes the reasons and 1 the bases; then come estimate, low and high for each
-  // measure. If any row states a standard error, one for each measure follows, and then their
-  // replicates.
-  private static final int FIRST_BOUND = 2;
+  // A row's columns. Its place is in the order of publication, if the query has an order.
+  private static final int REASONS = 0;
+  private static final int BASIS = 1;
+  private static final int UNCERTAIN = 2;
+  private static final int PLACE = 3;
+
+  /** Each measure has an estimate, a low, a high, a standard error and replicates. */
+  private static final int FIRST_MEASURE = 4;
+
+  private static final int PER_MEASURE = 5;
   private static final List<Basis> BASES = List.of(Basis.values());
 
   private final ColumnarTable table;
   private final int measures;
 
-  /** Each row's place in the order of publication. Null unless the query has an order. */
-  private final int[] places;
+  private final boolean ordered;
+
+  /** By measure, the width of its widest bound. */
+  private final double[] widest;
 
   private final List<List<String>> reasons;
-  private final long bytes;
+
   private final int offTarget;
-  private final Set<GroupKeyValues> uncertain;
+  private final boolean anyInexact;
   private final boolean anyExtrapolated;
 
   private ShardRows(Builder builder) {
-    measures = builder.measures;
-    int width = FIRST_BOUND + (builder.hasErrors ? 5 : 3) * measures;
-    table =
-        ColumnarTable.of(
-            List.copyOf(builder.rows.keySet()),
-            builder.rows.values().stream().map(cells -> Arrays.copyOf(cells, width)).iterator());
+    measures = builder.widest.length;
+    table = builder.rows.finish(builder.disk.forPagesOf(DiskCache.Lifetime.AN_HOUR));
     reasons = List.copyOf(builder.reasons);
-    // Not Set.copyOf, which searches one by one through names that have the same hash code.
-    uncertain = builder.uncertain.isEmpty() ? Set.of() : new HashSet<>(builder.uncertain);
+    ordered = builder.ordered;
+    widest = builder.widest;
     anyExtrapolated = builder.anyExtrapolated;
-    places =
-        builder.places == null
-            ? null
-            : builder.rows.keySet().stream().mapToInt(builder.places::get).toArray();
-    bytes =
-        table.bytes()
-            + (long) Long.BYTES * uncertain.size()
-            + (places == null ? 0 : (long) Integer.BYTES * places.length);
+    anyInexact = builder.anyInexact;
     offTarget = builder.offTarget;
   }
 
@@ -66,31 +60,31 @@ public final class ShardRows {
   }
 
   public int[] select(GroupFilter filter) {
-    return table.select(filter);
+    return new RowSelection(filter).rowsOf(table).toArray();
   }
 
   /** The same rows, in the query's order if it has one. */
   public int[] selectInOrder(GroupFilter filter) {
-    return places == null
+    return !ordered
         ? select(filter)
         : IntStream.of(select(filter))
             .boxed()
-            .sorted(Comparator.comparingInt(row -> places[row]))
+            .sorted(Comparator.comparingDouble(row -> table.get(row, PLACE)))
             .mapToInt(row -> row)
             .toArray();
   }
 
   public GroupKeyValues group(int row) {
-    return table.group(row);
+    return new GroupKeyValues(table.values(row));
   }
 
   public List<String> reasons(int row) {
-    return reasons.get((int) table.get(row, 0));
+    return reasons.get((int) table.get(row, REASONS));
   }
 
   /** Whether a row may or may not pass its query's HAVING, or be in its top N. */
   public boolean isUncertain(int row) {
-    return !uncertain.isEmpty() && uncertain.contains(group(row));
+    return table.get(row, UNCERTAIN) != 0;
   }
 
   boolean anyExtrapolated() {
@@ -99,7 +93,7 @@ public final class ShardRows {
 
   /** Null if the row did not say. */
   Basis basis(int row) {
-    int index = (int) table.get(row, 1);
+    int index = (int) table.get(row, BASIS);
     return index < 0 ? null : BASES.get(index);
   }
 
@@ -108,101 +102,107 @@ public final class ShardRows {
   }
 
   public ServedBound bound(int row, int measure) {
-    int column = FIRST_BOUND + 3 * measure;
+    int column = FIRST_MEASURE + PER_MEASURE * measure;
     return new ServedBound(
         table.get(row, column), table.get(row, column + 1), table.get(row, column + 2));
   }
 
   /** NaN if the row did not say. */
   double standardError(int row, int measure) {
-    int column = FIRST_BOUND + 3 * measures + measure;
-    return column < table.width() ? table.get(row, column) : Double.NaN;
+    return table.get(row, FIRST_MEASURE + PER_MEASURE * measure + 3);
   }
 
   /** NaN if the row did not say. */
   double replicates(int row, int measure) {
-    int column = FIRST_BOUND + 4 * measures + measure;
-    return Double.isNaN(standardError(row, measure)) ? Double.NaN : table.get(row, column);
+    return Double.isNaN(standardError(row, measure))
+        ? Double.NaN
+        : table.get(row, FIRST_MEASURE + PER_MEASURE * measure + 4);
+  }
+
+  double estimate(int row, int measure) {
+    return table.get(row, FIRST_MEASURE + PER_MEASURE * measure);
+  }
+
+  /** The width of a measure's widest bound, with a null counted as exact. */
+  double widest(int measure) {
+    return widest[measure];
+  }
+
+  /** Whether any row is uncertain, or has a measure that is not exact. */
+  boolean anyInexact() {
+    return anyInexact;
   }
 
   ColumnarTable table() {
     return table;
   }
 
-  /** Without its groups, which are {@link HeldGroups}. */
   long bytes() {
-    return bytes;
+    return table.bytes();
   }
 
-  /** Collects rows in any order. */
+  /** Collects rows in any order. A row's measures are set, and then it is added. */
   public static final class Builder {
+    /** About what its numbers take in a table. */
+    private static final int BYTES_PER_ROW = 64;
 
-    /** Its group's objects, and the entries that find them. */
-    private static final int BYTES_PER_ROW = 300;
-
-    private final SortedMap<GroupKeyValues, double[]> rows = new TreeMap<>();
+    private final DiskCache disk;
+    private final TableSorter rows;
     private final List<List<String>> reasons = new ArrayList<>();
-    private final Set<GroupKeyValues> uncertain = new HashSet<>();
-    private final Map<GroupKeyValues, Integer> places;
+    private final boolean ordered;
+    private final double[] widest;
+    private double[] cells;
     private boolean anyExtrapolated;
+    private boolean anyInexact;
     private int offTarget;
-    private int measures;
-    private boolean hasErrors;
+    private int added;
     private long bytes;
 
     /** If {@code ordered}, it remembers the order in which rows are added. */
-    public Builder(boolean ordered) {
-      places = ordered ? new HashMap<>() : null;
+    public Builder(int fields, int measures, boolean ordered, DiskCache disk) {
+      this.ordered = ordered;
+      this.disk = disk;
+      widest = new double[measures];
+      cells = new double[FIRST_MEASURE + PER_MEASURE * measures];
+      rows = new TableSorter(fields, cells.length, disk.forPagesOf(DiskCache.Lifetime.SECONDS));
     }
 
-    /** About the heap that its rows take until they are built. */
+    /** About the room that its rows take. */
     public long bytes() {
       return bytes;
     }
 
-    /**
-     * Adds a row, with any basis, and a bound for each measure in order.
-     *
-     * @param errors each measure's standard error, and then each one's replicates; NaN for none
-     */
-    public Builder add(
-        GroupKeyValues group,
-        List<ServedBound> bounds,
-        double[] errors,
-        Basis basis,
-        boolean isUncertain,
-        List<String> rowReasons) {
+    /** The last two are NaN if the row has none. */
+    public void setMeasure(
+        int measure, ServedBound bound, double standardError, double replicates) {
+      int column = FIRST_MEASURE + PER_MEASURE * measure;
+      cells[column] = bound.estimate();
+      cells[column + 1] = bound.low();
+      cells[column + 2] = bound.high();
+      cells[column + 3] = standardError;
+      cells[column + 4] = replicates;
+      if (!bound.isExact()) {
+        anyInexact = true;
+        widest[measure] = Math.max(widest[measure], bound.width());
+      }
+    }
+
+    /** Adds the row, under a {@link SortableName}. */
+    public void add(byte[] name, Basis basis, boolean isUncertain, List<String> rowReasons) {
       if (!reasons.contains(rowReasons)) {
         reasons.add(List.copyOf(rowReasons));
       }
-      measures = bounds.size();
-      double[] cells = new double[FIRST_BOUND + 5 * measures];
-      int column = 0;
-      cells[column++] = reasons.indexOf(rowReasons);
-      cells[column++] = basis == null ? -1 : BASES.indexOf(basis);
-      for (ServedBound bound : bounds) {
-        cells[column++] = bound.estimate();
-        cells[column++] = bound.low();
-        cells[column++] = bound.high();
-      }
-      for (double error : errors) {
-        cells[column++] = error;
-        hasErrors |= !Double.isNaN(error);
-      }
-      rows.put(group, cells);
-      bytes += BYTES_PER_ROW + (long) Double.BYTES * cells.length;
-      for (int position = 0; position < group.size(); position++) {
-        bytes += group.value(position) == null ? 0 : group.value(position).length();
-      }
-      if (places != null) {
-        places.put(group, places.size());
-      }
-      if (isUncertain) {
-        uncertain.add(group);
-      }
+      cells[REASONS] = reasons.indexOf(rowReasons);
+      cells[BASIS] = basis == null ? -1 : BASES.indexOf(basis);
+      cells[UNCERTAIN] = isUncertain ? 1 : 0;
+      cells[PLACE] = ordered ? added++ : 0;
+      rows.add(name, cells);
+      cells = new double[cells.length];
+      bytes += BYTES_PER_ROW + name.length;
+      anyInexact |= isUncertain;
       anyExtrapolated |= basis == Basis.EXTRAPOLATED;
-      offTarget += rowReasons.stream().allMatch(GroupTotal.INVALID_INPUT::equals) ? 0 : 1;
-      return this;
+      offTarget +=
+          Collections.frequency(rowReasons, GroupTotal.INVALID_INPUT) < rowReasons.size() ? 1 : 0;
     }
 
     public ShardRows build() {

@@ -4,14 +4,12 @@ import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.merge.Stragglers;
-import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 
 /**
  * Knows which windows' results lack {@link Stragglers}. Only the next window says so, and that may
@@ -56,19 +54,18 @@ final class ShortWindows {
     return foundBefore.isEmpty() && suspectedBefore.isEmpty();
   }
 
-  void forgetBefore(long timeMs) {
-    foundBefore.headMap(timeMs).clear();
-    suspectedBefore.headMap(timeMs).clear();
+  void clear() {
+    foundBefore.clear();
+    suspectedBefore.clear();
   }
 
   /**
    * The positions of a query's windows in a range whose best rows lack stragglers. In event time
    * that is any window which was taking events, and it must have those of all its panes.
    *
-   * @param entries gives a window's entries by its position
+   * @param included gives the stragglers that a window has, by its position
    */
-  Set<Long> in(
-      TotalsRules rules, long fromMs, long toMs, LongFunction<List<WindowIndexEntry>> entries) {
+  NavigableSet<Long> in(TotalsRules rules, long fromMs, long toMs, LongUnaryOperator included) {
     ResultSchedule schedule = rules.schedule();
     long earlinessMs =
         rules
@@ -79,7 +76,7 @@ final class ShortWindows {
             .orElse(0L);
     long openAfterMs = fromMs - earlinessMs;
     long closedByMs = toMs + schedule.latenessMs();
-    Map<Long, Long> owed = new TreeMap<>();
+    NavigableMap<Long, Long> owed = new TreeMap<>();
     BiConsumer<Long, Long> owe =
         (boundaryMs, offsets) -> {
           long firstMs = schedule.roundUp(boundaryMs - schedule.latenessMs()) - schedule.slideMs();
@@ -98,11 +95,7 @@ final class ShortWindows {
                 owe.accept(positionMs, 1L);
               }
             });
-    owed.entrySet()
-        .removeIf(
-            window ->
-                entries.apply(window.getKey()).stream()
-                    .allMatch(entry -> entry.stragglers().included() >= window.getValue()));
-    return owed.keySet();
+    owed.entrySet().removeIf(window -> included.applyAsLong(window.getKey()) >= window.getValue());
+    return owed.navigableKeySet();
   }
 }

@@ -29,8 +29,8 @@ final class StoreLoadProgress {
   private boolean expectingRecounts;
 
   /** Notes that the store has forgotten everything. */
-  void clear(int shardsFromNow) {
-    shards = shardsFromNow;
+  void clear(int shardCount) {
+    shards = shardCount;
     tail = ResultsCursor.start(shards);
     head = tail;
     recounted = tail;

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -32,9 +33,9 @@ public final class TotalsAccumulator {
 
   private final TotalsRules rules;
   private final GroupFilter filter;
+  private final RowSelection selection;
   private final int[] by;
 
-  /** Its groups' numbers. Their names are shared with the rows that the gateway holds. */
   private final Map<GroupKeyValues, Integer> numbers = new HashMap<>();
 
   // By group, the columns of its Parts. The first three have a place for each slot.
@@ -62,6 +63,7 @@ public final class TotalsAccumulator {
   private final Set<String> reasons = new HashSet<>();
   private final BitSet unboundedSlots = new BitSet();
   private boolean hasUnseen;
+  private IntConsumer onGrowth = groups -> {};
   private boolean hasBreakdown;
   private Optional<WindowEdges> edges = Optional.empty();
   private WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
@@ -69,19 +71,29 @@ public final class TotalsAccumulator {
   private UnusedEvents unused = UnusedEvents.NONE;
 
   /** The sums of a total, with those of open windows kept apart for pacing. */
-  private final class Parts {
+  private static final class Parts {
     final GroupKeyValues key;
-    final SumOverGroups bounded = new SumOverGroups(rules.slots());
-    final double[] open = rules.zero();
-    final double[] peaks = rules.noCeilings();
-    UnlistedAllowance owed = unlisted;
+    final SumOverGroups bounded;
+    final double[] open;
+    final double[] peaks;
+    UnlistedAllowance owed;
 
-    Parts(GroupKeyValues key) {
+    Parts(TotalsRules rules, GroupKeyValues key, UnlistedAllowance owed) {
       this.key = key;
+      this.owed = owed;
+      bounded = new SumOverGroups(rules.slots());
+      open = rules.zero();
+      peaks = rules.noCeilings();
     }
   }
 
   TotalsAccumulator(TotalsRules rules, GroupFilter filter, int[] by) {
+    this(rules, filter, new RowSelection(filter), by);
+  }
+
+  private TotalsAccumulator(
+      TotalsRules rules, GroupFilter filter, RowSelection selection, int[] by) {
+    this.selection = selection;
     this.rules = rules;
     this.filter = filter;
     this.by = by;
@@ -90,6 +102,12 @@ public final class TotalsAccumulator {
     isByGroup =
         IntStream.range(0, rules.query().stated().groupBy().size())
             .allMatch(position -> filter.fixes(position, by));
+  }
+
+  /** It will tell its number of groups to a listener, which may throw, before it adds each. */
+  TotalsAccumulator watchedBy(IntConsumer listener) {
+    onGrowth = listener;
+    return this;
   }
 
   TotalsAccumulator copy() {
@@ -123,6 +141,14 @@ public final class TotalsAccumulator {
         + replicated * Double.BYTES * Replicates.WIDTH * rules.slots();
   }
 
+  GroupFilter filter() {
+    return filter;
+  }
+
+  List<Integer> by() {
+    return IntStream.of(by).boxed().toList();
+  }
+
   int groups() {
     return numbers.size();
   }
@@ -134,8 +160,12 @@ public final class TotalsAccumulator {
     unused = span.unusedSoFar();
     hasBreakdown |= span.hasBreakdown();
     span.edges().ifPresent(next -> edges = next.following(edges));
-    span.stretches().forEach(pieces -> pieces.forEach(this::addRows));
-    span.stretches().forEach(this::addUnlisted);
+    List<List<ShardContribution>> stretches =
+        span.stretches().stream()
+            .map(pieces -> pieces.stream().map(piece -> piece.withRowsOf(selection)).toList())
+            .toList();
+    stretches.forEach(pieces -> pieces.forEach(this::addRows));
+    stretches.forEach(this::addUnlisted);
   }
 
   private void addRows(ShardContribution piece) {
@@ -149,7 +179,7 @@ public final class TotalsAccumulator {
     SumTotals totals = piece.certainty() == Certainty.OPEN ? openByGroup : boundedByGroup;
     double[] sums = rules.zero();
     double[] peaks = rules.noCeilings();
-    for (int row : piece.select(filter)) {
+    for (int row : selection.rowsOf(piece.table()).toArray()) {
       int group = numberOf(piece.group(row));
       if (!isByGroup) {
         replicatesByGroup.set(group, piece.addReplicates(replicatesByGroup.get(group), row));
@@ -167,6 +197,7 @@ public final class TotalsAccumulator {
     Integer number = numbers.get(group);
     if (number == null) {
       number = numbers.size();
+      onGrowth.accept(number + 1);
       numbers.put(group, number);
       keyByGroup.add(group.project(by));
       owedByGroup.add(unlisted);
@@ -195,7 +226,7 @@ public final class TotalsAccumulator {
     if (isByGroup) {
       Map<GroupKeyValues, UnlistedAllowance> beside = new HashMap<>();
       for (ShardContribution piece : shards) {
-        for (int row : piece.select(filter)) {
+        for (int row : selection.rowsOf(piece.table()).toArray()) {
           beside.put(piece.group(row), piece.unlistedBeside(row));
         }
       }
@@ -237,24 +268,54 @@ public final class TotalsAccumulator {
   /** In no order. With no fields to keep apart there is exactly one. */
   public List<GroupTotal> totals() {
     Map<GroupKeyValues, Parts> byKey = new HashMap<>();
-    if (by.length == 0) {
-      byKey.put(new GroupKeyValues(), new Parts(new GroupKeyValues()));
+    addGroupsTo(byKey);
+    return finish(byKey);
+  }
+
+  /**
+   * The totals of a span, with only one slice of its groups in memory at a time.
+   *
+   * @param onKeys is told how many totals there are after each slice, and may throw
+   */
+  static List<GroupTotal> totalsInSlices(
+      TotalsRules rules,
+      RangeContributions span,
+      GroupFilter filter,
+      int[] by,
+      IntConsumer onKeys) {
+    Map<GroupKeyValues, Parts> byKey = new HashMap<>();
+    TotalsAccumulator slice = null;
+    for (RowSelection rows : span.slices(filter)) {
+      slice = new TotalsAccumulator(rules, filter, rows, by);
+      slice.add(span);
+      slice.addGroupsTo(byKey);
+      onKeys.accept(byKey.size());
     }
+    return slice.finish(byKey);
+  }
+
+  private List<GroupTotal> finish(Map<GroupKeyValues, Parts> byKey) {
+    return by.length == 0 && byKey.isEmpty()
+        ? List.of(withoutRows(new GroupKeyValues()))
+        : byKey.values().stream().map(this::finish).toList();
+  }
+
+  private void addGroupsTo(Map<GroupKeyValues, Parts> byKey) {
     int slots = rules.slots();
     for (int group : numbers.values()) {
       int first = group * slots;
-      Parts total = byKey.computeIfAbsent(keyByGroup.get(group), Parts::new);
+      Parts total =
+          byKey.computeIfAbsent(keyByGroup.get(group), key -> new Parts(rules, key, unlisted));
       total.owed = isByGroup ? owedByGroup.get(group) : unlisted;
       total.bounded.add(boundedByGroup.copyOf(first, slots), replicatesByGroup.get(group));
       BoundAccumulator.addGroup(total.open, openByGroup.copyOf(first, slots));
       BoundAccumulator.addAll(total.peaks, Arrays.copyOfRange(peaksByGroup, first, first + slots));
     }
-    return byKey.values().stream().map(this::finish).toList();
   }
 
   /** The total of a key that has had no row. */
   public GroupTotal withoutRows(GroupKeyValues key) {
-    return finish(new Parts(key));
+    return finish(new Parts(rules, key, unlisted));
   }
 
   private GroupTotal finish(Parts parts) {

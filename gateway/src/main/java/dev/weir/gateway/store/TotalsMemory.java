@@ -32,7 +32,14 @@ public record TotalsMemory(long mostBytes) {
     if (bytes > mostBytes) {
       throw tooLarge();
     }
-    if (bytes > smallBytes() && !alone) {
+    if (!alone) {
+      requireSmall(bytes);
+    }
+  }
+
+  /** Throws, so that a total is tried again alone, unless it is small. */
+  void requireSmall(long bytes) {
+    if (bytes > smallBytes()) {
       throw new UnanswerableException(
           UnanswerableException.Why.CATCHING_UP, "That total must wait for its turn.", () -> {});
     }

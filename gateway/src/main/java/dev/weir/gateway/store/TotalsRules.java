@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.ConfidenceConstants;
 import dev.weir.core.estimate.Replicates;
@@ -26,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntToDoubleFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * How a query's measures are totalled. Sums and counts add up, each in a <em>slot</em> of its own
@@ -49,6 +51,7 @@ public final class TotalsRules {
   private final boolean breakdown;
   private final double z;
   private final int[] measureOfSlot;
+  private final double[] scales;
 
   /** By slot, whether the sum may be negative. A ceiling on such a sum is a floor as well. */
   private final boolean[] signed;
@@ -73,6 +76,7 @@ public final class TotalsRules {
         IntStream.range(0, schedule.overlaps() || query.isSelective() ? 0 : columns.size())
             .filter(m -> columns.get(m).isAdditive())
             .toArray();
+    scales = bySlot(slot -> measure(slot).scale());
     signed = new boolean[measureOfSlot.length];
     for (int slot = 0; slot < signed.length; slot++) {
       signed[slot] = job.isSigned(measure(slot));
@@ -158,16 +162,12 @@ public final class TotalsRules {
       return Certainty.OPEN;
     }
     ShardRows rows = result.rows();
-    boolean exact = unlisted(result.summary()).isNone();
-    for (int row = 0; row < rows.size(); row++) {
-      exact &= slots() > 0 || (rows.isExact(row) && !rows.isUncertain(row));
-      for (int measure : measureOfSlot) {
-        double width = rows.bound(row, measure).orZero().width();
-        if (Double.isInfinite(width)) {
-          return Certainty.OPEN;
-        }
-        exact &= width == 0;
+    boolean exact = unlisted(result.summary()).isNone() && (slots() > 0 || !rows.anyInexact());
+    for (int measure : measureOfSlot) {
+      if (!Double.isFinite(rows.widest(measure))) {
+        return Certainty.OPEN;
       }
+      exact &= rows.widest(measure) == 0;
     }
     return exact ? Certainty.EXACT : Certainty.ESTIMATED;
   }
@@ -177,23 +177,44 @@ public final class TotalsRules {
   }
 
   void addRow(double[] sums, ShardResult result, int row) {
-    BoundAccumulator.Kind kind = kind(result, row);
+    ShardRows rows = result.rows();
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
+      Bound term = term(rows, row, slot).inCore();
       if (signed[slot]) {
-        BoundAccumulator.addSigned(sums, slot, term(result.rows(), row, slot).inCore());
-        continue;
+        BoundAccumulator.addSigned(sums, slot, term);
+      } else if (rows.widest(measureOfSlot[slot]) == 0
+          || rows.bound(row, measureOfSlot[slot]).isExact()) {
+        BoundAccumulator.add(sums, slot, term, BoundAccumulator.Kind.EXACT, Double.NaN);
+      } else {
+        BoundAccumulator.Kind kind = kind(result, row);
+        kind = hasReplicates(kind, rows, row, slot) ? BoundAccumulator.Kind.REPLICATED : kind;
+        BoundAccumulator.add(sums, slot, term, kind, armOfVariance(rows, row, slot));
       }
-      boolean exact = result.rows().bound(row, measureOfSlot[slot]).isExact();
-      boolean replicated = hasReplicates(kind, result.rows(), row, slot);
-      BoundAccumulator.add(
-          sums,
-          slot,
-          term(result.rows(), row, slot).inCore(),
-          exact
-              ? BoundAccumulator.Kind.EXACT
-              : replicated ? BoundAccumulator.Kind.REPLICATED : kind,
-          armOfVariance(result.rows(), row, slot));
     }
+  }
+
+  /** A row's estimate, in the units of a slot. */
+  double estimateOf(ShardRows rows, int row, int slot) {
+    return unscaled(rows.estimate(row, measureOfSlot[slot]), slot);
+  }
+
+  /** The slots from which one of the {@link #measures} is worked out. */
+  int[] slotsOf(int measure) {
+    Measure its = totalled.get(measure);
+    return Stream.concat(Stream.of(its.numerator()), its.denominator().stream())
+        .mapToInt(this::slotOf)
+        .toArray();
+  }
+
+  /** The estimate that its total has, given those of its {@link #slotsOf}. */
+  double estimate(int measure, double[] ofSlots) {
+    double top = BoundAccumulator.tidy(ofSlots[0]);
+    double bottom = ofSlots.length == 1 ? 1 : BoundAccumulator.tidy(ofSlots[1]);
+    return bottom == 0 ? Double.NaN : top * totalled.get(measure).scale() / bottom;
+  }
+
+  int groupFields() {
+    return query.stated().groupBy().size();
   }
 
   /** See {@link ShardContribution#addReplicates}. */
@@ -221,7 +242,7 @@ public final class TotalsRules {
 
   void raisePeaks(double[] peaks, ShardRows rows, int row) {
     for (int slot = 0; slot < peaks.length; slot++) {
-      double estimate = unscaled(rows.bound(row, measureOfSlot[slot]).estimate(), slot);
+      double estimate = estimateOf(rows, row, slot);
       peaks[slot] = estimate > peaks[slot] ? estimate : peaks[slot];
     }
   }
@@ -456,7 +477,7 @@ public final class TotalsRules {
   }
 
   private double unscaled(double value, int slot) {
-    double units = value / measure(slot).scale();
+    double units = value / scales[slot];
     double whole = Math.rint(units);
     return Math.abs(units - whole) <= 4 * Math.ulp(units) ? whole : units;
   }

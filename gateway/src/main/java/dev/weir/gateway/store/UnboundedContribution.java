@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.gateway.table.ColumnarTable;
 import java.util.Arrays;
 import java.util.Set;
 
@@ -9,12 +10,12 @@ import java.util.Set;
 record UnboundedContribution(TotalsRules rules) implements ShardContribution {
 
   @Override
-  public int[] select(GroupFilter filter) {
-    return new int[0];
+  public ColumnarTable table() {
+    return ColumnarTable.EMPTY;
   }
 
   @Override
-  public GroupKeyValues group(int row) {
+  public double estimate(int row, int slot) {
     throw new IndexOutOfBoundsException(row);
   }
 

@@ -15,6 +15,8 @@ record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, long lat
 
   private static final long NO_COUNT = -1;
 
+  static final WindowEvents NONE = new WindowEvents(0, 0);
+
   /** For sums that were saved by a build which did not keep all these counts. */
   static final WindowEvents UNKNOWN = new WindowEvents(NO_COUNT, NO_COUNT);
 
@@ -30,6 +32,16 @@ record WindowEvents(long missing, UnusedEvents unused, long lateFromMs, long lat
         UnusedEvents.of(window),
         window.lateFromMs(),
         lacksTimes ? window.startMs() : window.lateToMs());
+  }
+
+  /** The unused events of both, with times that span those of all the late ones. */
+  WindowEvents plusUnused(WindowEvents other) {
+    long fromMs =
+        lateToMs == 0
+            ? other.lateFromMs
+            : other.lateToMs == 0 ? lateFromMs : Math.min(lateFromMs, other.lateFromMs);
+    return new WindowEvents(
+        0, unused.plus(other.unused), fromMs, Math.max(lateToMs, other.lateToMs));
   }
 
   WindowEvents withNoneMissing() {

@@ -11,9 +11,11 @@ import dev.weir.gateway.Log;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.SavedPart;
 import dev.weir.gateway.store.ShardQuarterHourSums;
 import dev.weir.gateway.store.ShardResult;
 import dev.weir.gateway.store.UnanswerableException;
+import dev.weir.gateway.table.PageSpace;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,7 +51,7 @@ class SavedSumsTest {
     store.addRecount(log.window(0, 0).row("c1", "east", 9).recount());
     snapshot = store.snapshot();
     sums = snapshot.sums().get(0);
-    var parts = Map.of(sums.key(), new SnapshotIndex.Part(sums.edition(), 5));
+    var parts = Map.of(sums.key(), new SavedPart(sums.edition(), SavedPart.Tier.DRAFTS, 0, 5, 5));
     snapshotIndex = new SnapshotIndex("here", snapshot.results(), snapshot.recounts(), parts);
   }
 
@@ -62,14 +63,12 @@ class SavedSumsTest {
 
   @Test
   void storedExamplesAreStillRead() throws IOException {
-    byte[] old = stored("sums-v3.bin");
-    byte[] beforeTheCountsOfEvents = Arrays.copyOf(old, old.length - Integer.BYTES);
-    assertThat(parse(old).orElseThrow().toBytes()).startsWith(beforeTheCountsOfEvents);
-    assertThat(sums.toBytes()).startsWith(beforeTheCountsOfEvents);
-    byte[] beforeUnusedEvents = stored("sums-v3-with-counts.bin");
-    assertThat(parse(beforeUnusedEvents).orElseThrow().toBytes())
-        .isEqualTo(sums.toBytes())
-        .startsWith(Arrays.copyOf(beforeUnusedEvents, beforeUnusedEvents.length - Integer.BYTES));
+    byte[] old = parse(stored("sums-v3.bin")).orElseThrow().toBytes();
+    int countBytes = 8 * results.size(); // It has none, so each takes a byte.
+    assertThat(sums.toBytes())
+        .startsWith(Arrays.copyOf(old, old.length - Integer.BYTES - countBytes));
+    assertThat(parse(stored("sums-v3-with-counts.bin")).orElseThrow().toBytes())
+        .isEqualTo(sums.toBytes());
     assertThat(SnapshotIndex.parse(stored("snapshot-v1.bin"), "here", 1)).contains(snapshotIndex);
   }
 
@@ -88,7 +87,8 @@ class SavedSumsTest {
   void aGatewayThatStartsFromSavedSumsKnowsTheirUnusedEvents() {
     ResultStore store = new ResultStore(Log.JOB, 1, START, Long.MAX_VALUE);
     var saved =
-        ShardQuarterHourSums.parse(withInvalidEvents().toBytes(), store::rulesOfSaved, g -> g);
+        ShardQuarterHourSums.parse(
+            withInvalidEvents().toBytes(), store::rulesOfSaved, PageSpace.HEAP);
     store.restore(
         new DaySumsSnapshot(snapshot.results(), snapshot.recounts(), List.of(saved.orElseThrow())));
     store.loaded(snapshot.results(), 0);
@@ -158,7 +158,7 @@ class SavedSumsTest {
 
   private static Optional<ShardQuarterHourSums> parse(byte[] bytes) {
     return ShardQuarterHourSums.parse(
-        bytes, new ResultStore(Log.JOB, 1, 0, 0)::rulesOfSaved, UnaryOperator.identity());
+        bytes, new ResultStore(Log.JOB, 1, 0, 0)::rulesOfSaved, PageSpace.HEAP);
   }
 
   private byte[] damage(byte[] bytes) {

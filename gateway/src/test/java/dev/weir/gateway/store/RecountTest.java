@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.Log;
+import dev.weir.gateway.table.PageSpace;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,7 +17,6 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -123,8 +123,8 @@ class RecountTest {
       }
       long toMs = START + (nth + 1) * WINDOW;
       int[] by = nth % 3 == 0 ? new int[] {1} : new int[0];
-      TotalsAccumulator repeated =
-          patiently(() -> store.totals().sum(PACING, START, toMs, one, by));
+      RangeTotals.Sum repeated =
+          patiently(() -> store.totals().sum(PACING, START, toMs, one, by, false));
 
       RangeContributions fresh = span(store, 0, nth + 1);
       assertThat(repeated.totals()).containsExactlyInAnyOrderElementsOf(fresh.totals(one, by));
@@ -171,7 +171,7 @@ class RecountTest {
                     ShardQuarterHourSums.parse(
                             sums.toBytes(),
                             new ResultStore(Log.JOB, 1, 0, 0)::rulesOfSaved,
-                            UnaryOperator.identity())
+                            PageSpace.HEAP)
                         .get())
             .toList();
     publish(first, 2 * HOUR + 40, 2 * HOUR + 50);

@@ -14,7 +14,6 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.core.sample.Partial;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.gateway.Log;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.query.Decoders;
 import dev.weir.query.JobFile;
@@ -77,7 +76,6 @@ final class SampledHour {
   private final SplittableRandom random;
   private final CompiledJob compiled;
   private final BatchScanner scanner;
-  private final GroupInterner groups = new GroupInterner();
   private long inputOffset;
   private long resultOffset;
 
@@ -150,7 +148,7 @@ final class SampledHour {
       var sums = new WindowSums(compiled, PartialSelection.of(partials), 1, 1000);
       var priorEvidence = PriorWindowEvidence.none(compiled);
       var result = ResultBuilder.result(compiled, windowMs, shard, sums, priorEvidence);
-      ShardResultParser parser = new ShardResultParser(job, false, shard, groups);
+      ShardResultParser parser = new ShardResultParser(job, false, shard);
       for (byte[] json : ResultJson.records(job, SHARDS, result, List.of(false, false))) {
         parser.read(json, 0, json.length, resultOffset++);
       }

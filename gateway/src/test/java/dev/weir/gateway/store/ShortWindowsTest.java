@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.weir.core.loss.InputLoss;
 import dev.weir.core.recount.StragglerNotice;
 import dev.weir.gateway.Log;
+import dev.weir.gateway.table.PageSpace;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -154,7 +155,7 @@ class ShortWindowsTest {
             .map(ShardQuarterHourSums::toBytes)
             .map(
                 b ->
-                    ShardQuarterHourSums.parse(b, store::rulesOfSaved, group -> group)
+                    ShardQuarterHourSums.parse(b, store::rulesOfSaved, PageSpace.HEAP)
                         .orElseThrow())
             .toList();
     store = log.store(Long.MAX_VALUE);

@@ -7,7 +7,6 @@ import static dev.weir.gateway.Log.exact;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.kafka.JsonRecords;
 import dev.weir.query.JobFile;
@@ -92,13 +91,13 @@ class SignedTotalsTest {
     long toMs = START + windows * WINDOW;
     return store
         .totals()
-        .sum(JOB.queries().get(0), START, toMs, GroupFilter.ALL, new int[0])
+        .sum(JOB.queries().get(0), START, toMs, GroupFilter.ALL, new int[0], false)
         .totals()
         .get(0);
   }
 
   private void publish(Map<String, Object> net, Map<String, Object> unlisted) throws IOException {
-    ShardResultParser parser = new ShardResultParser(JOB, false, 0, new GroupInterner());
+    ShardResultParser parser = new ShardResultParser(JOB, false, 0);
     var measures = Map.of("net", net, "sales", exact(2));
     write(parser, Map.of("kind", "row", "group", Map.of("shop", "a"), "measures", measures));
     var rest = Map.of("net", unlisted, "sales", exact(0));

@@ -12,14 +12,13 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.merge.ResultJson;
 import dev.weir.gateway.Log;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
+import dev.weir.gateway.table.PageSpace;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -81,7 +80,7 @@ class UncertainCutTotalTest {
     TotalsRules rules = new TotalsRules(JOB, PACING);
     byte[] saved = new ShardQuarterHourSums(rules, 0, START).plus(first).toBytes();
 
-    var read = ShardQuarterHourSums.parse(saved, name -> rules, UnaryOperator.identity());
+    var read = ShardQuarterHourSums.parse(saved, name -> rules, PageSpace.HEAP);
 
     assertThat(read.orElseThrow().entries().get(0).edges().end()).isEqualTo(DOUBT);
   }
@@ -99,7 +98,7 @@ class UncertainCutTotalTest {
     var answers = List.of(new Result.Answer(PACING, List.of(row), unlisted, Set.of()));
     long startMs = START + nth * WINDOW;
     var result = new Result(startMs, 0, 150, 150, 0, OptionalLong.of(0), 0, 0, answers);
-    var parser = new ShardResultParser(JOB, false, 0, new GroupInterner());
+    var parser = new ShardResultParser(JOB, false, 0);
     for (byte[] json : ResultJson.records(JOB, 1, result.withEdges(edges), List.of(false))) {
       parser.read(json, 0, json.length, nextOffset++);
     }

@@ -3,6 +3,7 @@ package dev.weir.lab.bench;
 import dev.weir.core.job.SetupException;
 import dev.weir.lab.bench.uniform.UniformShedderCommand;
 import dev.weir.lab.subscribers.GatewayStartupBenchCommand;
+import dev.weir.lab.subscribers.LongHistoryBenchCommand;
 import dev.weir.lab.subscribers.SubscribersBenchCommand;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -33,7 +34,8 @@ import picocli.CommandLine.Spec;
       PlacementBenchCommand.class,
       UniformShedderCommand.class,
       SubscribersBenchCommand.class,
-      GatewayStartupBenchCommand.class
+      GatewayStartupBenchCommand.class,
+      LongHistoryBenchCommand.class
     })
 public final class BenchCommand {
 

@@ -1,30 +1,16 @@
 package dev.weir.lab.subscribers;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.weir.cli.local.ChildProcess;
-import dev.weir.cli.local.FreePorts;
-import dev.weir.cli.local.InstallDirectory;
 import dev.weir.cli.local.LocalKafka;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.SetupException;
-import dev.weir.kafka.JsonRecords;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.JobFile;
-import java.io.IOException;
 import java.io.PrintWriter;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -42,7 +28,6 @@ import picocli.CommandLine.Spec;
 public final class GatewayStartupBenchCommand implements Callable<Integer> {
 
   private static final long QUARTER_HOUR_MS = 900_000;
-  private static final Duration PATIENCE = Duration.ofMinutes(30);
 
   /** One transaction for each window would take longer to write, and be no harder to read. */
   private static final int WINDOWS_PER_COMMIT = 6;
@@ -73,8 +58,6 @@ public final class GatewayStartupBenchCommand implements Callable<Integer> {
   @Option(names = "--dir", description = "An empty folder for Kafka's data and all logs.")
   private Path folder;
 
-  private final HttpClient http = HttpClient.newHttpClient();
-  private final int port = FreePorts.free();
   private Job job;
   private long firstMs;
   private int published;
@@ -91,14 +74,14 @@ public final class GatewayStartupBenchCommand implements Callable<Integer> {
     TopicNames topics = new TopicNames(job.namespace());
     try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start()) {
       SubscribersBenchCommand.createInput(kafka.settings(), job);
-      try (ChildProcess first = launch(kafka, "first");
+      try (var first = new GatewayProcess(kafka, folder, "first", gatewayCpus, firstMs);
           var results =
               new SyntheticResults(kafka.settings(), topics.results(), shards, campaigns);
           var recounts =
               new SyntheticResults(kafka.settings(), topics.recounts(), shards, campaigns)) {
-        await(first, "/readyz", answer -> answer.has("status"));
+        first.awaitReady();
         publish(results, hours * 360 - 5 * starts - 1);
-        await(first, totals(0), answer -> answer.path("windows").asInt() == published);
+        first.await(totals(0), answer -> answer.path("windows").asInt() == published);
         Thread.sleep(5000); // A gateway looks for something to save every few seconds.
         first.kill();
         for (int nth = 0; nth < starts; nth++) {
@@ -125,12 +108,13 @@ public final class GatewayStartupBenchCommand implements Callable<Integer> {
 
   private void time(LocalKafka kafka, int nth) throws Exception {
     long launchedNs = System.nanoTime();
-    try (ChildProcess gateway = launch(kafka, "new-" + nth)) {
-      await(gateway, "/readyz", answer -> answer.has("status"));
+    try (var gateway = new GatewayProcess(kafka, folder, "new-" + nth, gatewayCpus, firstMs)) {
+      gateway.awaitReady();
       long readyNs = System.nanoTime();
-      check(0, nth + 1);
+      check(gateway, 0, nth + 1);
       long dayNs = System.nanoTime();
-      check(91, -1); // The second window of a quarter of an hour, so 89 must be read again.
+      check(
+          gateway, 91, -1); // The second window of a quarter of an hour, so 89 must be read again.
       out()
           .printf(
               Locale.ROOT,
@@ -140,13 +124,12 @@ public final class GatewayStartupBenchCommand implements Callable<Integer> {
               (dayNs - launchedNs) / 1e9,
               (System.nanoTime() - dayNs) / 1e9)
           .flush();
-      gateway.kill();
     }
   }
 
   /** Asks once, for one campaign. A negative number of recounts is not checked. */
-  private void check(int from, int recounted) throws Exception {
-    JsonNode answer = get(totals(from));
+  private void check(GatewayProcess gateway, int from, int recounted) throws Exception {
+    JsonNode answer = gateway.get(totals(from));
     double truth = 0;
     for (int nth = from; nth < published; nth++) {
       for (int region = 0; region < SyntheticResults.REGIONS; region++) {
@@ -168,42 +151,6 @@ public final class GatewayStartupBenchCommand implements Callable<Integer> {
   private String totals(int from) {
     return "/api/queries/pacing/totals?campaign_id=%s&from=%d"
         .formatted(SyntheticResults.campaign(0), startMs(from));
-  }
-
-  private ChildProcess launch(LocalKafka kafka, String name) throws Exception {
-    List<String> command = new ArrayList<>();
-    if (gatewayCpus != null) {
-      command.addAll(List.of("taskset", "-c", gatewayCpus));
-    }
-    command.addAll(
-        InstallDirectory.weir("run", "--bootstrap", kafka.bootstrap(), "--roles", "gateway"));
-    command.add("--job=" + folder.resolve("job.yaml"));
-    command.add("--data-dir=" + folder.resolve(name));
-    command.add("--http-port=" + port);
-    command.add("--start=" + firstMs);
-    return ChildProcess.start(command, Map.of(), folder.resolve(name + ".log"));
-  }
-
-  private void await(ChildProcess gateway, String path, Predicate<JsonNode> expected)
-      throws InterruptedException {
-    long untilNs = System.nanoTime() + PATIENCE.toNanos();
-    while (gateway.isAlive() && System.nanoTime() < untilNs) {
-      try {
-        if (expected.test(get(path))) {
-          return;
-        }
-      } catch (IOException notListening) {
-        // It is still starting.
-      }
-      Thread.sleep(100);
-    }
-    throw new SetupException("Gave up waiting for " + path + ". See the logs in " + folder);
-  }
-
-  private JsonNode get(String path) throws IOException, InterruptedException {
-    var request = HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + port + path)).build();
-    return JsonRecords.read(
-        http.send(request, HttpResponse.BodyHandlers.ofByteArray()).body(), JsonNode.class);
   }
 
   private PrintWriter out() {

@@ -65,6 +65,12 @@ public final class SyntheticResults implements AutoCloseable {
 
   /** The same for a window that is sampled or exact. */
   public void write(long startMs, boolean exact) {
+    append(startMs, exact);
+    shards.forEach(KafkaProducer::flush);
+  }
+
+  /** The same, without waiting for them to be sent. */
+  public void append(long startMs, boolean exact) {
     int[] rows = new int[shards.size()];
     List<ProducerRecord<byte[], byte[]>> records = new ArrayList<>();
     for (int campaign = 0; campaign < campaigns; campaign++) {
@@ -83,7 +89,6 @@ public final class SyntheticResults implements AutoCloseable {
       inTransaction = true;
     }
     records.forEach(this::send);
-    shards.forEach(KafkaProducer::flush);
   }
 
   /** Commits every shard at once, which is the most that a gateway can be given in one go. */

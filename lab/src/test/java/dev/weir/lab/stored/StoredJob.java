@@ -146,8 +146,7 @@ final class StoredJob implements AutoCloseable {
     kafka.close();
   }
 
-  private JsonNode totals(String query, long fromMs, long toMs)
-      throws IOException, InterruptedException {
+  JsonNode totals(String query, long fromMs, long toMs) throws IOException, InterruptedException {
     String url = "http://127.0.0.1:%d/api/queries/%s/totals?from=%d&to=%d";
     var request = HttpRequest.newBuilder(URI.create(url.formatted(httpPort, query, fromMs, toMs)));
     return JSON.readTree(http.send(request.build(), BodyHandlers.ofString()).body());

@@ -5,14 +5,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.cli.local.ChildProcess;
 import dev.weir.cli.local.InstallDirectory;
 import dev.weir.engine.JobManifest;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.TopicReader;
 import dev.weir.lab.faults.rig.SkewableHostClock;
 import dev.weir.lab.stored.StoredJob.Answer;
 import dev.weir.lab.stored.StoredJob.Answers;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,6 +67,51 @@ class StoredJobsIT {
   @Test
   void aChangedJobOfFormat3Resumes() throws IOException {
     assertResumes("format-3-changed");
+  }
+
+  @Test
+  void theSumsThatFormat3SavedBecomeDurableRollups() throws Exception {
+    assumeThat(SkewableHostClock.isPossible()).as("libfaketime is installed").isTrue();
+    Path fixture = InstallDirectory.path().resolve("lab/src/test/stored/format-3");
+    Answers then =
+        StoredJob.JSON.readValue(fixture.resolve(StoredJob.ANSWERS).toFile(), Answers.class);
+    long behindMs = System.currentTimeMillis() - then.stoppedMs() - 20 * 60_000;
+    TopicNames topics = new TopicNames("weir");
+    try (var job = new StoredJob(folder, InstallDirectory.path().resolve("bin/weir"), behindMs)) {
+      job.tar("-xzf", fixture.resolve(StoredJob.DISK));
+      job.startKafka();
+      try (Admin admin = job.kafka().settings().admin();
+          var reader = new TopicReader(job.kafka().settings())) {
+        deleteRecords(admin, reader.partitionsOf(topics.results()));
+        ChildProcess first = job.startNode(fixture.resolve("job.yaml"), "gateway");
+        JsonNode fromSums = awaitRows(job, then);
+        await()
+            .atMost(StoredJob.PATIENCE)
+            .until(() -> reader.end(new TopicPartition(topics.rollups(), 0)) > 0);
+        first.kill();
+        deleteRecords(admin, reader.partitionsOf(topics.sums()));
+
+        job.startNode(fixture.resolve("job.yaml"), "gateway");
+
+        assertThat(fromSums.at("/0/measures/spend/low").asLong()).isPositive();
+        assertThat(awaitRows(job, then)).isEqualTo(fromSums);
+      }
+    }
+  }
+
+  private static void deleteRecords(Admin admin, List<TopicPartition> partitions) {
+    var all =
+        partitions.stream()
+            .collect(Collectors.toMap(each -> each, each -> RecordsToDelete.beforeOffset(-1)));
+    KafkaFutures.await(admin.deleteRecords(all).all());
+  }
+
+  private static JsonNode awaitRows(StoredJob job, Answers then) {
+    return await()
+        .atMost(StoredJob.PATIENCE)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .until(() -> job.totals("pacing", then.fromMs(), then.toMs()), seen -> seen.has("rows"))
+        .get("rows");
   }
 
   private void assertResumes(String name) throws IOException {

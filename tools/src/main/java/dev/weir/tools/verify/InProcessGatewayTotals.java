@@ -4,7 +4,6 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.http.TotalsOfAllGroups;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupKeyValues;
@@ -38,7 +37,6 @@ public final class InProcessGatewayTotals {
 
   private final Job job;
   private final int shards;
-  private final GroupInterner groups = new GroupInterner();
   private final Map<Partition, ShardResultParser> parsers = new HashMap<>();
   private final List<ShardResult> results = new ArrayList<>();
   private final List<ShardResult> recounts = new ArrayList<>();
@@ -61,8 +59,7 @@ public final class InProcessGatewayTotals {
     }
     ShardResultParser parser =
         parsers.computeIfAbsent(
-            new Partition(isRecount, shard),
-            p -> new ShardResultParser(job, isRecount, shard, groups));
+            new Partition(isRecount, shard), p -> new ShardResultParser(job, isRecount, shard));
     try {
       parser.read(record);
     } catch (IOException junk) {

@@ -4,7 +4,6 @@ import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.ResultStore;
@@ -122,7 +121,6 @@ public final class CampaignTotalsStudy extends Study {
       }
     }
     List<Map<String, Double>> truths = new ArrayList<>();
-    GroupInterner groups = new GroupInterner();
     for (int index = 0; index < CALM_WINDOWS + windows; index++) {
       WindowPopulation window = WindowPopulation.of(producers, index, JOB);
       Map<String, Double> truth = new HashMap<>();
@@ -138,7 +136,7 @@ public final class CampaignTotalsStudy extends Study {
                 ? (partition, timeMs) -> ReadBudget.EXACT
                 : draw.overload.budgets(window.offsets(), draw.seed);
         Result result = draw.pipeline.run(window, budgets).result();
-        draw.store.add(GatewayTotalsTrial.published(JOB, result, false, groups, index + 1));
+        draw.store.add(GatewayTotalsTrial.published(JOB, result, false, index + 1));
         judge(draw, truths);
       }
     }

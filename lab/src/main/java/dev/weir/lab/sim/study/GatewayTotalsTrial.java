@@ -5,7 +5,6 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
 import dev.weir.engine.merge.ResultJson;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.log.ShardResultParser;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.GroupFilter;
@@ -64,7 +63,6 @@ final class GatewayTotalsTrial {
   private final List<ResultStore> audited = NARROWINGS.stream().map(factor -> store(JOB)).toList();
   private final int[] firstAlarms = new int[NARROWINGS.size()];
   private final Map<List<String>, Spend> byGroup = new HashMap<>();
-  private final GroupInterner groups = new GroupInterner();
   private int windows;
 
   static ResultStore store(Job job) {
@@ -105,13 +103,13 @@ final class GatewayTotalsTrial {
   }
 
   private dev.weir.gateway.store.ShardResult published(Result result, boolean recount) {
-    return published(JOB, result, recount, groups, windows);
+    return published(JOB, result, recount, windows);
   }
 
   /** The first query's answer in the nth result of a topic, as a gateway reads it. */
   static dev.weir.gateway.store.ShardResult published(
-      Job job, Result result, boolean recount, GroupInterner groups, int nth) {
-    ShardResultParser parser = new ShardResultParser(job, recount, 0, groups);
+      Job job, Result result, boolean recount, int nth) {
+    ShardResultParser parser = new ShardResultParser(job, recount, 0);
     List<Boolean> late = Collections.nCopies(job.queries().size(), false);
     long offset = (long) nth << Integer.SIZE;
     try {

@@ -2,7 +2,6 @@ package dev.weir.lab.sim.study;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
@@ -120,7 +119,6 @@ public final class SparseTotalsStudy extends Study {
             .toList();
     List<ResultStore> stores = cells.stream().map(cell -> GatewayTotalsTrial.store(JOB)).toList();
     List<WindowTruth> truths = new ArrayList<>();
-    GroupInterner names = new GroupInterner();
     for (int index = 0; index < CALM_WINDOWS + windows; index++) {
       WindowPopulation window = events.next(index, JOB, 1, false);
       truths.add(window.truth());
@@ -136,7 +134,7 @@ public final class SparseTotalsStudy extends Study {
           cells.get(nth).events += draft.result().events();
           cells.get(nth).eventsRead += draft.result().eventsDecoded();
         }
-        stores.get(nth).add(GatewayTotalsTrial.published(JOB, draft.result(), false, names, index));
+        stores.get(nth).add(GatewayTotalsTrial.published(JOB, draft.result(), false, index));
       }
     }
     for (int length : LENGTHS) {

@@ -1,10 +1,12 @@
 package dev.weir.lab.sim.study;
 
+import dev.weir.gateway.table.PageSpace;
+
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Merger;
-import dev.weir.gateway.log.GroupInterner;
 import dev.weir.gateway.store.DaySumsSnapshot;
 import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
@@ -51,7 +53,7 @@ class PacedCampaignTotalTest {
         saved.sums().stream()
             .map(
                 sums ->
-                    ShardQuarterHourSums.parse(sums.toBytes(), second::rulesOfSaved, g -> g)
+                    ShardQuarterHourSums.parse(sums.toBytes(), second::rulesOfSaved, PageSpace.HEAP)
                         .orElseThrow())
             .toList();
     second.restore(new DaySumsSnapshot(saved.results(), saved.recounts(), read));
@@ -70,7 +72,7 @@ class PacedCampaignTotalTest {
               ? pipeline.run(window(index, CALM_EVENTS), ReadBudget.EXACT)
               : pipeline.run(window(index, 5 * CALM_EVENTS), burst);
       store.add(
-          GatewayTotalsTrial.published(job, draft.result(), false, new GroupInterner(), index));
+          GatewayTotalsTrial.published(job, draft.result(), false, index));
     }
     return store;
   }

@@ -1,0 +1,106 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Measure;
+import dev.weir.gateway.store.GroupKeyValues;
+import dev.weir.gateway.store.GroupTotal;
+import dev.weir.gateway.store.KeyEstimates;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * Which of a request's totals come first.
+ *
+ * @param field the position in {@code by} of the field that orders them, or -1
+ * @param measure otherwise, the measure whose estimate does
+ * @param search in lower case; a total is left out unless one of its values contains this
+ */
+record TotalsOrder(
+    List<Field> by, int field, int measure, boolean descending, String search, int top) {
+
+  /** Takes every total, the largest first. */
+  static final TotalsOrder ALL = new TotalsOrder(List.of(), -1, 0, true, "", Integer.MAX_VALUE);
+
+  /** By a field or a measure; descending if its name follows a minus sign. */
+  static TotalsOrder of(
+      Optional<String> sort, String search, int top, List<Field> by, List<Measure> measures) {
+    String key = sort.orElse("-" + measures.get(0).name());
+    boolean descending = key.startsWith("-");
+    String name = key.substring(descending ? 1 : 0);
+    List<String> names = measures.stream().map(Measure::name).toList();
+    int field = by.stream().map(Field::name).toList().indexOf(name);
+    if (field < 0 && !names.contains(name)) {
+      throw ApiError.badRequest(
+          "Choose 'sort' from 'by' or from: " + String.join(", ", names) + ".");
+    }
+    return new TotalsOrder(
+        by,
+        field,
+        Math.max(0, names.indexOf(name)),
+        descending,
+        search.toLowerCase(Locale.ROOT),
+        top);
+  }
+
+  /** Those that match the search, in order. */
+  List<GroupTotal> arrange(List<GroupTotal> totals) {
+    return totals.stream()
+        .filter(total -> matches(total.group()))
+        .sorted(comparator(GroupTotal::group, total -> total.bounds().get(measure).estimate()))
+        .toList();
+  }
+
+  /** How many keys match the search, and the first of them in no order. */
+  record Leaders(int matches, Set<GroupKeyValues> keys) {}
+
+  Leaders leadersOf(KeyEstimates all) {
+    Comparator<Integer> order = comparator(all::key, all::estimate);
+    PriorityQueue<Integer> lastFirst = new PriorityQueue<>(order.reversed());
+    int matches = 0;
+    for (int key = 0; key < all.size(); key++) {
+      if (search.isEmpty() || matches(all.key(key))) {
+        if (++matches <= top) {
+          lastFirst.add(key);
+        } else if (order.compare(key, lastFirst.element()) < 0) {
+          lastFirst.remove();
+          lastFirst.add(key);
+        }
+      }
+    }
+    return new Leaders(matches, lastFirst.stream().map(all::key).collect(Collectors.toSet()));
+  }
+
+  private <T> Comparator<T> comparator(
+      Function<T, GroupKeyValues> keyOf, ToDoubleFunction<T> estimateOf) {
+    if (field < 0) {
+      // An undefined estimate is NaN, which comes last with either sign.
+      return Comparator.<T>comparingDouble(
+              each -> (descending ? -1 : 1) * estimateOf.applyAsDouble(each))
+          .thenComparing(keyOf);
+    }
+    Comparator<String> ascending =
+        by.get(field).isText() || by.get(field).type() == Field.Type.BOOLEAN
+            ? Comparator.naturalOrder()
+            : Comparator.comparing(BigDecimal::new);
+    return Comparator.comparing(
+            keyOf.andThen(key -> key.value(field)),
+            Comparator.nullsLast(descending ? ascending.reversed() : ascending))
+        .thenComparing(keyOf);
+  }
+
+  private boolean matches(GroupKeyValues key) {
+    return search.isEmpty()
+        || IntStream.range(0, key.size())
+            .mapToObj(key::value)
+            .anyMatch(value -> value != null && value.toLowerCase(Locale.ROOT).contains(search));
+  }
+}

@@ -1,0 +1,233 @@
+package dev.weir.gateway.log;
+
+import dev.weir.gateway.store.RollupArchive;
+import dev.weir.gateway.store.RollupLog;
+import dev.weir.gateway.store.SavedPart;
+import dev.weir.gateway.store.SavedPeriod;
+import dev.weir.gateway.store.ShardQuarterHourSums;
+import dev.weir.kafka.KafkaFutures;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.RecordSink;
+import dev.weir.kafka.follow.TopicReader;
+import java.nio.ByteBuffer;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.IsolationLevel;
+import org.apache.kafka.common.TopicPartition;
+
+/**
+ * Keeps rollups in Kafka. The topics are only ever appended to, and an index entry is written after
+ * its parts, so a writer that is stale or dies half way only adds records that nobody chooses.
+ *
+ * <p>Any thread may read parts. One at a time does the rest, and closes it after a run of writes.
+ */
+public final class RollupTopics implements RollupLog, AutoCloseable {
+
+  /** Half of Kafka's default limit on a batch. */
+  private static final int RECORD_BYTES = 512 << 10;
+
+  private static final int PARTS_PER_READER = 128;
+  private static final int MOST_READERS = 3;
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  private final KafkaSettings kafka;
+  private final TopicNames topics;
+  private final TopicPartition index;
+  private final String jobId;
+  private final SecureRandom ids = new SecureRandom();
+  private Producer<byte[], byte[]> producer;
+
+  // The part of the index that has been read.
+  private long indexStart = -1;
+  private long indexEnd;
+
+  /** The id is that of the job's first version. */
+  public RollupTopics(KafkaSettings kafka, TopicNames topics, String jobId) {
+    this.kafka = kafka;
+    this.topics = topics;
+    this.jobId = jobId;
+    index = new TopicPartition(topics.rollups(), 0);
+  }
+
+  TopicPartition partitionOf(SavedPart.Tier tier) {
+    return switch (tier) {
+      case DRAFTS -> new TopicPartition(topics.sums(), 1);
+      case QUARTERS -> new TopicPartition(topics.quarterHours(), 0);
+      case DAYS -> new TopicPartition(topics.rollups(), 1);
+    };
+  }
+
+  TopicReader reader() {
+    return new TopicReader(kafka.patient(), IsolationLevel.READ_UNCOMMITTED, PATIENCE);
+  }
+
+  boolean has(TopicReader reader, SavedPart.Tier tier) {
+    return reader.partitionsOf(partitionOf(tier).topic()).contains(partitionOf(tier));
+  }
+
+  /** Brings an archive up to the end of the index, and says whether the topics exist. */
+  public boolean readIndexInto(RollupArchive archive) {
+    try (TopicReader reader = reader()) {
+      if (!has(reader, SavedPart.Tier.DAYS)) {
+        indexStart = -1;
+        return false;
+      }
+      long start = reader.start(index);
+      long end = reader.end(index);
+      boolean continues = start == indexStart && end >= indexEnd;
+      List<SavedPeriod> found = new ArrayList<>();
+      reader.readRange(
+          index,
+          continues ? indexEnd : start,
+          end,
+          mending(record -> SavedPeriod.parse(record.value(), jobId).ifPresent(found::add)));
+      if (continues) {
+        found.forEach(archive::note);
+      } else {
+        archive.replaceIndex(found);
+      }
+      indexStart = start;
+      indexEnd = end;
+      return has(reader, SavedPart.Tier.QUARTERS);
+    }
+  }
+
+  private static RecordSink mending(Consumer<ConsumerRecord<byte[], byte[]>> onRecord) {
+    return RecordSink.of(onRecord).onDamage(RecordSink.Damage.MEND_OR_PASS_OVER);
+  }
+
+  @Override
+  public void read(List<SavedPart> wanted, BiConsumer<SavedPart, byte[]> found) {
+    List<List<SavedPart>> shares = new ArrayList<>();
+    for (SavedPart.Tier tier : SavedPart.Tier.values()) {
+      List<SavedPart> parts =
+          wanted.stream()
+              .filter(part -> part.tier() == tier)
+              .sorted(Comparator.comparingLong(SavedPart::firstOffset))
+              .toList();
+      int each = Math.max(PARTS_PER_READER, 1 + parts.size() / MOST_READERS);
+      for (int from = 0; from < parts.size(); from += each) {
+        shares.add(parts.subList(from, Math.min(parts.size(), from + each)));
+      }
+    }
+    (wanted.size() > PARTS_PER_READER ? shares.parallelStream() : shares.stream())
+        .forEach(share -> readInOrder(share, found));
+  }
+
+  /** Takes parts of one tier, by their offsets. Those that adjoin are read in one go. */
+  private void readInOrder(List<SavedPart> parts, BiConsumer<SavedPart, byte[]> found) {
+    try (TopicReader reader = reader()) {
+      if (!has(reader, parts.get(0).tier())) {
+        return;
+      }
+      TopicPartition partition = partitionOf(parts.get(0).tier());
+      long start = reader.start(partition);
+      long end = reader.end(partition);
+      RecordSink sink = mending(new Assembler(parts, found)::take);
+      for (int next = 0; next < parts.size(); ) {
+        long from = parts.get(next).firstOffset();
+        long to = from;
+        for (; next < parts.size() && parts.get(next).firstOffset() <= to; next++) {
+          to = Math.max(to, parts.get(next).lastOffset() + 1);
+        }
+        reader.readRange(partition, Math.max(start, from), Math.min(end, to), sink);
+      }
+    }
+  }
+
+  /** Joins each part's records, among which may be those of another writer. */
+  private static final class Assembler {
+    private final Map<Long, SavedPart> byId = new HashMap<>();
+    private final Map<Long, SavedPart> unkeyedByOffset = new HashMap<>();
+    private final Map<SavedPart, List<byte[]>> begun = new HashMap<>();
+    private final BiConsumer<SavedPart, byte[]> found;
+
+    Assembler(List<SavedPart> parts, BiConsumer<SavedPart, byte[]> found) {
+      this.found = found;
+      for (SavedPart part : parts) {
+        if (part.id() == 0) {
+          unkeyedByOffset.put(part.firstOffset(), part);
+        } else {
+          byId.put(part.id(), part);
+        }
+      }
+    }
+
+    void take(ConsumerRecord<byte[], byte[]> record) {
+      SavedPart part =
+          record.serializedKeySize() == Long.BYTES
+              ? byId.get(ByteBuffer.wrap(record.key()).getLong())
+              : unkeyedByOffset.get(record.offset());
+      if (part == null) {
+        return;
+      }
+      begun.computeIfAbsent(part, any -> new ArrayList<>()).add(record.value());
+      if (record.offset() == part.lastOffset()) {
+        ByteBuffer whole =
+            ByteBuffer.allocate(begun.get(part).stream().mapToInt(each -> each.length).sum());
+        begun.remove(part).forEach(whole::put);
+        found.accept(part, whole.array());
+      }
+    }
+  }
+
+  @Override
+  public SavedPart write(SavedPart.Tier tier, ShardQuarterHourSums.Edition edition, byte[] bytes) {
+    long id = ids.nextLong() | 1;
+    byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(id).array();
+    List<Long> offsets = new ArrayList<>();
+    for (int from = 0; from < bytes.length; from += RECORD_BYTES) {
+      byte[] value = Arrays.copyOfRange(bytes, from, Math.min(bytes.length, from + RECORD_BYTES));
+      offsets.add(append(partitionOf(tier), key, value));
+    }
+    return new SavedPart(edition, tier, id, offsets.get(0), offsets.get(offsets.size() - 1));
+  }
+
+  @Override
+  public void index(SavedPeriod period) {
+    append(index, null, period.toBytes(jobId));
+  }
+
+  /** Gives the record's offset. */
+  long append(TopicPartition to, byte[] key, byte[] value) {
+    if (producer == null) {
+      producer =
+          kafka.producer(
+              Map.of(
+                  "acks",
+                  "all",
+                  "compression.type",
+                  "lz4",
+                  "linger.ms",
+                  0,
+                  "max.block.ms",
+                  PATIENCE.toMillis(),
+                  "request.timeout.ms",
+                  (int) PATIENCE.toMillis()));
+    }
+    return KafkaFutures.await(
+            producer.send(new ProducerRecord<>(to.topic(), to.partition(), key, value)))
+        .offset();
+  }
+
+  /** Ends the connections through which it has written. It can be used again. */
+  @Override
+  public void close() {
+    if (producer != null) {
+      producer.close(Duration.ZERO);
+      producer = null;
+    }
+  }
+}

@@ -1,0 +1,164 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.job.WindowArithmetic;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Covers ranges of one version of a query with the fewest pieces: days, then quarters of an hour,
+ * and single windows at the edges. Guarded by the {@link ResultStore}.
+ */
+record RangeCover(RangeFacts facts, MergedRuns runs) {
+
+  /** The pieces of one range. */
+  record Plan(List<WholePeriod> wholes, List<List<WindowIndexEntry>> windows) {}
+
+  private DaySums periods() {
+    return facts.periods();
+  }
+
+  /**
+   * Covers each range between some window boundaries. All that must be read from Kafka is asked for
+   * at once, by an {@link UnanswerableException}.
+   *
+   * @param rows gives the rows of single windows, or throws that
+   */
+  List<RangeContributions> spans(
+      List<Long> boundsMs, Function<List<ResultLocation>, List<ShardResult>> rows) {
+    List<RangeContributions> spans = new ArrayList<>();
+    List<Plan> plans = new ArrayList<>();
+    for (int index = 1; index < boundsMs.size(); index++) {
+      spans.add(withoutRows(boundsMs.get(index - 1), boundsMs.get(index)));
+      plans.add(plan(boundsMs.get(index - 1), boundsMs.get(index), any -> true));
+    }
+    long toMs = boundsMs.get(boundsMs.size() - 1);
+    if (spans.size() == 1) {
+      boolean isGrowing = periods().held().ceilingKey(toMs + QuarterHourSums.LENGTH_MS) == null;
+      runs.takeFrom(plans.get(0).wholes, facts.rules(), isGrowing).forEach(spans.get(0)::add);
+    }
+    fill(spans, plans, rows);
+    return spans;
+  }
+
+  private RangeContributions withoutRows(long fromMs, long toMs) {
+    RangeContributions span = new RangeContributions(facts.rules());
+    if (fromMs < toMs) {
+      periods()
+          .held()
+          .subMap(QuarterHourSums.startOf(fromMs), toMs)
+          .values()
+          .forEach(span::drawsOn);
+      span.count(facts.counts(fromMs, toMs));
+      span.count(facts.events(fromMs, toMs));
+      span.extendBy(facts.edges(fromMs, toMs));
+      if (!facts.shortIn(fromMs, toMs).isEmpty()) {
+        span.add(List.of(new UnboundedContribution(facts.rules())));
+      }
+    }
+    return span;
+  }
+
+  /** A quarter that may not be taken whole is divided into windows, wherever it lies. */
+  Plan plan(long fromMs, long toMs, Predicate<QuarterSummary> mayBeWhole) {
+    Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
+    Predicate<QuarterSummary> fits = mayBeWhole.and(quarter -> quarter.isWithin(fromMs, toMs));
+    for (long dayMs = WindowArithmetic.floor(fromMs, SavedPeriod.DAY_MS);
+        dayMs < toMs && fromMs < toMs;
+        dayMs += SavedPeriod.DAY_MS) {
+      boolean isAtHand =
+          !periods().isOld(dayMs)
+              && !periods().held().subMap(dayMs, dayMs + SavedPeriod.DAY_MS).isEmpty();
+      Optional<WholePeriod> day = !isAtHand ? wholeDay(dayMs, fits) : Optional.empty();
+      if (day.isPresent()) {
+        plan.wholes.add(day.get());
+        continue;
+      }
+      for (QuarterSummary quarter :
+          periods()
+              .summaries(Math.max(fromMs, dayMs), Math.min(toMs, dayMs + SavedPeriod.DAY_MS))) {
+        Optional.of(quarter)
+            .filter(fits)
+            .flatMap(this::wholeQuarter)
+            .ifPresentOrElse(
+                plan.wholes::add, () -> plan.windows.addAll(facts.windows(quarter, fromMs, toMs)));
+      }
+    }
+    return plan;
+  }
+
+  private Optional<WholePeriod> wholeDay(long dayMs, Predicate<QuarterSummary> fits) {
+    List<QuarterSummary> quarters = periods().summaries(dayMs, dayMs + SavedPeriod.DAY_MS);
+    return periods()
+        .saved()
+        .day(dayMs, quarters)
+        .filter(day -> quarters.stream().allMatch(fits))
+        .map(
+            day ->
+                new WholePeriod(
+                    new WholePeriod.Id(dayMs, SavedPeriod.DAY_MS, day.progress()),
+                    true,
+                    null,
+                    day));
+  }
+
+  /** Empty if neither the gateway nor Kafka has its rollups. */
+  Optional<WholePeriod> wholeQuarter(QuarterSummary quarter) {
+    long startMs = quarter.startMs();
+    var id = new WholePeriod.Id(startMs, QuarterHourSums.LENGTH_MS, quarter.progress());
+    boolean isSettled =
+        periods().isOld(startMs)
+            || (periods().hasPassed(startMs + QuarterHourSums.LENGTH_MS)
+                && quarter.counts().areAllExact());
+    return periods()
+        .held(startMs)
+        .filter(QuarterHourSums::hasSums)
+        .map(held -> new WholePeriod(id, isSettled, held.rollups(), null))
+        .or(
+            () ->
+                periods()
+                    .saved()
+                    .quarter(startMs)
+                    .filter(saved -> saved.progress() == quarter.progress())
+                    .map(saved -> new WholePeriod(id, isSettled, null, saved)));
+  }
+
+  /** Adds the pieces of each plan to its span. */
+  void fill(
+      List<RangeContributions> spans,
+      List<Plan> plans,
+      Function<List<ResultLocation>, List<ShardResult>> rows) {
+    Iterator<PeriodRollups> wholes =
+        facts
+            .archive()
+            .rollupsOf(plans.stream().flatMap(plan -> plan.wholes.stream()).toList())
+            .iterator();
+    Iterator<ShardResult> singles =
+        rows.apply(
+                plans.stream()
+                    .flatMap(plan -> plan.windows.stream())
+                    .flatMap(List::stream)
+                    .map(WindowIndexEntry::best)
+                    .toList())
+            .iterator();
+    for (int index = 0; index < spans.size(); index++) {
+      RangeContributions span = spans.get(index);
+      for (int left = plans.get(index).wholes.size(); left > 0; left--) {
+        Stream.of(Certainty.values()).map(wholes.next()::of).forEach(span::add);
+      }
+      for (List<WindowIndexEntry> window : plans.get(index).windows) {
+        List<ShardContribution> pieces = new ArrayList<>();
+        window.forEach(
+            entry ->
+                pieces.add(
+                    new ShardContribution.Single(
+                        singles.next(), entry.certainty(), facts.rules())));
+        span.add(pieces);
+      }
+    }
+  }
+}

@@ -1,0 +1,183 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.edge.WindowEdges;
+import dev.weir.core.merge.Stragglers;
+import java.util.Collection;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * What one version of a query knows about a range of windows, apart from their rows. A quarter of
+ * an hour that lies wholly in the range is taken from its summary, and any other from its single
+ * windows. If those must be read first, a method throws {@link UnanswerableException}. Guarded by
+ * the {@link ResultStore}.
+ */
+record RangeFacts(
+    TotalsRules rules,
+    int shards,
+    DaySums periods,
+    ShortWindows shortWindows,
+    RollupArchive archive) {
+
+  private long windowMs() {
+    return rules.schedule().slideMs();
+  }
+
+  /** The entries of each window of a quarter that starts in a range. */
+  Collection<List<WindowIndexEntry>> windows(QuarterSummary quarter, long fromMs, long toMs) {
+    return inDetail(quarter)
+        .orElseThrow(() -> RollupArchive.gone(quarter.startMs()))
+        .windows(fromMs, toMs);
+  }
+
+  /** Empty if Kafka has only its summary. */
+  Optional<QuarterHourSums> inDetail(QuarterSummary quarter) {
+    Optional<SavedPeriod> saved = periods.toRevive(quarter.startMs());
+    Optional<QuarterHourSums> held = periods.held(quarter.startMs());
+    if (held.isEmpty() && saved.isPresent()) {
+      throw archive.mustRevive(saved.get());
+    }
+    return held;
+  }
+
+  WindowCountsByCertainty counts(long fromMs, long toMs) {
+    WindowCountsByCertainty counts = WindowCountsByCertainty.NONE;
+    NavigableSet<Long> lacking = shortIn(fromMs, toMs);
+    for (QuarterSummary quarter : periods.summaries(fromMs, toMs)) {
+      counts =
+          counts.plus(
+              quarter.isWithin(fromMs, toMs)
+                  ? quarter.counts()
+                  : QuarterHourSums.counts(windows(quarter, fromMs, toMs), shards));
+      Set<Long> own = lacking.subSet(quarter.firstMs(), quarter.lastMs() + 1);
+      counts = own.isEmpty() ? counts : counts.plus(countsOf(quarter, own).toReopen());
+    }
+    return counts.outOf((int) ((toMs - fromMs) / windowMs()));
+  }
+
+  /** Of some of a quarter's windows or, where those can no longer be told apart, of all. */
+  private WindowCountsByCertainty countsOf(QuarterSummary quarter, Set<Long> positionsMs) {
+    return inDetail(quarter)
+        .map(its -> positionsMs.stream().flatMap(ms -> its.windows(ms, ms + 1).stream()).toList())
+        .map(windows -> QuarterHourSums.counts(windows, shards))
+        .orElse(quarter.counts());
+  }
+
+  RangeEvents events(long fromMs, long toMs) {
+    return periods.summaries(fromMs, toMs).stream()
+        .map(
+            each ->
+                each.isWithin(fromMs, toMs)
+                    ? each.events()
+                    : RangeEvents.of(windows(each, fromMs, toMs)))
+        .reduce(RangeEvents.ofCutByChange(cutByChange(fromMs, toMs)), RangeEvents::plus);
+  }
+
+  /** How many windows in a range lack what came before their version, and are not yet recounted. */
+  private int cutByChange(long fromMs, long toMs) {
+    long untilMs = Math.min(toMs, rules.predatesChangeUntilMs());
+    return periods.summaries(fromMs, untilMs).stream()
+        .filter(quarter -> quarter.counts().uncounted() > 0)
+        .map(
+            quarter ->
+                divided(quarter, fromMs, untilMs)
+                    .map(its -> QuarterHourSums.counts(its.windows(fromMs, untilMs), shards))
+                    .orElse(quarter.counts()))
+        .mapToInt(WindowCountsByCertainty::uncounted)
+        .sum();
+  }
+
+  /** Empty if the summary will do, or must. It then counts too much, and never too little. */
+  private Optional<QuarterHourSums> divided(QuarterSummary quarter, long fromMs, long toMs) {
+    return quarter.isWithin(fromMs, toMs) ? Optional.empty() : inDetail(quarter);
+  }
+
+  /**
+   * The events that were counted here as unused, and that a range of windows may lack. The range
+   * may be of another version.
+   *
+   * <p>In event time a window counts the late and wild events that came while it was the next to
+   * close. A range may lack those that came during it, whose times may be wrong, and those that
+   * came at any time after it with times that may be in it.
+   */
+  UnusedEvents unusedFor(long fromMs, long toMs) {
+    UnusedEvents own = counted(fromMs, toMs);
+    if (!rules.query().isInEventTime() || fromMs == toMs) {
+      return own;
+    }
+    long latenessMs = rules.schedule().latenessMs();
+    UnusedEvents during = counted(fromMs - latenessMs - windowMs() + 1, toMs - latenessMs);
+    UnusedEvents after =
+        periods.summaries(toMs - latenessMs, Long.MAX_VALUE).stream()
+            .filter(quarter -> quarter.counted().mayHaveLateEventsOf(fromMs, toMs))
+            .flatMap(quarter -> countedSince(quarter, toMs - latenessMs))
+            .filter(events -> events.mayHaveLateEventsOf(fromMs, toMs))
+            .map(WindowEvents::unused)
+            .reduce(UnusedEvents.NONE, UnusedEvents::plus);
+    return new UnusedEvents(
+        own.all(),
+        own.invalid() + counted(toMs, toMs + latenessMs).invalid(),
+        during.late() + after.late(),
+        during.wild(),
+        during.lateError() + after.lateError());
+  }
+
+  /** Recent late events are told apart by window, and older ones by quarter. */
+  private Stream<WindowEvents> countedSince(QuarterSummary quarter, long fromMs) {
+    Optional<QuarterHourSums> detail =
+        periods.isOld(quarter.startMs())
+            ? divided(quarter, fromMs, Long.MAX_VALUE)
+            : inDetail(quarter);
+    return detail
+        .map(its -> its.events(fromMs, Long.MAX_VALUE))
+        .orElse(Stream.of(quarter.counted()));
+  }
+
+  /** What the windows that start in a range have counted. */
+  private UnusedEvents counted(long fromMs, long toMs) {
+    return periods.summaries(fromMs, toMs).stream()
+        .flatMap(
+            quarter ->
+                divided(quarter, fromMs, toMs)
+                    .map(its -> its.events(fromMs, toMs))
+                    .orElse(Stream.of(quarter.counted())))
+        .map(WindowEvents::unused)
+        .reduce(UnusedEvents.NONE, UnusedEvents::plus);
+  }
+
+  /** The doubt about the cuts at which a range begins and ends. */
+  WindowEdges edges(long fromMs, long toMs) {
+    return edgesOfWindow(fromMs).then(edgesOfWindow(toMs - windowMs()));
+  }
+
+  private WindowEdges edgesOfWindow(long atMs) {
+    QuarterSummary quarter = quarterOf(atMs).orElse(null);
+    if (quarter == null) {
+      return WindowEdges.SOUND;
+    }
+    if (atMs == quarter.firstMs() || atMs == quarter.lastMs()) {
+      return atMs == quarter.firstMs() ? quarter.firstEdges() : quarter.lastEdges();
+    }
+    return QuarterSummary.edgesOf(
+        windows(quarter, atMs, atMs + 1).stream().flatMap(List::stream).toList());
+  }
+
+  private Optional<QuarterSummary> quarterOf(long positionMs) {
+    return periods.summaries(positionMs, positionMs + 1).stream().findAny();
+  }
+
+  /** The positions of the windows in a range that lack stragglers. */
+  NavigableSet<Long> shortIn(long fromMs, long toMs) {
+    return shortWindows.in(
+        rules,
+        fromMs,
+        toMs,
+        atMs ->
+            quarterOf(atMs)
+                .map(its -> its.stragglers().getOrDefault(atMs, Stragglers.NONE).included())
+                .orElse(Long.MAX_VALUE));
+  }
+}

@@ -1,0 +1,287 @@
+package dev.weir.gateway.store;
+
+import dev.weir.gateway.table.DiskCache;
+import dev.weir.gateway.table.PageSpace;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store's view of the durable rollups: it takes their index, and reads back those that a total or
+ * a late recount needs. Thread safe, by the store's lock, which it never holds while it reads.
+ */
+public final class RollupArchive {
+
+  private static final Logger LOG = LoggerFactory.getLogger(RollupArchive.class);
+
+  /** A shard's rollups count as at least this much, which limits the heap that small ones take. */
+  private static final long LEAST_SHARD_BYTES = 64 << 10;
+
+  private final ResultStore store;
+  private final Map<SavedPeriod, PeriodRollups> leastRecentFirst =
+      new LinkedHashMap<>(16, 0.75f, true);
+  private volatile RollupLog log;
+  private volatile boolean isWritten;
+  private long cachedBytes;
+  private long resumeMs;
+
+  RollupArchive(ResultStore store) {
+    this.store = store;
+  }
+
+  public void readFrom(RollupLog source) {
+    log = source;
+  }
+
+  /**
+   * Sets whether rollups can be written, in which case no sums are let go before they have been.
+   */
+  public void setWritten(boolean written) {
+    isWritten = written;
+  }
+
+  boolean isWritten() {
+    return isWritten;
+  }
+
+  /** Takes an entry of the index. They may come in any order, and more than once. */
+  public void note(SavedPeriod period) {
+    synchronized (store) {
+      QueryResultHistory history = store.catalog().history(period.query()).orElse(null);
+      if (history == null || period.parts().size() != history.shards()) {
+        return;
+      }
+      history.periods().note(period);
+      resumeMs = Math.max(resumeMs, period.resumeMs());
+      period
+          .summary()
+          .map(QuarterSummary::stragglers)
+          .orElse(Map.of())
+          .forEach(
+              (atMs, its) ->
+                  store.catalog().shortWindows().note(history.rules(), atMs, its.before()));
+      store.totals().forgetSpans();
+    }
+  }
+
+  /** Takes the whole index afresh, as it must once the oldest entries have expired. */
+  public void replaceIndex(List<SavedPeriod> periods) {
+    synchronized (store) {
+      store.catalog().all().forEach(history -> history.periods().saved().clear());
+      periods.forEach(this::note);
+      store.totals().forgetSpans();
+    }
+  }
+
+  /**
+   * From when results and recounts must be read for the rollups to miss none, or the largest long.
+   */
+  public long resumeMs() {
+    synchronized (store) {
+      return resumeMs == 0 ? Long.MAX_VALUE : resumeMs;
+    }
+  }
+
+  /** Where some sums are, if a durable rollup has just those. */
+  public Optional<SavedPart> partFor(ShardQuarterHourSums sums) {
+    synchronized (store) {
+      return periodsOf(sums.key().query())
+          .saved()
+          .quarter(sums.key().periodMs())
+          .map(period -> period.parts().get(sums.key().shard()))
+          .filter(part -> part.standsFor(sums.edition()));
+    }
+  }
+
+  private DaySums periodsOf(String query) {
+    return store.catalog().history(query).orElseThrow().periods();
+  }
+
+  void clear() {
+    leastRecentFirst.clear();
+    cachedBytes = 0;
+    resumeMs = 0;
+  }
+
+  long bytes() {
+    return cachedBytes;
+  }
+
+  /** Throws, unless the store holds whatever was saved of the quarter to which a result belongs. */
+  void requireQuarterOf(ShardResult result) {
+    Optional<SavedPeriod> saved =
+        store
+            .catalog()
+            .history(result)
+            .periods()
+            .toRevive(QuarterHourSums.startOf(result.positionMs()));
+    if (saved.isPresent()) {
+      throw mustRevive(saved.get());
+    }
+  }
+
+  UnanswerableException mustRevive(SavedPeriod quarter) {
+    return mustRead(() -> revive(quarter));
+  }
+
+  private void revive(SavedPeriod quarter) {
+    var found = readParts(List.of(quarter), this::parseQuarter);
+    synchronized (store) {
+      found.forEach(periodsOf(quarter.query())::revive);
+    }
+  }
+
+  /**
+   * All of them, in order, or an {@link UnanswerableException} that can read those that are absent.
+   */
+  List<PeriodRollups> rollupsOf(List<WholePeriod> periods) {
+    List<SavedPeriod> saved = savedOf(periods);
+    if (!leastRecentFirst.keySet().containsAll(saved)) {
+      throw mustRead(() -> cache(saved));
+    }
+    return periods.stream()
+        .map(each -> each.held() != null ? each.held() : leastRecentFirst.get(each.saved()))
+        .toList();
+  }
+
+  private static List<SavedPeriod> savedOf(List<WholePeriod> periods) {
+    return periods.stream().map(WholePeriod::saved).filter(Objects::nonNull).toList();
+  }
+
+  /** The same, but it reads them now, and keeps none. It throws if any is gone. */
+  List<PeriodRollups> read(List<WholePeriod> periods) {
+    Map<SavedPeriod, PeriodRollups> found = find(savedOf(periods));
+    return periods.stream()
+        .map(
+            each ->
+                Optional.ofNullable(each.held())
+                    .or(() -> Optional.ofNullable(found.get(each.saved())))
+                    .orElseThrow(() -> gone(each.id().startMs())))
+        .toList();
+  }
+
+  private Map<SavedPeriod, PeriodRollups> find(List<SavedPeriod> wanted) {
+    Map<SavedPeriod, PeriodRollups> found = new HashMap<>();
+    synchronized (store) {
+      wanted.forEach(period -> found.computeIfAbsent(period, leastRecentFirst::get));
+    }
+    readParts(
+            wanted.stream().filter(period -> !found.containsKey(period)).toList(),
+            this::parseRollups)
+        .forEach((period, shards) -> found.put(period, new PeriodRollups(shards)));
+    return found;
+  }
+
+  /** Those that one total wants are kept even beyond the budget, within reason. */
+  private void cache(List<SavedPeriod> wanted) {
+    Map<SavedPeriod, PeriodRollups> found = new HashMap<>();
+    int step = 1 + wanted.size() / 16;
+    for (int from = 0; from < wanted.size(); from += step) {
+      found.putAll(find(wanted.subList(from, Math.min(wanted.size(), from + step))));
+      if (found.values().stream().mapToLong(RollupArchive::weight).sum()
+          > store.room().dayBytes()) {
+        throw new UnanswerableException(
+            UnanswerableException.Why.TOO_LARGE,
+            "That range has more rollups than this gateway can hold. Begin and end it, and any step, at midnight UTC, or shorten it, or raise --disk-mb.");
+      }
+    }
+    synchronized (store) {
+      found.forEach(
+          (period, rollups) ->
+              cachedBytes += leastRecentFirst.put(period, rollups) == null ? weight(rollups) : 0);
+      var oldest = leastRecentFirst.values().iterator();
+      while (cachedBytes > store.room().oldRollupsBytes()
+          && leastRecentFirst.size() > found.size()) {
+        cachedBytes -= weight(oldest.next());
+        oldest.remove();
+      }
+    }
+  }
+
+  private static long weight(PeriodRollups rollups) {
+    return Math.max(rollups.bytes(), LEAST_SHARD_BYTES * rollups.shards().size());
+  }
+
+  /** Each shard's part of those periods that are whole. The others are marked as gone. */
+  private <T> Map<SavedPeriod, List<T>> readParts(
+      List<SavedPeriod> periods, BiFunction<SavedPeriod, byte[], Optional<T>> parser) {
+    Map<SavedPart, SavedPeriod> owners = new HashMap<>();
+    periods.forEach(period -> period.parts().forEach(part -> owners.put(part, period)));
+    Map<SavedPart, T> parsed = new ConcurrentHashMap<>();
+    if (!periods.isEmpty()) {
+      log.read(
+          List.copyOf(owners.keySet()),
+          (part, bytes) ->
+              parser.apply(owners.get(part), bytes).ifPresent(it -> parsed.put(part, it)));
+    }
+    Map<SavedPeriod, List<T>> whole = new HashMap<>();
+    synchronized (store) {
+      for (SavedPeriod period : periods) {
+        if (parsed.keySet().containsAll(period.parts())) {
+          whole.put(period, period.parts().stream().map(parsed::get).toList());
+        } else {
+          periodsOf(period.query()).saved().markGone(period);
+        }
+      }
+    }
+    return whole;
+  }
+
+  private Optional<ShardQuarterHourSums> parseQuarter(SavedPeriod quarter, byte[] bytes) {
+    return ShardQuarterHourSums.parse(bytes, store::rulesOfSaved, space())
+        .filter(
+            sums ->
+                sums.key().query().equals(quarter.query())
+                    && sums.key().periodMs() == quarter.startMs())
+        .filter(
+            sums ->
+                sums.hasSums()
+                    && sums.key().shard() >= 0
+                    && sums.key().shard() < quarter.parts().size());
+  }
+
+  private Optional<Map<Certainty, Rollup>> parseRollups(SavedPeriod period, byte[] bytes) {
+    return period.summary().isPresent()
+        ? parseQuarter(period, bytes).map(ShardQuarterHourSums::rollupsInUse)
+        : PeriodRollups.parseShard(bytes, store.rulesOfSaved(period.query()), space());
+  }
+
+  private PageSpace space() {
+    return store.room().disk().forPagesOf(DiskCache.Lifetime.A_DAY);
+  }
+
+  private static UnanswerableException mustRead(Runnable read) {
+    return new UnanswerableException(
+        UnanswerableException.Why.CATCHING_UP,
+        "This gateway is reading old rollups from Kafka. Try again soon.",
+        () -> {
+          try {
+            read.run();
+          } catch (InterruptException stopping) {
+            throw stopping;
+          } catch (KafkaException e) {
+            LOG.warn("Cannot read old rollups from Kafka: {}", e.toString());
+            throw new UnanswerableException(
+                UnanswerableException.Why.CATCHING_UP,
+                "This gateway cannot read old rollups from Kafka. Try again soon.");
+          }
+        });
+  }
+
+  static UnanswerableException gone(long startMs) {
+    return new UnanswerableException(
+        UnanswerableException.Why.FORGOTTEN,
+        "Kafka no longer has the quarter of an hour from %s. That far back, begin and end a range at midnight UTC."
+            .formatted(Instant.ofEpochMilli(startMs)));
+  }
+}

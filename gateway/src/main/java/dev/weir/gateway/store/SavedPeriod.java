@@ -1,0 +1,91 @@
+package dev.weir.gateway.store;
+
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An entry of the index of durable rollups: one query's quarter of an hour or UTC day, with a part
+ * for each shard. An entry is whole in itself, and is never added to another of the same period. Of
+ * two, the one with more results and recounts holds. Immutable.
+ */
+public final class SavedPeriod {
+
+  static final long DAY_MS = 86_400_000;
+  private static final int VERSION = 1;
+
+  private final String query;
+  private final long startMs;
+  private final List<SavedPart> parts;
+
+  /** Empty for a day, which is described by its quarters. */
+  private final Optional<QuarterSummary> summary;
+
+  private final long resumeMs;
+
+  SavedPeriod(
+      String query,
+      long startMs,
+      List<SavedPart> parts,
+      Optional<QuarterSummary> summary,
+      long resumeMs) {
+    this.query = query;
+    this.startMs = startMs;
+    this.parts = List.copyOf(parts);
+    this.summary = summary;
+    this.resumeMs = resumeMs;
+  }
+
+  String query() {
+    return query;
+  }
+
+  long startMs() {
+    return startMs;
+  }
+
+  List<SavedPart> parts() {
+    return parts;
+  }
+
+  Optional<QuarterSummary> summary() {
+    return summary;
+  }
+
+  /** Its writer had saved all that was committed before this time. It is 0 if that is not known. */
+  long resumeMs() {
+    return resumeMs;
+  }
+
+  long progress() {
+    return parts.stream()
+        .mapToLong(part -> (long) part.edition().results() + part.edition().recounts())
+        .sum();
+  }
+
+  /**
+   * The origin names the job, so that another in the same namespace does not take it for its own.
+   */
+  public byte[] toBytes(String origin) {
+    WireWriter out = new WireWriter().number(VERSION).text(origin).text(query).number(startMs);
+    out.list(parts, SavedPart::write).flag(summary.isPresent());
+    summary.ifPresent(its -> its.write(out));
+    return out.number(resumeMs).seal();
+  }
+
+  /** Empty unless the bytes are whole, of this version, and from this origin. */
+  public static Optional<SavedPeriod> parse(byte[] bytes, String origin) {
+    return WireReader.parse(
+        bytes, in -> in.number() == VERSION && origin.equals(in.text()) ? read(in) : null);
+  }
+
+  private static SavedPeriod read(WireReader in) {
+    return new SavedPeriod(
+        in.text().intern(),
+        in.number(),
+        in.list(SavedPart::read),
+        in.flag() ? Optional.of(QuarterSummary.read(in)) : Optional.empty(),
+        in.number());
+  }
+}

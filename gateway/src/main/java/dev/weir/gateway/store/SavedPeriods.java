@@ -1,0 +1,56 @@
+package dev.weir.gateway.store;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The best {@link SavedPeriod}s of one version of a query. Guarded by the {@link ResultStore}. */
+final class SavedPeriods {
+
+  private final NavigableMap<Long, SavedPeriod> quarters = new TreeMap<>();
+  private final NavigableMap<Long, SavedPeriod> days = new TreeMap<>();
+
+  /** Those whose parts Kafka was found to lack. Their summaries still hold. */
+  private final Set<SavedPeriod> gone = new HashSet<>();
+
+  void note(SavedPeriod period) {
+    NavigableMap<Long, SavedPeriod> tier = period.summary().isPresent() ? quarters : days;
+    SavedPeriod known = tier.get(period.startMs());
+    if (known == null || known.progress() <= period.progress()) {
+      tier.put(period.startMs(), period);
+      gone.remove(known);
+    }
+  }
+
+  void clear() {
+    quarters.clear();
+    days.clear();
+    gone.clear();
+  }
+
+  void markGone(SavedPeriod period) {
+    gone.add(period);
+  }
+
+  /** By their starts, whether or not their parts are gone. */
+  NavigableMap<Long, SavedPeriod> quarters() {
+    return quarters;
+  }
+
+  /** Empty if its parts are gone. */
+  Optional<SavedPeriod> quarter(long startMs) {
+    return Optional.ofNullable(quarters.get(startMs)).filter(period -> !gone.contains(period));
+  }
+
+  /** A day, if it has exactly the results and recounts that its quarters have now. */
+  Optional<SavedPeriod> day(long startMs, List<QuarterSummary> itsQuarters) {
+    return Optional.ofNullable(days.get(startMs))
+        .filter(day -> !gone.contains(day))
+        .filter(
+            day ->
+                day.progress() == itsQuarters.stream().mapToLong(QuarterSummary::progress).sum());
+  }
+}

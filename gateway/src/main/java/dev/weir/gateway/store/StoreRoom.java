@@ -1,0 +1,36 @@
+package dev.weir.gateway.store;
+
+import dev.weir.gateway.table.DiskCache;
+
+/**
+ * Divides a gateway's room. Its tables are on the disk or, with none that works, in the heap.
+ *
+ * @param heapBytes for what is known of each window, and for any tables that are not on the disk
+ */
+public record StoreRoom(long heapBytes, DiskCache disk) {
+
+  private static final long LEAST_ROLLUP_BYTES = 8 << 20;
+
+  /** For recent results and the day's sums. The other uses are shares of this, besides. */
+  public long dayBytes() {
+    return Math.max(heapBytes, disk.roomBytes() / 2);
+  }
+
+  /** For recounts, and results that were read again. */
+  long oldRowsBytes() {
+    return dayBytes() / 4;
+  }
+
+  long oldRollupsBytes() {
+    return dayBytes() / 4;
+  }
+
+  long mergedRunsBytes() {
+    return dayBytes() / 8;
+  }
+
+  /** One shard's rollups of a period pass through the heap whole when they are saved or read. */
+  long largestRollupBytes() {
+    return Math.max(LEAST_ROLLUP_BYTES, heapBytes / 2);
+  }
+}

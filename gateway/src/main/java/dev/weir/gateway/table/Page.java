@@ -1,0 +1,206 @@
+package dev.weir.gateway.table;
+
+import dev.weir.core.aggregate.GroupNames;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/**
+ * Up to {@value #ROWS} rows of a table, in bytes that are used as they lie. Immutable.
+ *
+ * <pre>
+ * int rows; for each column a byte for its form and an int for its place;
+ * an int for the place of each name, and one for their end; the names; the columns; padding
+ * </pre>
+ *
+ * A column's form is the bytes that a value takes: 1, 2 or 4 for whole numbers, 8 for doubles, and
+ * 0 for one double that all rows share. Equal columns have the same place.
+ */
+final class Page {
+
+  static final int ROWS = 8192;
+
+  private static final int BYTES_PER_COLUMN = 1 + Integer.BYTES;
+
+  /** So that a word can be read at any place in a name. */
+  private static final int PADDING = Long.BYTES;
+
+  private final ByteBuffer bytes;
+  private final int rows;
+  private final byte[] forms;
+  private final int[] places;
+
+  /** The columns that are not all 0. Most of those of exact sums are. */
+  private final int[] occupied;
+
+  private final int namePlaces;
+
+  Page(ByteBuffer bytes, int width) {
+    this.bytes = bytes;
+    rows = bytes.getInt(0);
+    forms = new byte[width];
+    places = new int[width];
+    for (int column = 0; column < width; column++) {
+      forms[column] = bytes.get(placeOfForm(column));
+      places[column] = bytes.getInt(placeOfForm(column) + 1);
+    }
+    occupied = IntStream.range(0, width).filter(c -> forms[c] != 0 || get(0, c) != 0).toArray();
+    namePlaces = placeOfForm(width);
+  }
+
+  private static int placeOfForm(int column) {
+    return Integer.BYTES + BYTES_PER_COLUMN * column;
+  }
+
+  /**
+   * The bytes of a page with a row for each name.
+   *
+   * @param columns null where every row has the value that the first has
+   */
+  static byte[] pack(GroupNames names, double[] firstRow, double[][] columns) {
+    int rows = names.size();
+    int firstName = placeOfForm(columns.length) + Integer.BYTES * (rows + 1);
+    byte[] forms = new byte[columns.length];
+    int[] places = new int[columns.length];
+    int end = firstName + names.start(rows);
+    for (int column = 0; column < columns.length; column++) {
+      int twin = firstEqualTo(column, columns, rows);
+      forms[column] = twin < column ? forms[twin] : formOf(columns[column], rows);
+      places[column] = twin < column ? places[twin] : end;
+      end += twin < column ? 0 : Math.max(Double.BYTES, forms[column] * rows);
+    }
+    ByteBuffer out = ByteBuffer.allocate(end + PADDING).putInt(rows);
+    for (int column = 0; column < columns.length; column++) {
+      out.put(forms[column]).putInt(places[column]);
+    }
+    for (int row = 0; row <= rows; row++) {
+      out.putInt(firstName + names.start(row));
+    }
+    out.put(names.buffer(), 0, names.start(rows));
+    for (int column = 0; column < columns.length; column++) {
+      if (columns[column] == null) {
+        out.position(places[column]).putDouble(firstRow[column]);
+      } else if (places[column] >= out.position()) {
+        put(out.position(places[column]), columns[column], rows, forms[column]);
+      }
+    }
+    return out.array();
+  }
+
+  private static int firstEqualTo(int column, double[][] columns, int rows) {
+    for (int other = 0; other < column && columns[column] != null; other++) {
+      if (columns[other] != null
+          && Arrays.equals(columns[other], 0, rows, columns[column], 0, rows)) {
+        return other;
+      }
+    }
+    return column;
+  }
+
+  private static byte formOf(double[] values, int rows) {
+    if (values == null) {
+      return 0;
+    }
+    int bits = 0;
+    for (int row = 0; row < rows; row++) {
+      int whole = (int) values[row];
+      if (whole != values[row]) {
+        return Double.BYTES;
+      }
+      bits |= whole ^ (whole >> 31);
+    }
+    return (byte) (bits <= Byte.MAX_VALUE ? 1 : bits <= Short.MAX_VALUE ? 2 : 4);
+  }
+
+  private static void put(ByteBuffer out, double[] values, int rows, int form) {
+    for (int row = 0; row < rows; row++) {
+      switch (form) {
+        case Byte.BYTES -> out.put((byte) values[row]);
+        case Short.BYTES -> out.putShort((short) values[row]);
+        case Integer.BYTES -> out.putInt((int) values[row]);
+        default -> out.putDouble(values[row]);
+      }
+    }
+  }
+
+  /** Throws unless every place is inside the page, as it may not be in one that was saved. */
+  Page checked() {
+    Objects.checkIndex(rows - 1, ROWS);
+    for (int column = 0; column < forms.length; column++) {
+      get(0, column);
+      get(rows - 1, column);
+    }
+    for (int row = 0; row < rows; row++) {
+      Objects.checkFromToIndex(nameStart(row), nameStart(row + 1), bytes.capacity() - PADDING);
+    }
+    return this;
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  int size() {
+    return bytes.capacity();
+  }
+
+  byte[] toBytes() {
+    byte[] copy = new byte[size()];
+    bytes.get(0, copy);
+    return copy;
+  }
+
+  double get(int row, int column) {
+    int at = places[column] + forms[column] * row;
+    return switch (forms[column]) {
+      case Byte.BYTES -> bytes.get(at);
+      case Short.BYTES -> bytes.getShort(at);
+      case Integer.BYTES -> bytes.getInt(at);
+      default -> bytes.getDouble(at);
+    };
+  }
+
+  void addTo(double[] sums, int row) {
+    for (int i = 0; i < occupied.length && occupied[i] < sums.length; i++) {
+      sums[occupied[i]] += get(row, occupied[i]);
+    }
+  }
+
+  private int nameStart(int row) {
+    return bytes.getInt(namePlaces + Integer.BYTES * row);
+  }
+
+  int nameLength(int row) {
+    return nameStart(row + 1) - nameStart(row);
+  }
+
+  byte[] name(int row) {
+    int start = nameStart(row);
+    byte[] name = new byte[nameStart(row + 1) - start];
+    bytes.get(start, name);
+    return name;
+  }
+
+  /** Eight bytes of a name as a number that sorts as they do, unsigned. Past its end they are 0. */
+  long nameWord(int row, int index) {
+    int at = nameStart(row) + Long.BYTES * index;
+    int left = nameStart(row + 1) - at;
+    return left <= 0
+        ? 0
+        : bytes.getLong(at) & (-1L << (Byte.SIZE * Math.max(0, Long.BYTES - left)));
+  }
+
+  /** Compares a name's beginning with some bytes. It is 0 if the name begins with them. */
+  int compareStart(int row, byte[] prefix) {
+    int start = nameStart(row);
+    int length = Math.min(prefix.length, nameStart(row + 1) - start);
+    for (int i = 0; i < length; i++) {
+      int order = Byte.compareUnsigned(bytes.get(start + i), prefix[i]);
+      if (order != 0) {
+        return order;
+      }
+    }
+    return length - prefix.length;
+  }
+}

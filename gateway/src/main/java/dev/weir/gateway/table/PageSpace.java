@@ -1,0 +1,12 @@
+package dev.weir.gateway.table;
+
+import java.nio.ByteBuffer;
+
+/** Where a table's pages are kept. A page is freed once nothing refers to it. Thread safe. */
+public interface PageSpace {
+
+  PageSpace HEAP = ByteBuffer::wrap;
+
+  /** Gives a buffer with exactly these bytes. The caller must not change either. */
+  ByteBuffer keep(byte[] page);
+}

@@ -1,0 +1,68 @@
+package dev.weir.gateway;
+
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.RollupLog;
+import dev.weir.gateway.store.RollupWriter;
+import dev.weir.gateway.store.SavedPart;
+import dev.weir.gateway.store.SavedPeriod;
+import dev.weir.gateway.store.ShardQuarterHourSums;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+
+/** Stands in for the topics of rollups. */
+public final class MemoryRollupLog implements RollupLog {
+
+  private final Map<SavedPart, byte[]> parts = new HashMap<>();
+  private final List<byte[]> index = new ArrayList<>();
+  private long nextOffset = 1;
+
+  @Override
+  public synchronized void read(List<SavedPart> wanted, BiConsumer<SavedPart, byte[]> found) {
+    wanted.stream().filter(parts::containsKey).forEach(part -> found.accept(part, parts.get(part)));
+  }
+
+  @Override
+  public synchronized SavedPart write(
+      SavedPart.Tier tier, ShardQuarterHourSums.Edition edition, byte[] bytes) {
+    SavedPart part = new SavedPart(edition, tier, nextOffset, nextOffset, nextOffset++);
+    parts.put(part, bytes);
+    return part;
+  }
+
+  @Override
+  public synchronized void index(SavedPeriod period) {
+    index.add(period.toBytes("job"));
+  }
+
+  /** As a stale writer would. */
+  public synchronized void repeatIndexBackward() {
+    List.copyOf(index).forEach(entry -> index.add(index.size() / 2, entry));
+    Collections.reverse(index);
+  }
+
+  public synchronized void expire(SavedPart.Tier tier) {
+    parts.keySet().removeIf(part -> part.tier() == tier);
+  }
+
+  /** Lets a store use all that has been saved so far. */
+  public synchronized ResultStore attach(ResultStore store) {
+    store.archive().readFrom(this);
+    store.archive().setWritten(true);
+    store
+        .archive()
+        .replaceIndex(
+            index.stream().map(bytes -> SavedPeriod.parse(bytes, "job").orElseThrow()).toList());
+    return store;
+  }
+
+  /** Saves all that is due. */
+  public void save(ResultStore store) {
+    RollupWriter writer = new RollupWriter(store, this);
+    writer.saveQuarters();
+    while (writer.saveNextDay()) {}
+  }
+}

@@ -1,0 +1,103 @@
+package dev.weir.gateway.table;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.weir.core.aggregate.GroupNames;
+import dev.weir.core.wire.WireReader;
+import dev.weir.core.wire.WireWriter;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Random;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ColumnarTableTest {
+
+  private static final Comparator<String[]> ORDER =
+      (one, other) -> Arrays.compare(one, other, Comparator.nullsFirst(String::compareTo));
+  private static final String UNITS = "\0\1ab\177\200\u07ff\u0800\ud800\udc00\uffff";
+
+  @TempDir private Path folder;
+  private final Random random = new Random(1);
+
+  @Test
+  void rowsInAnyOrderComeBackSortedAndUnchangedFromDiskAndFromTheirBytes() {
+    PageSpace disk = new DiskCache(folder, 1 << 30).forPagesOf(DiskCache.Lifetime.SECONDS);
+    SortedMap<String[], double[]> rows = new TreeMap<>(ORDER);
+    TableSorter sorter = new TableSorter(2, 7, disk);
+    for (int row = 0; row < 20 * Page.ROWS; row++) {
+      String[] group = {value(), value()};
+      double real = random.nextGaussian();
+      double[] cells = {
+        0, Double.NaN, random.nextInt(-128, 128), random.nextInt(), real, real, row % 40_000
+      };
+      rows.put(group, cells);
+      sorter.add(SortableName.spell(group), cells);
+    }
+    WireWriter out = new WireWriter();
+    sorter.finish(disk).write(out);
+    ColumnarTable table = ColumnarTable.read(new WireReader(out.toBytes()), 2, 7, disk);
+
+    assertThat(table.size()).isEqualTo(rows.size());
+    int row = 0;
+    for (var expected : rows.entrySet()) {
+      double[] cells = new double[7];
+      table.addTo(cells, row);
+      assertThat(Arrays.equals(cells, expected.getValue())).isTrue();
+      assertThat(ORDER.compare(table.values(row), expected.getKey())).isZero();
+      assertThat(table.firstFrom(SortableName.spell(expected.getKey()))).isEqualTo(row++);
+    }
+  }
+
+  private String value() {
+    StringBuilder value = new StringBuilder(random.nextBoolean() ? "a long common beginning" : "");
+    random.ints(random.nextInt(4), 0, UNITS.length()).forEach(i -> value.append(UNITS.charAt(i)));
+    return random.nextInt(20) == 0 ? null : value.toString();
+  }
+
+  @Test
+  void theEnginesNamesAreSpelledAsTheirValuesAre() {
+    GroupNames names = new GroupNames();
+    for (List<String> values : List.of(Arrays.asList("c\0", null, ""), List.of("é"))) {
+      byte[] name = GroupNames.spell(values);
+      names.add(name, 0, name.length);
+    }
+
+    assertThat(SortableName.respell(names, 0)).isEqualTo(SortableName.spell("c\0", null, ""));
+    assertThat(SortableName.respell(names, 1)).isNull();
+  }
+
+  @Test
+  void pagesLeaveNoFileBehindAndTheirRoomIsFreedOnceTheyAreUnused() {
+    DiskCache disk = new DiskCache(folder, 20 << 20);
+    PageSpace space = disk.forPagesOf(DiskCache.Lifetime.SECONDS);
+    List<ByteBuffer> pages = new ArrayList<>();
+    IntStream.range(0, 48).forEach(page -> pages.add(space.keep(new byte[1 << 20])));
+    assertThat(disk.fileBytes()).isEqualTo(48 << 20);
+    assertThat(pages).allMatch(ByteBuffer::isDirect);
+    assertThat(folder).isEmptyDirectory();
+
+    pages.clear();
+    disk.reclaim(0);
+
+    await().until(() -> disk.fileBytes() == 16 << 20);
+  }
+
+  @Test
+  void aDiskThatCannotBeWrittenLosesNoPageAndOffersNoRoom() {
+    DiskCache disk = new DiskCache(folder.resolve("absent"), 1 << 30);
+
+    ByteBuffer page = disk.forPagesOf(DiskCache.Lifetime.A_DAY).keep(new byte[] {7});
+
+    assertThat(page.get(0)).isEqualTo((byte) 7);
+    assertThat(disk.roomBytes()).isZero();
+  }
+}

@@ -1,0 +1,64 @@
+# A year of totals, and a gateway's tables on disk
+
+## The problem
+
+Totals reached back 25 hours, so nobody could pace a monthly budget. And a gateway kept about 900 bytes of objects for each
+group. At 250,000 groups its 256 MiB held five or six windows. At a million, one campaign's total took over 15 s and the top ten 503 s.
+
+The aim was a million groups in 1 GB of heap: 10,000 totals a second on four cores, today's top ten in 0.2 s, and a start from
+an empty disk in a minute. That leaves about 300 µs for a total, HTTP included, and 2 µs of CPU for each of a day's 96 million saved rows.
+
+## Where the tables lie
+
+Eight million rows of three sums were loaded into each store, a million groups in each of eight periods. The figures are CPU
+time, from three rounds on a machine with a load of over 100, so trust their ratios only.
+
+| | Load, a row | One campaign | A pass over two million rows | Disk, a row |
+|---|--:|--:|--:|--:|
+| RocksDB 10.10, batches with no log, and one compaction | 2.2 µs | 29 to 30 µs | 1.06 to 1.24 s, with no grouping | 17 B |
+| DuckDB 1.5.6, an appender | 1.8 µs | 9.8 to 10.1 ms | 0.17 to 0.23 s, for the top ten | 9 B |
+
+RocksDB misses the top ten fivefold, since each row crosses JNI. DuckDB misses the totals thirtyfold, since each is a query.
+Either takes all of the minute to load, and neither can add up bounds, whose rule is in Java. Bulk files would load faster, and were not tried.
+
+**Mapped pages** were chosen. A table is sorted by name, and cut into pages of 8,192 rows, each of which has its columns in the
+narrowest whole type that fits. Kafka holds the very bytes that are mapped, so loading is a copy. The code that adds up bounds
+did not change: it already saw only sorted, immutable tables. The price is disk, about three times DuckDB's.
+
+**The files are unlinked when they are made.** Keeping them would save most of a restart, but would need checksums, a manifest
+that is written atomically, and proof that the log still has what they hold. With none kept, an old, an empty and a damaged disk are one case.
+
+Java 17 cannot unmap a file safely, so the collector frees them. One file for each table would pass the kernel's 65,530 mappings
+(64 shards, five queries and 360 windows are 115,000), so pages are appended to files of 16 MiB, apart by how long they live.
+
+## What Kafka holds
+
+| Option | Why not |
+|---|---|
+| A compacted topic, keyed by period | A gateway that was paused would overwrite a newer rollup, so it needs a fenced writer and an election |
+| Differences, for recounts to add | A worst case of 10^15 cannot be taken out of a sum of doubles, and a difference that is written twice counts twice |
+| Mergers write them, in the result's transaction | Recounts come from other nodes days later, and nothing more may come before the deadline |
+| **Whole editions, appended, with an index** | Chosen |
+
+A quarter's rollup lists each window and which recount it holds. So taking a recount twice changes nothing, and of two editions
+the one with more results and recounts wins, in whatever order they were written. A day is used only while it has exactly as many as
+its quarters have. That is all that "exactly once" takes. Two gateways may both write an edition, which costs room and nothing else.
+
+An entry for each window and shard takes 20 MB of heap a day with eight shards, so old quarters keep only a summary: counts by
+certainty, unused events, the doubt at both ends, and stragglers. A quarter is read back whole when a range or a recount divides it.
+Recent quarters go through the same summaries, so the old tests of honesty test them too.
+
+`weir.sums` was to be deleted. It stays for the quarter in progress, since a new gateway would otherwise parse up to 90 million
+rows first, and a draft a minute is too much to keep for months.
+
+## Making a total one search
+
+A day is 96 tables for each shard. Blocks of 2, 4, 8 quarters would still leave about 60 searches. But nearly all ranges have one of a few starts, and end
+now. So the exact sums from each such start are merged into one table in the background. They are whole numbers, so that changes no digit.
+Inexact rollups are not merged, since their allowance for unlisted groups depends on how periods are grouped, and gateways would then disagree.
+
+Adding a window to its quarter rewrites a million rows, and did so under the store's lock. It now only notes a term. Taking such
+windows as pieces of their own was simpler, but gives other bounds than the merged quarter does. So a total merges just the rows that it wants.
+
+A total over all groups takes 800 bytes for each. It is now added up in slices of names. A top ten first adds up estimates alone, in flat
+arrays, and works out bounds for the ten.

@@ -1,0 +1,174 @@
+package dev.weir.lab.subscribers;
+
+import dev.weir.cli.local.LocalKafka;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.WindowArithmetic;
+import dev.weir.query.JobFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.ZoneOffset;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** Times a gateway over a long history of many groups, through real processes. */
+@Command(
+    name = "history",
+    description = {
+      "Publish days of results for many groups while a gateway rolls them up. Then time a new gateway's start, totals and top ten, while full windows keep coming.",
+      "It takes about 25 GB of disk, and exits 1 if any answer is wrong."
+    },
+    showDefaultValues = true)
+public final class LongHistoryBenchCommand implements Callable<Integer> {
+
+  private static final String PACING = "/api/queries/pacing/";
+  private static final String OF_FIRST = "?campaign_id=" + LongHistory.campaign(0) + "&";
+
+  @Spec private CommandSpec spec;
+
+  @Option(names = "--groups", description = "Four for each campaign.")
+  private int groups = 1_000_000;
+
+  @Option(names = "--days", description = "The length of the history.")
+  private int days = 30;
+
+  @Option(names = "--shards", description = "Partitions of the results topic.")
+  private int shards = 8;
+
+  @Option(names = "--reads", description = "Totals a second, of today and of all the days in turn.")
+  private int reads = 10_000;
+
+  @Option(names = "--subscribers", description = "Each follows one campaign.")
+  private int subscribers = 1000;
+
+  @Option(names = "--rounds", description = "Of 30 s of reads each. The first includes compiling.")
+  private int rounds = 4;
+
+  @Option(names = "--gateway-cpus", paramLabel = "LIST", description = "Cores to pin gateways to.")
+  private String gatewayCpus;
+
+  @Option(names = "--dir", description = "An empty folder for Kafka's data and all logs.")
+  private Path folder;
+
+  private long publishedToMs;
+
+  @Override
+  public Integer call() throws Exception {
+    folder = folder == null ? Files.createTempDirectory("weir-") : Files.createDirectories(folder);
+    String jobText = JobFile.defaultText() + "\nshards: " + shards + "\n";
+    Job job = JobFile.parse(jobText);
+    Files.writeString(folder.resolve("job.yaml"), jobText);
+    long liveMs = job.windowOf(System.currentTimeMillis());
+    long firstMs = WindowArithmetic.floor(liveMs, LongHistory.DAY_MS) - days * LongHistory.DAY_MS;
+    try (LocalKafka kafka = LocalKafka.in(folder.resolve("kafka")).start();
+        var history = new LongHistory(kafka.settings(), job, shards, groups, liveMs)) {
+      SubscribersBenchCommand.createInput(kafka.settings(), job);
+      try (var first = new GatewayProcess(kafka, folder, "first", gatewayCpus, firstMs)) {
+        first.awaitReady();
+        publishPast(history, first, firstMs, liveMs);
+      }
+      long launchedNs = System.nanoTime();
+      int wrong;
+      try (var gateway = new GatewayProcess(kafka, folder, "new", gatewayCpus, firstMs)) {
+        wrong = time(gateway, history, launchedNs);
+      }
+      say("%d wrong. Logs are in %s", wrong, folder);
+      return wrong == 0 ? 0 : 1;
+    }
+  }
+
+  private void publishPast(LongHistory history, GatewayProcess gateway, long firstMs, long liveMs)
+      throws InterruptedException {
+    long beganNs = System.nanoTime();
+    for (publishedToMs = firstMs; publishedToMs < liveMs; ) {
+      long fromMs = publishedToMs;
+      publishedToMs = Math.min(liveMs, fromMs + 24 * LongHistory.QUARTER_HOUR_MS);
+      history.publish(fromMs, publishedToMs);
+      gateway.await(
+          PACING + "latest" + OF_FIRST,
+          answer -> answer.path("window_end").asLong(firstMs) >= fromMs);
+    }
+    gateway.await(
+        PACING + "latest" + OF_FIRST, answer -> answer.path("window_end").asLong() == liveMs);
+    Thread.sleep(10_000 + groups / 25); // It has yet to save the last quarters and days.
+    say("Published and rolled up %d days in %.0f s", days, secondsSince(beganNs));
+  }
+
+  /** Gives the number of wrong answers. */
+  private int time(GatewayProcess gateway, LongHistory history, long launchedNs) throws Exception {
+    var clients = new PacedTotalsClients(gateway.port(), groups / LongHistory.REGIONS, history);
+    // A zone in which the day is nearly over, so that today is as long as it gets.
+    int hours = Math.floorMod(22 - (int) (publishedToMs / 3_600_000 % 24) + 12, 24) - 12;
+    String today = "last=today&tz=" + ZoneOffset.ofHours(hours).getId().replace("+", "%2B");
+    List<String> ranges =
+        List.of(
+            today,
+            "from="
+                + (WindowArithmetic.floor(publishedToMs, LongHistory.DAY_MS)
+                    - days * LongHistory.DAY_MS));
+    gateway.awaitReady();
+    for (String range : ranges) {
+      clients.check(0, gateway.text(PACING + "totals" + OF_FIRST + range));
+      say("From an empty disk to %s: %.1f s", range, secondsSince(launchedNs));
+    }
+    ScheduledExecutorService live = Executors.newSingleThreadScheduledExecutor();
+    AtomicInteger delivered = new AtomicInteger();
+    try (var streams =
+        new SseClients(List.of(gateway.port()), any -> delivered.incrementAndGet())) {
+      IntStream.range(0, subscribers)
+          .forEach(
+              n -> streams.join(n, PACING + "stream?campaign_id=" + LongHistory.campaign(n), ""));
+      var publishing =
+          live.scheduleAtFixedRate(
+              () -> publishWindow(history), 0, LongHistory.WINDOW_MS, TimeUnit.MILLISECONDS);
+      clients.run(ranges, 50, 30); // Long ranges are merged once they have been asked about.
+      for (int round = 0; round < rounds && !publishing.isDone(); round++) {
+        say("Totals: %s", DeliveryChecker.percentilesOf(clients.run(ranges, reads, 30)));
+        timeTopTen(gateway, clients, today);
+      }
+      say("%d streams are open, and got %d windows", streams.listening(), delivered.get());
+    } finally {
+      live.shutdown();
+      live.awaitTermination(1, TimeUnit.MINUTES);
+    }
+    gateway
+        .text("/metrics")
+        .lines()
+        .filter(line -> line.matches("weir_gateway_\\w+_bytes .*"))
+        .forEach(line -> say("%s", line));
+    return clients.wrong();
+  }
+
+  private void publishWindow(LongHistory history) {
+    history.publish(publishedToMs, publishedToMs + LongHistory.WINDOW_MS);
+    publishedToMs += LongHistory.WINDOW_MS;
+  }
+
+  private void timeTopTen(GatewayProcess gateway, PacedTotalsClients clients, String range)
+      throws IOException, InterruptedException {
+    for (int nth = 0; nth < 2; nth++) {
+      long askedNs = System.nanoTime();
+      clients.check(9, gateway.text(PACING + "totals?by=campaign_id&top=10&" + range));
+      say("Top ten: %.2f s", secondsSince(askedNs));
+    }
+  }
+
+  private static double secondsSince(long timeNs) {
+    return (System.nanoTime() - timeNs) / 1e9;
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not on the class path.
+  private void say(String format, Object... values) {
+    spec.commandLine().getOut().printf(Locale.ROOT, format + "%n", values).flush();
+  }
+}

@@ -1,0 +1,117 @@
+package dev.weir.lab.subscribers;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Asks for campaigns' totals at a fixed rate, and checks each. A delay runs from when its request
+ * was due, so a stall counts for every request that it holds up. There is no HTTP library, which
+ * would cost more than the gateway does.
+ */
+final class PacedTotalsClients {
+
+  private static final int CONNECTIONS = 16;
+  private static final Pattern TOTAL = Pattern.compile("\"from\":(\\d+),\"to\":(\\d+),");
+
+  private final int port;
+  private final int campaigns;
+  private final LongHistory truth;
+  private final AtomicInteger wrong = new AtomicInteger();
+
+  PacedTotalsClients(int port, int campaigns, LongHistory truth) {
+    this.port = port;
+    this.campaigns = campaigns;
+    this.truth = truth;
+  }
+
+  /** Those that were refused count too. */
+  int wrong() {
+    return wrong.get();
+  }
+
+  /** Takes each of some ranges in turn, and gives every delay in milliseconds. */
+  List<Long> run(List<String> ranges, int perSecond, int seconds)
+      throws InterruptedException, ExecutionException {
+    Callable<List<Long>> client =
+        () ->
+            ask(
+                ranges,
+                1_000_000_000L * CONNECTIONS / perSecond,
+                perSecond * seconds / CONNECTIONS);
+    ExecutorService threads = Executors.newFixedThreadPool(CONNECTIONS);
+    try {
+      List<Long> delaysMs = new ArrayList<>();
+      for (Future<List<Long>> each : threads.invokeAll(Collections.nCopies(CONNECTIONS, client))) {
+        delaysMs.addAll(each.get());
+      }
+      return delaysMs;
+    } finally {
+      threads.shutdownNow();
+    }
+  }
+
+  private List<Long> ask(List<String> ranges, long gapNs, int count) throws IOException {
+    List<Long> delaysMs = new ArrayList<>();
+    byte[] buffer = new byte[16 << 10];
+    long dueNs = System.nanoTime() + ThreadLocalRandom.current().nextLong(gapNs);
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), port)) {
+      socket.setSoTimeout(60_000);
+      for (int nth = 0; nth < count; nth++, dueNs += gapNs) {
+        LockSupport.parkNanos(dueNs - System.nanoTime());
+        int campaign = ThreadLocalRandom.current().nextInt(campaigns);
+        String request =
+            "GET /api/queries/pacing/totals?campaign_id="
+                + LongHistory.campaign(campaign)
+                + "&"
+                + ranges.get(nth % ranges.size())
+                + " HTTP/1.1\r\nHost: localhost\r\n\r\n";
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        String answer = readAnswer(socket.getInputStream(), buffer);
+        delaysMs.add((System.nanoTime() - dueNs) / 1_000_000);
+        check(campaign, answer);
+      }
+    }
+    return delaysMs;
+  }
+
+  /** An answer this short has a length and no chunks, and so ends with its JSON. */
+  private static String readAnswer(InputStream in, byte[] buffer) throws IOException {
+    int length = 0;
+    do {
+      int more = in.read(buffer, length, buffer.length - length);
+      if (more <= 0) {
+        throw new IOException("The gateway hung up");
+      }
+      length += more;
+    } while (buffer[length - 1] != '}');
+    return new String(buffer, 0, length, StandardCharsets.ISO_8859_1);
+  }
+
+  void check(int campaign, String answer) {
+    Matcher range = TOTAL.matcher(answer);
+    long spend =
+        range.find()
+            ? truth.spend(campaign, Long.parseLong(range.group(1)), Long.parseLong(range.group(2)))
+            : -1;
+    if (!answer.contains(
+        "\"spend\":{\"estimate\":" + spend + ",\"low\":" + spend + ",\"high\":" + spend + "}")) {
+      wrong.incrementAndGet();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.weir.lab.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.core.job.Job;
+import dev.weir.gateway.Gateway;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.TopicReader;
+import dev.weir.lab.subscribers.SyntheticResults;
+import dev.weir.query.JobFile;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
+/** Durable rollups on a real broker, over more time than a gateway holds. */
+class RollupsIT {
+
+  private static final int SHARDS = 2;
+  private static final long WINDOW_MS = 10_000;
+  private static final int DAY = 8640;
+  private static final int SAMPLED = 1234;
+
+  private final KafkaSettings kafka = SharedKafka.get().settings();
+  private final Job job = JobFile.parse(JobFile.defaultText() + "\nnamespace: rolled\n");
+  private final TopicNames topics = new TopicNames(job.namespace());
+  private final long firstMs = (System.currentTimeMillis() / 86_400_000 - 3) * 86_400_000;
+
+  @Test
+  void anOldDayOutlivesItsResultsAndTakesARecountThatCameWhileNoGatewayRan() throws Exception {
+    SavedSumsIT.createTopics(kafka, topics);
+    try (Admin admin = kafka.admin();
+        var results = new SyntheticResults(kafka, topics.results(), SHARDS, 1);
+        var recounts = new SyntheticResults(kafka, topics.recounts(), SHARDS, 1)) {
+      admin
+          .createTopics(
+              Stream.of(topics.rollups(), topics.quarterHours())
+                  .map(name -> new NewTopic(name, 2, (short) 1))
+                  .toList())
+          .all()
+          .get();
+      IntStream.range(0, DAY).forEach(nth -> results.append(startMs(nth), nth != SAMPLED));
+      IntStream.range(3 * DAY - 20, 3 * DAY).forEach(nth -> results.write(startMs(nth), true));
+      results.commit();
+      try (Gateway one = start();
+          Gateway other = start()) {
+        JsonNode day = awaitDay(one, 0);
+        assertThat(day.get("estimated_windows").asInt()).isEqualTo(1);
+        assertThat(awaitDay(other, 0)).isEqualTo(day);
+        awaitADaySavedAfter(0);
+      }
+
+      recounts.write(startMs(SAMPLED), true);
+      recounts.commit();
+      long before = endOfDays();
+      try (Gateway later = start()) {
+        assertIsExact(awaitDay(later, 1));
+        awaitADaySavedAfter(before);
+      }
+
+      for (String topic : List.of(topics.results(), topics.sums(), topics.quarterHours())) {
+        var all = RecordsToDelete.beforeOffset(-1);
+        admin
+            .deleteRecords(
+                Map.of(new TopicPartition(topic, 0), all, new TopicPartition(topic, 1), all))
+            .all()
+            .get();
+      }
+    }
+    try (Gateway last = start()) {
+      assertIsExact(awaitDay(last, 1));
+    }
+  }
+
+  private void awaitADaySavedAfter(long offset) {
+    await()
+        .atMost(Site.PATIENCE)
+        .during(Duration.ofSeconds(1))
+        .until(() -> endOfDays() >= offset + SHARDS);
+  }
+
+  private long endOfDays() {
+    try (TopicReader reader = new TopicReader(kafka)) {
+      return reader.end(new TopicPartition(topics.rollups(), 1));
+    }
+  }
+
+  private JsonNode awaitDay(Gateway gateway, int recounted) {
+    return GatewayIT.awaitAnswer(
+        gateway.port(),
+        "totals?from=%d&to=%d".formatted(firstMs, startMs(DAY)),
+        day ->
+            day.path("exact_windows").asInt() == DAY - 1
+                && day.path("recounted_windows").asInt() == recounted);
+  }
+
+  private void assertIsExact(JsonNode day) {
+    int regions = SyntheticResults.REGIONS;
+    long truth =
+        IntStream.range(0, DAY * regions)
+            .mapToLong(n -> SyntheticResults.exactSpend(startMs(n / regions), 0, n % regions))
+            .sum();
+    assertThat(day.at("/rows/0/measures/spend"))
+        .map(JsonNode::asLong)
+        .containsExactly(truth, truth, truth);
+  }
+
+  private long startMs(int nth) {
+    return firstMs + nth * WINDOW_MS;
+  }
+
+  private Gateway start() {
+    return GatewayIT.follow(kafka, job, firstMs, SHARDS);
+  }
+}
