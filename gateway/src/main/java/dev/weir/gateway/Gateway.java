@@ -148,19 +148,7 @@ public final class Gateway implements AutoCloseable {
     JobHistory known = history.get();
     JobManifest manifest = known.first();
     Job job = known.job(manifest);
-    ResultStore store =
-        new ResultStore(
-            job,
-            manifest.shards(),
-            manifest.firstWindowMs(),
-            new StoreRoom(options.historyBytes(), disk));
-    known
-        .versions()
-        .forEach(
-            each ->
-                store.addJobVersion(
-                    each.jobVersion(), known.outline(each), each.firstWindowMs()));
-    store.clear();
+    ResultStore store = ResultStore.of(known, new StoreRoom(options.historyBytes(), disk));
 store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();

@@ -1,5 +1,8 @@
 package dev.weir.core.compose;
 
+import java.util.Optional;
+
+
 import dev.weir.core.job.Field;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
@@ -185,7 +188,13 @@ public final class ComposedWindowBill {
             .toList();
   }
 
-  public List<Field> groupFields() {
+  /** The version of the job that publishes its last window. */
+public Job job() { return newest.job(); }
+
+/** That version's query of each aggregate, as in a {@link Part}. Empty unless windows add up. */
+public Optional<Query> sums() { return columns.sumsIn(newest).filter(any -> addsUp()); }
+
+public List<Field> groupFields() {
     return newest.job().groupFields(newest.query().stated());
   }
 

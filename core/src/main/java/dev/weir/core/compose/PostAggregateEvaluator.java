@@ -160,17 +160,6 @@ record PostAggregateEvaluator(
 
   private Event groupAsEvent() {
     Event event = new Event(job.fields().size());
-    event.clear();
-    for (int field : groupBy) {
-      String value = held(field);
-      Field declared = job.fields().get(field);
-      if (value != null && declared.isText()) {
-        byte[] text = value.getBytes(UTF_8);
-        event.setText(field, text, 0, text.length);
-      } else if (value != null) {
-        event.setNumber(field, Long.parseLong(value));
-      }
-    }
-    return event;
+    event.setGroup(job.fields(), groupBy, group); return event;
   }
 }

@@ -1,5 +1,9 @@
 package dev.weir.core.job;
 
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
@@ -136,5 +140,20 @@ public final class Event {
 
   public int textLength(int field) {
     return lengths[field];
+  }
+
+/** Makes it an event that has only a group's values, which are as a pane holds them. */
+  public void setGroup(List<Field> declared, List<Integer> groupBy, List<String> group) {
+    clear();
+    for (int position = 0; position < groupBy.size(); position++) {
+      int field = groupBy.get(position);
+      String value = group.get(position);
+      if (value != null && declared.get(field).isText()) {
+        byte[] text = value.getBytes(StandardCharsets.UTF_8);
+        setText(field, text, 0, text.length);
+      } else if (value != null) {
+        setNumber(field, Long.parseLong(value));
+      }
+    }
   }
 }

@@ -173,6 +173,18 @@ public record Field(
     };
   }
 
+  /** The inverse of {@link #literal}. */
+  public String held(String literal) {
+    if (literal == null) {
+      return null;
+    }
+    return switch (type) {
+      case DECIMAL -> new BigDecimal(literal).movePointRight(scale).toPlainString();
+      case BOOLEAN -> literal.equals("true") ? "1" : "0";
+      default -> literal;
+    };
+  }
+
   /**
    * The one spelling that results have for a value, such as 12.50 for 12.5.
    *

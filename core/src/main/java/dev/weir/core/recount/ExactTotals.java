@@ -1,5 +1,8 @@
 package dev.weir.core.recount;
 
+import java.util.function.BiConsumer;
+
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.aggregate.AggregateFunction;
@@ -199,6 +202,32 @@ public final class ExactTotals {
     return owners;
   }
 
+  /**
+   * Adds a group's sums over events that were added up elsewhere.
+   *
+   * @param units of each of the sums that the query's measures name, or NaN for null
+   */
+  public void addSums(List<String> group, List<Aggregate> sums, double[] units) {
+    event.setGroup(compiled.job().fields(), query.groupBy(), group);
+    spellGroupKey(0);
+    int key = keys.add(groupKey.array(), 0, groupKey.limit());
+    states.forEach(state -> state.reserve(keys.size()));
+    for (int i = 0; i < units.length; i++) {
+      if (!Double.isNaN(units[i])) {
+        states.get(aggregates.indexOf(sums.get(i))).add(key, (long) units[i]);
+        // Such a count only tells null from 0.
+        compiled.valuesIn(sums.get(i)).filter(count -> !sums.contains(count)).ifPresent(count -> states.get(aggregates.indexOf(count)).add(key, 1));
+      }
+    }
+  }
+
+  /** Counts the events behind such sums. */
+  public void countEvents(long all, long invalidOnes, long late) { countLate(late);
+    events += all;
+    invalid += invalidOnes;
+    eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += Math.max(0, all - invalidOnes - late);
+  }
+
   private List<StateColumn> newStates() {
     return aggregates.stream().map(each -> AggregateFunction.of(each).newState()).toList();
   }
@@ -279,6 +308,13 @@ public final class ExactTotals {
 
   /** The same over only some classes of events. */
   public Map<List<String>, List<BigDecimal>> rows(LongPredicate classes) {
+    Map<List<String>, List<BigDecimal>> rows = new GroupMap<>();
+    forEachRow(classes, rows::put);
+    return rows;
+  }
+
+  /** The same without holding them all. */
+  public void forEachRow(LongPredicate classes, BiConsumer<List<String>, List<BigDecimal>> receiver) {
     GroupNames names = keys.names();
     ByteBuffer spelled = ByteBuffer.wrap(names.buffer());
     GroupDictionary groups = new GroupDictionary();
@@ -289,16 +325,12 @@ public final class ExactTotals {
         addTo(added, groups.add(names.buffer(), names.start(key), length), key);
       }
     }
-    Map<List<String>, List<BigDecimal>> rows = new GroupMap<>();
     for (int number = 0; number < groups.size(); number++) {
       int group = number;
       Function<Aggregate, Optional<BigDecimal>> exact =
           each -> added.get(aggregates.indexOf(each)).exact(group);
-      rows.put(
-          valuesAt(ByteBuffer.wrap(groups.names().buffer()).position(groups.names().start(group))),
-          query.measures().stream().map(each -> value(each, exact)).toList());
-    }
-    return rows;
+      receiver.accept(valuesAt(ByteBuffer.wrap(groups.names().buffer()).position(groups.names().start(group))),
+          query.measures().stream().map(each -> value(each, exact)).toList()); }
   }
 
   private void addTo(List<StateColumn> others, int theirNumber, int key) {

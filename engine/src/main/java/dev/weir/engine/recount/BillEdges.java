@@ -14,7 +14,7 @@ import java.util.Optional;
  *
  * @param boundariesMs two for one total; more if windows are given one by one
  */
-record BillEdges(List<Long> boundariesMs) {
+public record BillEdges(List<Long> boundariesMs) {
   private static final int OF_ONE_TOTAL = 2;
 
   /** What the first unsound cuts from one time to another may cost the bill. */
@@ -26,7 +26,8 @@ record BillEdges(List<Long> boundariesMs) {
         .toList();
   }
 
-  private Optional<Shortfall> shortfall(long atMs, CutDoubt doubt) {
+  /** What the doubt about one of its boundaries may cost the bill. */
+public Optional<Shortfall> shortfall(long atMs, CutDoubt doubt) {
     if (doubt.equals(CutDoubt.NONE)) {
       return Optional.empty();
     }

@@ -22,7 +22,10 @@ public final class ComposedRangeRecount {
    * @throws SetupException if it cannot be sure that they are complete
    */
   public static List<ExactTotals> recount(
-      KafkaSettings kafka, JobHistory history, ComposedWindowBill bill) {
+      KafkaSettings kafka, JobHistory history, ComposedWindowBill bill) { return recount(kafka, history, bill, bill); }
+
+/** The same for some of the windows of a longer bill. */
+public static List<ExactTotals> recount(KafkaSettings kafka, JobHistory history, ComposedWindowBill bill, ComposedWindowBill whole) {
     List<ComposedWindowBill.Part> parts = bill.parts();
     for (ComposedWindowBill.Part part : parts) {
       if (part.splitsPanes() && history.first().byArrival()) {
@@ -32,7 +35,7 @@ public final class ComposedRangeRecount {
                 .formatted(Instant.ofEpochMilli(part.toMs())));
       }
     }
-    BillEdges edges = new BillEdges(bill.edgesByArrivalMs());
+    BillEdges edges = new BillEdges(whole.edgesByArrivalMs());
     return parts.stream()
         .map(part -> new TimeRangeRecount(kafka, history, part, PATIENCE_MS).run(edges))
         .toList();

@@ -1,19 +1,26 @@
 package dev.weir.gateway.log;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ShardResult;
+
+
 import dev.weir.gateway.store.UnanswerableException;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InterruptException;
 
 /** Does something to a store, and first reads whatever old rows or rollups that needs. */
-final class OldData {
+public final class OldData {
+private static final Logger LOG = LoggerFactory.getLogger(OldData.class);
 
   private OldData() {}
 
   /**
    * It waits out Kafka's failures, and throws {@link UnanswerableException} if the data is gone.
    */
-  static <T> T readFor(Supplier<T> change) {
+  public static <T> T readFor(Supplier<T> change) {
     while (true) {
       try {
         return change.get();
@@ -24,6 +31,15 @@ final class OldData {
         }
         failure.ifPresent(any -> pause());
       }
+    }
+  }
+
+  /** A recount is passed over if the rows that it must be weighed with are gone. */
+  static void addRecount(ResultStore store, ShardResult... recount) {
+    try {
+      readFor(() -> { store.addRecount(recount); return null; });
+    } catch (UnanswerableException gone) {
+      LOG.warn("Totals cannot use the recount of {}: {}", recount[0].positionMs(), gone.getMessage());
     }
   }
 

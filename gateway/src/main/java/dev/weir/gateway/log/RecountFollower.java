@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class RecountFollower implements RetryingThread.Work {
 
-  private static final Logger LOG = LoggerFactory.getLogger(RecountFollower.class);
+  
 
   private static final long PAUSE_MS = 50;
 
@@ -185,15 +185,6 @@ final class RecountFollower implements RetryingThread.Work {
         && resultsCompleteAsOfMs.getAsLong() <= seenMs) {
       Thread.sleep(PAUSE_MS);
     }
-    try {
-      OldData.readFor(
-          () -> {
-            store.addRecount(recount);
-            return null;
-          });
-    } catch (UnanswerableException gone) {
-      LOG.warn(
-          "Totals cannot use the recount of {}: {}", recount[0].positionMs(), gone.getMessage());
-    }
+    OldData.addRecount(store, recount);
   }
 }

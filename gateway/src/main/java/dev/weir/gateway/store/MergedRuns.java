@@ -85,7 +85,7 @@ final class MergedRuns {
     return true;
   }
 
-  /** Each shard is merged by itself first, since its tables have much the same groups. */
+  
   private static Run extended(
       TotalsRules rules,
       Run run,
@@ -93,19 +93,8 @@ final class MergedRuns {
       List<PeriodRollups> rollups,
       PageSpace scratch,
       PageSpace space) {
-    List<Rollup> exact = new ArrayList<>(run.stretches.get(0));
-    for (int shard = 0; shard < rollups.get(0).shards().size(); shard++) {
-      List<Rollup> terms = new ArrayList<>();
-      for (PeriodRollups period : rollups) {
-        Optional.ofNullable(period.shards().get(shard).get(Certainty.EXACT)).ifPresent(terms::add);
-      }
-      exact.add(
-          terms.size() == 1
-              ? terms.get(0)
-              : Rollup.sumOf(rules, Certainty.EXACT, terms).merged(scratch));
-    }
     List<List<Rollup>> stretches = new ArrayList<>(run.stretches);
-    stretches.set(0, List.of(Rollup.sumOf(rules, Certainty.EXACT, exact).merged(space)));
+    stretches.set(0, List.of(PeriodRollups.exactSum(rules, run.stretches.get(0), rollups, scratch).merged(space)));
     for (PeriodRollups period : rollups) {
       Stream.of(Certainty.ESTIMATED, Certainty.OPEN)
           .map(period::of)

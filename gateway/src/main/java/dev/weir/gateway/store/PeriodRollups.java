@@ -1,5 +1,8 @@
 package dev.weir.gateway.store;
 
+import java.util.ArrayList;
+
+
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.table.PageSpace;
@@ -43,6 +46,19 @@ record PeriodRollups(List<Map<Certainty, Rollup>> shards) {
             (certainty, terms) ->
                 sums.put(certainty, Rollup.sumOf(rules, certainty, terms).merged(space)));
     return sums;
+  }
+
+  /** The exact rollups of all shards over some periods, added to earlier ones. Each shard is merged by itself first, since its tables have much the same groups. */
+  static Rollup exactSum(TotalsRules rules, List<Rollup> earlier, List<PeriodRollups> periods, PageSpace scratch) {
+    List<Rollup> all = new ArrayList<>(earlier);
+    for (int shard = 0; shard < periods.get(0).shards.size(); shard++) {
+      List<Rollup> terms = new ArrayList<>();
+      for (PeriodRollups period : periods) {
+        Optional.ofNullable(period.shards.get(shard).get(Certainty.EXACT)).ifPresent(terms::add);
+      }
+      all.add(Rollup.sumOf(rules, Certainty.EXACT, terms).merged(scratch));
+    }
+    return Rollup.sumOf(rules, Certainty.EXACT, all);
   }
 
   static byte[] shardToBytes(Map<Certainty, Rollup> shard) {

@@ -34,7 +34,7 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
     List<Plan> plans = new ArrayList<>();
     for (int index = 1; index < boundsMs.size(); index++) {
       spans.add(withoutRows(boundsMs.get(index - 1), boundsMs.get(index)));
-      plans.add(plan(boundsMs.get(index - 1), boundsMs.get(index), any -> true));
+      plans.add(plan(boundsMs.get(index - 1), boundsMs.get(index)));
     }
     long toMs = boundsMs.get(boundsMs.size() - 1);
     if (spans.size() == 1) {
@@ -63,10 +63,10 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
     return span;
   }
 
-  /** A quarter that may not be taken whole is divided into windows, wherever it lies. */
-  Plan plan(long fromMs, long toMs, Predicate<QuarterSummary> mayBeWhole) {
+  
+  Plan plan(long fromMs, long toMs) {
     Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
-    Predicate<QuarterSummary> fits = mayBeWhole.and(quarter -> quarter.isWithin(fromMs, toMs));
+    Predicate<QuarterSummary> fits = quarter -> quarter.isWithin(fromMs, toMs);
     for (long dayMs = WindowArithmetic.floor(fromMs, SavedPeriod.DAY_MS);
         dayMs < toMs && fromMs < toMs;
         dayMs += SavedPeriod.DAY_MS) {

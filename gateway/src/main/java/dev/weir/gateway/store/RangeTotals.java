@@ -67,6 +67,20 @@ public final class RangeTotals {
     }
   }
 
+  /** The same of whatever the store has been given, however old. Where Kafka has only the summary of a quarter that the range ends in, it leaves that out. */
+  public WindowCountsByCertainty countsSoFar(Query query, long fromMs, long toMs) {
+    synchronized (store) {
+      try {
+        return catalog.lineage(query).counts(fromMs, toMs);
+      } catch (UnanswerableException e) {
+        if (e.needsRead()) {
+          throw e;
+        }
+        return catalog.lineage(query).counts(fromMs, QuarterHourSums.startOf(toMs));
+      }
+    }
+  }
+
   /** What covers a range whose ends are window boundaries. */
   public RangeContributions span(Query query, long fromMs, long toMs) {
     return continuation(query, fromMs, fromMs, toMs);

@@ -1,5 +1,9 @@
 package dev.weir.gateway.store;
 
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
+
+
 import java.util.Collections;
 
 
@@ -61,6 +65,17 @@ public final class ResultStore {
     totals = new RangeTotals(this, catalog, progress, TotalsMemory.beside(room.heapBytes()));
     cursors = new StreamCursors(this, catalog, progress);
     clear();
+  }
+
+  /** For every version of a job. */
+  public static ResultStore of(JobHistory history, StoreRoom room) {
+    JobManifest first = history.first();
+    ResultStore store = new ResultStore(history.job(first), first.shards(), first.firstWindowMs(), room);
+    for (JobManifest each : history.versions()) {
+      store.addJobVersion(each.jobVersion(), history.outline(each), each.firstWindowMs());
+    }
+    store.clear();
+    return store;
   }
 
   public RangeTotals totals() {
@@ -131,6 +146,11 @@ public final class ResultStore {
   /** The query as it is in the job's other versions that read or published any of a time. */
   public synchronized List<Query> otherVersionsDuring(Query query, long fromMs, long toMs) {
     return catalog.otherVersionsDuring(query, fromMs, toMs);
+  }
+
+  /** The version of a query that publishes the window in which a time lies, if any does. */
+  public synchronized Optional<Query> publisherOf(String name, long timeMs) {
+    return catalog.all().stream().filter(each -> each.firstPositionMs() <= timeMs && timeMs < each.endPositionMs()).map(QueryResultHistory::query).filter(query -> query.name().equals(name)).reduce((earlier, later) -> later);
   }
 
   /** Tells a query apart from those of the same name in other versions. */

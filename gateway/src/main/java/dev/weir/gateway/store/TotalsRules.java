@@ -492,7 +492,8 @@ public final class TotalsRules {
     return columns.get(measureOfSlot[slot]).measure().orElseThrow();
   }
 
-  private int slotOf(Aggregate aggregate) {
+  /** Negative if it has none. */
+int slotOf(Aggregate aggregate) {
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
       if (measure(slot).numerator().equals(aggregate)) {
         return slot;

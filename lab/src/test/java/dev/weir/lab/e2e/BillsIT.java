@@ -32,8 +32,9 @@ class BillsIT {
       ChildProcess node = site.startNode("--exact", "--roles", "reader,merger");
       long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
       send(site, 200);
-      site.awaitWindowsPast(System.currentTimeMillis());
-      node.stop(Site.PATIENCE);
+      long sentByMs = System.currentTimeMillis();
+site.awaitWindowsPast(sentByMs); node.stop(Site.PATIENCE);
+List<String> audited = rowsOf(site.run("recount", "--from", fromMs, "--to", sentByMs)).toList();
       assertThat(billed(site, fromMs)).isEqualTo(200);
       long midwayMs =
           site.awaitWindows(all -> true).stream()
@@ -46,6 +47,7 @@ class BillsIT {
 
       MistakesIT.assertExplained(bill(site, fromMs), "cannot be recounted");
       MistakesIT.assertExplained(bill(site, midwayMs), "cannot be recounted");
+assertThat(rowsOf(site.run("bill", "--from", fromMs, "--to", sentByMs))).as("a bill from results needs no input").isEqualTo(audited);
       long afterMs = System.currentTimeMillis() + 2 * Site.WINDOW_MS;
       await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > afterMs);
       send(site, 50);
@@ -102,7 +104,7 @@ class BillsIT {
       }
       producer.flush();
 
-      assertThat(Site.succeed(bill(site, fromMs)))
+      assertThat(recountAndBill(site, "--from", fromMs, "--to", System.currentTimeMillis()))
           .contains("\"" + longName + "\",\"eu\",7,1,", "\"c\",\"eu\",20000999999979999,20001,");
     }
   }
@@ -180,6 +182,13 @@ class BillsIT {
   static Stream<String> rowsOf(String output) {
     assertThat(output).containsPattern("(?m)^from,to,");
     return output.lines().filter(line -> !line.matches("\\S+Z (INFO|WARN) .*|weir: .*|from,to,.*"));
+  }
+
+  /** What {@code recount} prints, once {@code bill} has printed the same rows. */
+  static String recountAndBill(Site site, Object... options) {
+    String audit = site.run("recount", options);
+    assertThat(rowsOf(site.run("bill", options))).isEqualTo(rowsOf(audit).toList());
+    return audit;
   }
 
   /** The impressions in the bill from a time until now. */

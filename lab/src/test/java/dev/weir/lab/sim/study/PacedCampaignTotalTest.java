@@ -1,8 +1,5 @@
 package dev.weir.lab.sim.study;
 
-import dev.weir.gateway.table.PageSpace;
-
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.weir.core.job.Job;
@@ -12,6 +9,7 @@ import dev.weir.gateway.store.GroupFilter;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ServedBound;
 import dev.weir.gateway.store.ShardQuarterHourSums;
+import dev.weir.gateway.table.PageSpace;
 import dev.weir.lab.sim.model.PackedBatch;
 import dev.weir.lab.sim.model.PackedEvent;
 import dev.weir.lab.sim.model.SimulatedJobs;
@@ -71,8 +69,7 @@ class PacedCampaignTotalTest {
           index < WINDOWS
               ? pipeline.run(window(index, CALM_EVENTS), ReadBudget.EXACT)
               : pipeline.run(window(index, 5 * CALM_EVENTS), burst);
-      store.add(
-          GatewayTotalsTrial.published(job, draft.result(), false, index));
+      store.add(GatewayTotalsTrial.published(job, draft.result(), false, index));
     }
     return store;
   }

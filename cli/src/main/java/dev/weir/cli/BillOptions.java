@@ -1,0 +1,132 @@
+package dev.weir.cli;
+
+import dev.weir.cli.bill.BillCsv;
+import dev.weir.cli.bill.Bill;
+
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.weir.core.compose.ComposedWindowBill;
+import dev.weir.core.compose.ComposedWindowBill.Period;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.SetupException;
+import dev.weir.core.recount.BillShortfalls;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.ShortfallCause;
+import dev.weir.engine.CompiledJobVersions;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.SchemaArchive;
+import dev.weir.engine.recount.ComposedRangeRecount;
+import dev.weir.engine.recount.MissingSchemaCheck;
+import dev.weir.engine.recount.RecountRangeByJobVersion;
+import dev.weir.gateway.http.CsvFormat;
+import dev.weir.kafka.KafkaSettings;
+import java.io.BufferedWriter;
+import java.io.OutputStreamWriter;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The flags, the refusals and the output that {@code recount} and {@code bill} share. */
+final class BillOptions {
+
+/** Gives totals that together cover a bill. */
+interface Source { List<ExactTotals> totalsOf(KafkaSettings kafka, JobHistory history, Bill bill); }
+
+
+  @Mixin private KafkaOptions kafka = new KafkaOptions();
+  @Mixin private RunningJobOptions jobOptions = new RunningJobOptions();
+
+  @Option(
+      names = "--from",
+      required = true,
+      paramLabel = "TIME",
+      description = "Only windows that start at or after this.")
+  private String from;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "TIME",
+      description = "Only windows that start before this.")
+  private String to;
+
+  @Option(names = "--query", paramLabel = "NAME", description = "Default: the job's first.")
+  private String queryName;
+
+  // Gives a bill that junk schema ids would otherwise get refused; the gain was not measured. Off
+  // because the bill is short if such a schema is real but lost or late. Turn it on once you know
+  // that the ids are junk. See journal/bug-unknown-schema.md.
+  @Option(
+      names = "--unknown-schemas-are-invalid",
+      description =
+          "Take events whose schema the registry lacks for junk, even if no result shows that they were.")
+  private boolean unknownSchemasAreInvalid;
+
+  @Option(
+      names = "--accept",
+      split = ",",
+      paramLabel = "CAUSE",
+      description =
+          "Print the bill however many events it lacks for these causes: ${COMPLETION-CANDIDATES}.")
+  private List<ShortfallCause> accepted = new ArrayList<>();
+
+  /** Gives the exit code. */
+int print(Source source) { try { return bill(source);
+    } catch (OutOfMemoryError e) {
+      throw new SetupException(
+          "The groups and their names do not fit the heap. Bill a shorter time, or give it a larger"
+              + " one, such as WEIR_JAVA_OPTS=-Xmx4g.");
+    }
+  }
+
+  private int bill(Source source) {
+    long askedFromMs = TimeArguments.parseMs("--from", from);
+    long askedToMs = TimeArguments.parseMs("--to", to);
+    KafkaSettings settings = kafka.connect();
+    JobHistory history = RunningJobOptions.history(settings, jobOptions.topics());
+    SchemaArchive.restore(settings, history);
+    SchemaArchive.doNotWaitForFormerRegistries(history);
+    Bill bill = Bill.of(history, queryName, askedFromMs, askedToMs);
+List<ExactTotals> totals = source.totalsOf(settings, history, bill);
+    judge(settings, history, totals);
+    if (bill.spansAnEdit()) {
+      System.err.println(
+          "weir: The query was edited in this time. Its columns are computed as in the last window.");
+    }
+    noteLeftOut(bill.leftOut());
+    return BillCsv.print(bill, totals, System.out) ? 0 : 1;
+  }
+
+
+
+  /** Refuses a bill that may be too short, and otherwise says what it lacks. */
+  private void judge(KafkaSettings settings, JobHistory history, List<ExactTotals> totals) {
+    if (!unknownSchemasAreInvalid) {
+      MissingSchemaCheck.require(settings, history, totals);
+    }
+    BillShortfalls shortfalls = new BillShortfalls(totals);
+    shortfalls.requireWithin(history.job(history.latest()).tolerance(), accepted);
+    shortfalls.all().forEach(each -> System.err.println("weir: " + each.explanation()));
+  }
+
+  private static void noteLeftOut(List<String> columns) {
+    if (!columns.isEmpty()) {
+      System.err.printf(
+          "weir: %s are left out, since the job did not have them as they are now throughout this time.%n",
+          columns);
+    }
+  }
+
+  
+
+
+}

@@ -1,0 +1,107 @@
+package dev.weir.cli.bill;
+
+import dev.weir.core.job.SetupException;
+import dev.weir.gateway.store.UnusedEvents;
+import dev.weir.gateway.log.RangeLoader;
+import org.apache.kafka.common.KafkaException;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.gateway.store.StoreRoom;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.Aggregate;
+import dev.weir.gateway.store.GroupKeyValues;
+import dev.weir.gateway.store.ExactSums;
+import dev.weir.query.Decoders;
+import java.io.PrintStream;
+import dev.weir.engine.recount.BillEdges;
+import dev.weir.gateway.log.OldData;
+import dev.weir.gateway.table.DiskCache;
+import java.util.stream.IntStream;
+import dev.weir.kafka.KafkaSettings;
+import java.nio.file.Path;
+import dev.weir.core.job.Measure;
+import java.util.ArrayList;
+import dev.weir.gateway.store.UnanswerableException;
+import dev.weir.engine.JobHistory;
+import java.util.List;
+import dev.weir.core.job.Field;
+import dev.weir.engine.HeapShare;
+import java.time.Instant;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.gateway.store.ResultStore;
+import java.util.Optional;
+
+
+import dev.weir.gateway.store.ExactSums.Stretch;
+
+/** Works out a bill from rollups, exact results and recounts, and reads the input only for the windows that have none of those. */
+public record BillFromResults(KafkaSettings kafka, JobHistory history, Bill bill, PrintStream notes) {
+
+  /** Totals that together cover the bill's range. */
+  public List<ExactTotals> totals() {
+    try {
+      return bill.sums().flatMap(this::fromResults).orElseGet(this::fromInput);
+    } catch (UnanswerableException e) {
+      notes.println("weir: " + e.getMessage());
+      return fromInput();
+    } catch (KafkaException e) {
+      throw new SetupException("Cannot read the results: " + e.getMessage(), e);
+    }
+  }
+
+  private List<ExactTotals> fromInput() {
+    noteReading(bill.range());
+    return bill.recount(kafka);
+  }
+
+  private void noteReading(Stretch part) {
+    notes.printf("weir: Reading the input from %s to %s, since results do not give its exact totals.%n", Instant.ofEpochMilli(part.fromMs()), Instant.ofEpochMilli(part.toMs()));
+  }
+
+  private Optional<List<ExactTotals>> fromResults(Query sums) {
+    long heapBytes = HeapShare.GATEWAY_HISTORY.of(Runtime.getRuntime().maxMemory());
+    DiskCache disk = DiskCache.in(Path.of(System.getProperty("java.io.tmpdir")));
+    ResultStore store = ResultStore.of(history, new StoreRoom(heapBytes, disk));
+    Query query = store.publisherOf(sums.name(), bill.range().toMs() - 1).orElse(null);
+if (query == null) { return Optional.empty(); }
+    List<Aggregate> aggregates = sums.measures().stream().flatMap(Measure::aggregates).distinct().toList();
+    new RangeLoader(kafka, history, store, query, bill.range()).load();
+    ExactSums exact = OldData.readFor(() -> new ExactSums(store, query, aggregates, bill.range()));
+    if (exact.covered().isEmpty()) {
+      return Optional.empty();
+    }
+    while (OldData.readFor(exact::addMore)) {
+      store.tidy();
+    }
+    var stored = new ExactTotals(new CompiledJob(bill.job()), sums, Decoders.of(bill.job()));
+    List<Field> fields = bill.groupFields();
+if (!exact.forEachGroup((group, units) -> stored.addSums(held(fields, group), aggregates, units))) {
+      return Optional.empty();
+    }
+    noteShortfalls(exact, stored);
+    List<ExactTotals> totals = new ArrayList<>(List.of(stored));
+    for (Stretch gap : exact.gaps()) {
+      noteReading(gap);
+      Optional<List<ExactTotals>> read = bill.recount(kafka, gap);
+      if (read.isEmpty()) {
+        return Optional.empty();
+      }
+      totals.addAll(read.get());
+    }
+    return Optional.of(totals);
+  }
+
+  
+
+  private static List<String> held(List<Field> fields, GroupKeyValues group) {
+    return IntStream.range(0, group.size()).mapToObj(at -> fields.get(at).held(group.value(at))).toList();
+  }
+
+  private void noteShortfalls(ExactSums exact, ExactTotals stored) {
+    UnusedEvents unused = OldData.readFor(exact::unused);
+    
+    // An invalid event has no time, and so may be wild too.
+    stored.countEvents(unused.all(), unused.invalid(), unused.late() + unused.lateError() + Math.max(0, unused.wild() - unused.invalid()));
+    BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
+    OldData.readFor(exact::doubts).forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));
+  }
+}

@@ -1,0 +1,145 @@
+package dev.weir.gateway.log;
+
+import dev.weir.gateway.store.WindowCountsByCertainty;
+import dev.weir.engine.JobHistoryFollower;
+import dev.weir.kafka.KafkaSettings;
+import org.apache.kafka.clients.admin.Admin;
+import dev.weir.gateway.store.ShardResult;
+import java.util.function.Predicate;
+import java.util.Arrays;
+import dev.weir.core.job.WindowArithmetic;
+import dev.weir.engine.JobHistory;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.ExactSums;
+import dev.weir.gateway.store.ResultTopic;
+import java.util.function.BooleanSupplier;
+import dev.weir.kafka.TopicNames;
+
+
+/**
+ * Fills a store with what Kafka has of one query over one range, for a command that then ends. It
+ * takes the rollups, and reads results and recounts only while some window still lacks them. It
+ * writes nothing. For one thread.
+ */
+public final class RangeLoader {
+
+  /** The search for a missing result ends once so much of the log has had none. */
+  private static final long RESULTS_PATIENCE_MS = 3_600_000;
+
+  private static final long RECOUNTS_PATIENCE_MS = 86_400_000;
+  private static final long STEP_MS = 900_000;
+  private static final long MOST_WAIT_MS = 120_000;
+  private static final long SILENCE_MS = 30_000;
+
+  private final KafkaSettings kafka;
+  private final ResultStore store;
+  private final ResultReaderFactory readers;
+  private final RollupTopics rollups;
+  private final Query query;
+  private final long toMs;
+  private final long fromMs;
+
+  // By the log's clock: how far a pass has read, and when it last found something of use.
+  private long reachedMs;
+  private long usefulMs;
+
+  /** The store must be empty, and the query one of its own. */
+  public RangeLoader(KafkaSettings kafka, JobHistory history, ResultStore store, Query query, ExactSums.Stretch range) {
+    this.kafka = kafka;
+    this.store = store;
+    this.query = query;
+    TopicNames topics = new TopicNames(store.job().namespace());
+    readers = new ResultReaderFactory(store, new JobHistoryFollower(kafka, topics, history));
+    rollups = new RollupTopics(kafka, topics, history.first().id());
+    fromMs = range.fromMs();
+    // Only the next window tells whether the last one lacks stragglers.
+    toMs = range.toMs() + store.scheduleAt(query, range.toMs()).slideMs();
+  }
+
+  public void load() {
+    store.archive().readFrom(rollups);
+    store.archive().setWritten(true); // So that it holds on to old quarters.
+    store.readOldRowsFrom(new KafkaEvictedRowReader(kafka, store.shards(), readers));
+    rollups.readIndexInto(store.archive());
+    try (StragglerNoticeReader notices = readers.openNotices(kafka)) {
+      notices.takeNews();
+    }
+    Predicate<WindowCountsByCertainty> lacksResults = counts -> counts.missing() > 0;
+    for (long atMs = firstThat(lacksResults, fromMs); atMs < toMs; ) {
+      long sinceMs = atMs;
+      boolean isAtEnd = read(ResultTopic.RESULTS, atMs, RESULTS_PATIENCE_MS, () -> lacksResults.test(countsOf(sinceMs, toMs)));
+      atMs = isAtEnd ? toMs : firstThat(lacksResults, roundUp(Math.max(atMs + 1, reachedMs - STEP_MS)));
+    }
+    long inexactMs = firstThat(RangeLoader::lacksRecounts, fromMs);
+    if (inexactMs < toMs) {
+      BooleanSupplier wantsMore = () -> lacksRecounts(countsOf(inexactMs, toMs));
+      read(ResultTopic.RECOUNTS, inexactMs, RECOUNTS_PATIENCE_MS, wantsMore);
+      if (store.knowsOfStragglers()) {
+        read(ResultTopic.CORRECTIONS, inexactMs, Long.MAX_VALUE, wantsMore);
+      }
+    }
+  }
+
+  private static boolean lacksRecounts(WindowCountsByCertainty counts) {
+    return counts.estimated() + counts.open() > counts.missing();
+  }
+
+  private long firstThat(Predicate<WindowCountsByCertainty> test, long sinceMs) {
+    long atMs = sinceMs;
+    while (atMs < toMs) {
+      long nextMs = Math.min(toMs, roundUp(WindowArithmetic.floor(atMs, STEP_MS) + STEP_MS));
+      if (test.test(countsOf(atMs, nextMs))) {
+        break;
+      }
+      atMs = nextMs;
+    }
+    return atMs;
+  }
+
+  private long roundUp(long timeMs) {
+    return store.scheduleAt(query, timeMs).roundUp(timeMs);
+  }
+
+  private WindowCountsByCertainty countsOf(long startMs, long endMs) {
+    return OldData.readFor(() -> store.totals().countsSoFar(query, startMs, endMs));
+  }
+
+  /** Says whether it stopped at the topic's end. It waits there for a result that is due soon. */
+  private boolean read(ResultTopic topic, long sinceMs, long patienceMs, BooleanSupplier wantsMore) {
+    long[] positions;
+    try (Admin admin = kafka.admin()) {
+      positions = new OffsetsByTime(admin, readers.nameOf(topic), store.shards()).at(sinceMs);
+    }
+    long waitMs = store.scheduleAt(query, toMs - 1).dueMs(toMs) - System.currentTimeMillis();
+    long untilMs = TopicTailer.nowMs() + (topic == ResultTopic.RESULTS && waitMs < MOST_WAIT_MS ? Math.max(0, waitMs) : 0);
+    reachedMs = 0;
+    usefulMs = Long.MAX_VALUE;
+    CommittedResultReader reader = readers.open(topic, positions, all -> all.forEach(this::add));
+    try (TopicTailer tail = new TopicTailer(kafka, readers.nameOf(topic), positions, reader::take)) {
+      long heardMs = TopicTailer.nowMs();
+      while (wantsMore.getAsBoolean() && reachedMs - usefulMs < patienceMs) {
+        long[] before = positions.clone();
+        tail.poll(shard -> true, TopicTailer.WAIT_MS);
+        reader.expireReceipts(tail);
+        heardMs = Arrays.equals(before, positions) ? heardMs : TopicTailer.nowMs();
+        if ((tail.completeAsOfMs() >= untilMs && !reader.holdsAny()) || TopicTailer.nowMs() - Math.max(heardMs, untilMs) > SILENCE_MS) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private void add(ShardResult result) {
+    reachedMs = Math.max(reachedMs, result.committedMs());
+    boolean isWanted = result.query().equals(query.name()) && fromMs <= result.positionMs() && result.positionMs() < toMs;
+    boolean isNew = isWanted && (result.location().recount() || !OldData.readFor(() -> store.hasResultOf(result)));
+    usefulMs = isNew ? reachedMs : Math.min(usefulMs, reachedMs);
+    if (isNew && result.location().recount()) {
+      OldData.addRecount(store, result);
+    } else if (isNew) {
+      OldData.readFor(() -> store.add(result));
+    }
+  }
+}

@@ -1,0 +1,212 @@
+package dev.weir.gateway.store;
+
+import dev.weir.gateway.table.PageSpace;
+import dev.weir.core.edge.CutDoubt;
+import java.util.NavigableSet;
+import java.util.ArrayList;
+import dev.weir.gateway.table.DiskCache;
+import dev.weir.core.edge.WindowEdges;
+import java.util.stream.IntStream;
+import java.util.TreeMap;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.Aggregate;
+import java.util.Map;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.SortedMap;
+
+
+/**
+ * The sums of some aggregates over those windows of a range that have exact rows, for a bill. Each
+ * method may throw an {@link UnanswerableException} that can read what it needs, and may then be
+ * called again. For one thread, while the store is not changing.
+ */
+public final class ExactSums {
+
+  /** Past this, all from the first gap to the last is one, since each is slow to begin reading. */
+  private static final int MOST_GAPS = 32;
+
+  private static final int PERIODS_PER_STEP = 32;
+  private static final int WINDOWS_PER_STEP = 16;
+
+  /** The windows that start in [fromMs, toMs). */
+  public record Stretch(long fromMs, long toMs) {}
+
+  /** One version's windows in the range. */
+  private static final class Version {
+    final QueryResultHistory history;
+
+    /** For each aggregate, this version's slot. */
+    final int[] slots;
+
+    final List<WholePeriod> wholes = new ArrayList<>();
+    final List<List<WindowIndexEntry>> windows = new ArrayList<>();
+    Rollup sums;
+
+    Version(QueryResultHistory history, int[] slots) {
+      this.history = history;
+      this.slots = slots;
+      sums = Rollup.none(history.rules(), Certainty.EXACT);
+    }
+  }
+
+  private final ResultStore store;
+  private final QueryAcrossVersions lineage;
+  private final List<Version> versions = new ArrayList<>();
+  private final List<Stretch> covered = new ArrayList<>();
+  private final Stretch range;
+
+  /** The aggregates are those of this version of the query. */
+  public ExactSums(ResultStore store, Query query, List<Aggregate> aggregates, Stretch range) {
+    this.store = store;
+    this.range = range;
+    lineage = store.catalog().lineage(query);
+    QueryResultHistory asked = store.catalog().history(query);
+    for (QueryResultHistory history : lineage.versions()) {
+      int[] slots = aggregates.stream().mapToInt(each -> slotIn(history, asked, each)).toArray();
+      if (slots.length > 0 && IntStream.of(slots).allMatch(slot -> slot >= 0)) {
+        versions.add(new Version(history, slots));
+      }
+    }
+    versions.forEach(version -> findExactWindows(version.history));
+    List<Stretch> gaps = gaps();
+    if (gaps.size() > MOST_GAPS) {
+      covered.removeIf(each -> each.fromMs > range.fromMs && each.toMs < range.toMs);
+    }
+    covered.forEach(stretch -> versions.forEach(version -> plan(version, stretch)));
+  }
+
+  private static int slotIn(QueryResultHistory history, QueryResultHistory asked, Aggregate aggregate) {
+    int slot = asked.rules().slotOf(aggregate);
+    SlotSource source = slot < 0 ? null : SlotSource.best(history, asked, slot);
+    return source != null && source.isSame() ? source.slot() : -1;
+  }
+
+  private static Stretch within(QueryResultHistory history, Stretch stretch) {
+    long fromMs = Math.max(stretch.fromMs, history.firstPositionMs());
+    return new Stretch(fromMs, Math.max(fromMs, Math.min(stretch.toMs, history.endPositionMs())));
+  }
+
+  private void findExactWindows(QueryResultHistory history) {
+    Stretch own = within(history, range);
+    long slideMs = history.schedule().slideMs();
+    NavigableSet<Long> lacking = history.facts().shortIn(own.fromMs, own.toMs);
+    for (QuarterSummary quarter : history.periods().summaries(own.fromMs, own.toMs)) {
+      long endMs = quarter.lastMs() + slideMs;
+      int exact = quarter.counts().exact() + quarter.counts().recounted();
+      if (exact * slideMs == endMs - quarter.firstMs() && lacking.subSet(quarter.firstMs(), endMs).isEmpty()) {
+        cover(Math.max(own.fromMs, quarter.firstMs()), Math.min(own.toMs, endMs));
+        continue;
+      }
+      for (List<WindowIndexEntry> window : history.facts().windows(quarter, own.fromMs, own.toMs)) {
+        long atMs = window.get(0).positionMs();
+        if (!lacking.contains(atMs) && window.stream().filter(each -> each.certainty() == Certainty.EXACT).count() == history.shards()) {
+          cover(atMs, atMs + slideMs);
+        }
+      }
+    }
+  }
+
+  private void cover(long fromMs, long toMs) {
+    int last = covered.size() - 1;
+    boolean continues = last >= 0 && covered.get(last).toMs == fromMs;
+    covered.add(new Stretch(continues ? covered.remove(last).fromMs : fromMs, toMs));
+  }
+
+  private static void plan(Version version, Stretch stretch) {
+    Stretch own = within(version.history, stretch);
+    RangeCover.Plan plan = version.history.cover().plan(own.fromMs, own.toMs);
+    version.wholes.addAll(plan.wholes());
+    version.windows.addAll(plan.windows());
+  }
+
+  /** The windows that it adds up, in order. */
+  public List<Stretch> covered() {
+    return covered;
+  }
+
+  /** The rest of the range. */
+  public List<Stretch> gaps() {
+    List<Stretch> gaps = new ArrayList<>();
+    long fromMs = range.fromMs;
+    for (Stretch stretch : covered) {
+      gaps.add(new Stretch(fromMs, stretch.fromMs));
+      fromMs = stretch.toMs;
+    }
+    gaps.add(new Stretch(fromMs, range.toMs));
+    return gaps.stream().filter(gap -> gap.fromMs < gap.toMs).toList();
+  }
+
+  /** The events that the covered windows may lack. */
+  public UnusedEvents unused() {
+    return covered.stream().map(each -> lineage.unusedFor(each.fromMs, each.toMs)).reduce(UnusedEvents.NONE, UnusedEvents::plus);
+  }
+
+  /** By time, the doubt about each end of the range that a covered window has. */
+  public SortedMap<Long, CutDoubt> doubts() {
+    SortedMap<Long, CutDoubt> doubts = new TreeMap<>();
+    for (Version version : versions) {
+      for (Stretch own : covered.stream().map(each -> within(version.history, each)).toList()) {
+        if (own.fromMs < own.toMs) {
+          WindowEdges edges = version.history.facts().edges(own.fromMs, own.toMs);
+          doubts.put(own.fromMs, edges.start());
+          doubts.put(own.toMs, edges.end());
+        }
+      }
+    }
+    doubts.keySet().retainAll(List.of(range.fromMs, range.toMs));
+    return doubts;
+  }
+
+  /** Adds up a few more rollups or windows, and says whether any were left. */
+  public boolean addMore() {
+    PageSpace scratch = store.room().disk().forPagesOf(DiskCache.Lifetime.SECONDS);
+    for (Version version : versions) {
+      TotalsRules rules = version.history.rules();
+      var wholes = version.wholes.subList(0, Math.min(PERIODS_PER_STEP, version.wholes.size()));
+      var windows = version.windows.subList(0, Math.min(WINDOWS_PER_STEP, version.windows.size()));
+      if (!wholes.isEmpty() || !windows.isEmpty()) {
+        List<PeriodRollups> periods = new ArrayList<>(rollupsOf(version.history, windows));
+        periods.addAll(store.archive().read(wholes));
+        version.sums = PeriodRollups.exactSum(rules, List.of(version.sums), periods, scratch).merged(scratch);
+        wholes.clear();
+        windows.clear();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private List<PeriodRollups> rollupsOf(QueryResultHistory history, List<List<WindowIndexEntry>> windows) {
+    List<ShardResult> rows = store.rows(history, windows.stream().flatMap(List::stream).map(WindowIndexEntry::best).toList());
+    Rollup none = Rollup.none(history.rules(), Certainty.EXACT);
+    return IntStream.range(0, windows.size())
+        .mapToObj(nth -> rows.subList(nth * history.shards(), (nth + 1) * history.shards()))
+        .map(shards -> new PeriodRollups(shards.stream().map(each -> Map.of(Certainty.EXACT, none.plus(List.of(each)))).toList()))
+        .toList();
+  }
+
+  /**
+   * Once all is added, gives each group's sums under each version, in whole units and with NaN for
+   * null. It stops and returns false at one that is too large for results to hold exactly.
+   */
+  public boolean forEachGroup(BiConsumer<GroupKeyValues, double[]> receiver) {
+    for (Version version : versions) {
+      TotalsRules rules = version.history.rules();
+      for (int row = 0; row < version.sums.table().size(); row++) {
+        double[] sums = rules.zero();
+        version.sums.addRow(sums, rules.noCeilings(), row);
+        double[] units = new double[version.slots.length];
+        for (int index = 0; index < units.length; index++) {
+          ServedBound sum = rules.sum(sums, version.slots[index]);
+          units[index] = sum.estimate();
+          if (!sum.isNull() && !(sum.isExact() && sum.low() == Math.rint(sum.low()))) {
+            return false;
+          }
+        }
+        receiver.accept(version.sums.group(row), units);
+      }
+    }
+    return true;
+  }
+}
