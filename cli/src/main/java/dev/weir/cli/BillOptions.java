@@ -1,46 +1,27 @@
 package dev.weir.cli;
 
-import dev.weir.cli.bill.BillCsv;
 import dev.weir.cli.bill.Bill;
-
-
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.weir.core.compose.ComposedWindowBill;
-import dev.weir.core.compose.ComposedWindowBill.Period;
-import dev.weir.core.job.Field;
-import dev.weir.core.job.Measure;
+import dev.weir.cli.bill.BillCsv;
 import dev.weir.core.job.SetupException;
 import dev.weir.core.recount.BillShortfalls;
 import dev.weir.core.recount.ExactTotals;
 import dev.weir.core.recount.ShortfallCause;
-import dev.weir.engine.CompiledJobVersions;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.SchemaArchive;
-import dev.weir.engine.recount.ComposedRangeRecount;
 import dev.weir.engine.recount.MissingSchemaCheck;
-import dev.weir.engine.recount.RecountRangeByJobVersion;
-import dev.weir.gateway.http.CsvFormat;
 import dev.weir.kafka.KafkaSettings;
-import java.io.BufferedWriter;
-import java.io.OutputStreamWriter;
-import java.io.PrintWriter;
-import java.math.BigDecimal;
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.StringJoiner;
-import java.util.concurrent.Callable;
-import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags, the refusals and the output that {@code recount} and {@code bill} share. */
 final class BillOptions {
 
-/** Gives totals that together cover a bill. */
-interface Source { List<ExactTotals> totalsOf(KafkaSettings kafka, JobHistory history, Bill bill); }
-
+  /** Gives totals that together cover a bill. */
+  interface Source {
+    List<ExactTotals> totalsOf(KafkaSettings kafka, JobHistory history, Bill bill);
+  }
 
   @Mixin private KafkaOptions kafka = new KafkaOptions();
   @Mixin private RunningJobOptions jobOptions = new RunningJobOptions();
@@ -80,7 +61,9 @@ interface Source { List<ExactTotals> totalsOf(KafkaSettings kafka, JobHistory hi
   private List<ShortfallCause> accepted = new ArrayList<>();
 
   /** Gives the exit code. */
-int print(Source source) { try { return bill(source);
+  int print(Source source) {
+    try {
+      return bill(source);
     } catch (OutOfMemoryError e) {
       throw new SetupException(
           "The groups and their names do not fit the heap. Bill a shorter time, or give it a larger"
@@ -96,7 +79,7 @@ int print(Source source) { try { return bill(source);
     SchemaArchive.restore(settings, history);
     SchemaArchive.doNotWaitForFormerRegistries(history);
     Bill bill = Bill.of(history, queryName, askedFromMs, askedToMs);
-List<ExactTotals> totals = source.totalsOf(settings, history, bill);
+    List<ExactTotals> totals = source.totalsOf(settings, history, bill);
     judge(settings, history, totals);
     if (bill.spansAnEdit()) {
       System.err.println(
@@ -105,8 +88,6 @@ List<ExactTotals> totals = source.totalsOf(settings, history, bill);
     noteLeftOut(bill.leftOut());
     return BillCsv.print(bill, totals, System.out) ? 0 : 1;
   }
-
-
 
   /** Refuses a bill that may be too short, and otherwise says what it lacks. */
   private void judge(KafkaSettings settings, JobHistory history, List<ExactTotals> totals) {
@@ -125,8 +106,4 @@ List<ExactTotals> totals = source.totalsOf(settings, history, bill);
           columns);
     }
   }
-
-  
-
-
 }

@@ -4,8 +4,9 @@ import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-
-@Command(name = "recount", description = "Compute past windows exactly from the log, and print their totals as CSV.")
+@Command(
+    name = "recount",
+    description = "Compute past windows exactly from the log, and print their totals as CSV.")
 final class RecountCommand implements Callable<Integer> {
 
   @Mixin private BillOptions options = new BillOptions();

@@ -26,7 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ApplyCommand.class,
       ReplayCommand.class,
       BillCommand.class,
-RecountCommand.class,
+      RecountCommand.class,
       AcceptCommand.class,
       TailCommand.class,
       ExportCommand.class,

@@ -149,7 +149,7 @@ public final class Gateway implements AutoCloseable {
     JobManifest manifest = known.first();
     Job job = known.job(manifest);
     ResultStore store = ResultStore.of(known, new StoreRoom(options.historyBytes(), disk));
-store.advanceTo(clock.getAsLong());
+    store.advanceTo(clock.getAsLong());
     ClusterState cluster = new ClusterState();
     DoubleSupplier cpus = () -> alone && !store.summed() ? 1 : options.rebuildCpus();
     follower = new StoreRebuildSupervisor(kafka, store, history, cpus, this::wake);

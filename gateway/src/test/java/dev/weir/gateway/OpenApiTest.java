@@ -48,7 +48,7 @@ class OpenApiTest {
                 method.getKey().toUpperCase(Locale.ROOT), path.getKey(), method.getValue()));
       }
     }
-    assertThat(operations).hasSize(15);
+    assertThat(operations).hasSize(16);
     return operations.stream().filter(each -> !each.path.matches(".*/(stream|dashboard)")).toList();
   }
 

@@ -1,22 +1,20 @@
 package dev.weir.cli.bill;
 
-import dev.weir.engine.recount.ComposedRangeRecount;
-import dev.weir.kafka.KafkaSettings;
-import dev.weir.core.job.Measure;
-import dev.weir.core.job.Job;
-import dev.weir.engine.CompiledJobVersions;
-import dev.weir.core.recount.ExactTotals;
-import dev.weir.engine.JobHistory;
-import dev.weir.core.job.Query;
 import dev.weir.core.compose.ComposedWindowBill;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Job;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.engine.CompiledJobVersions;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.recount.ComposedRangeRecount;
+import dev.weir.engine.recount.RecountRangeByJobVersion;
+import dev.weir.gateway.store.ExactSums.Stretch;
+import dev.weir.kafka.KafkaSettings;
 import java.math.BigDecimal;
 import java.util.List;
-import dev.weir.engine.recount.RecountRangeByJobVersion;
-import dev.weir.core.job.Field;
 import java.util.Optional;
-
-
-import dev.weir.gateway.store.ExactSums.Stretch;
 
 /** What one query's bill covers, and how to work it out from the input. */
 public sealed interface Bill {
@@ -34,7 +32,9 @@ public sealed interface Bill {
     }
     var composed = new Composed(history, name, Composed.windows(history, name, fromMs, toMs));
     return composed.windows.isPlain()
-        ? new Plain(new RecountRangeByJobVersion(history, name, composed.range().fromMs(), composed.range().toMs()))
+        ? new Plain(
+            new RecountRangeByJobVersion(
+                history, name, composed.range().fromMs(), composed.range().toMs()))
         : composed;
   }
 
@@ -68,61 +68,117 @@ public sealed interface Bill {
 
   /** The bill of a query that needs no composer. */
   record Plain(RecountRangeByJobVersion windows) implements Bill {
-    @Override public Stretch range() { return new Stretch(windows.fromMs(), windows.toMs()); }
+    @Override
+    public Stretch range() {
+      return new Stretch(windows.fromMs(), windows.toMs());
+    }
 
-    @Override public List<Field> groupFields() { return job().groupFields(windows.query()); }
+    @Override
+    public List<Field> groupFields() {
+      return job().groupFields(windows.query());
+    }
 
-    @Override public List<String> columns() { return windows.query().measures().stream().map(Measure::name).toList(); }
+    @Override
+    public List<String> columns() {
+      return windows.query().measures().stream().map(Measure::name).toList();
+    }
 
-    @Override public List<String> leftOut() { return windows.leftOut(); }
+    @Override
+    public List<String> leftOut() {
+      return windows.leftOut();
+    }
 
-    @Override public Job job() { return windows.job(); }
+    @Override
+    public Job job() {
+      return windows.job();
+    }
 
-    @Override public Optional<Query> sums() { return Optional.of(windows.query()); }
+    @Override
+    public Optional<Query> sums() {
+      return Optional.of(windows.query());
+    }
 
-    @Override public List<ExactTotals> recount(KafkaSettings kafka) { return List.of(windows.recount(kafka)); }
+    @Override
+    public List<ExactTotals> recount(KafkaSettings kafka) {
+      return List.of(windows.recount(kafka));
+    }
 
-    @Override public Optional<List<ExactTotals>> recount(KafkaSettings kafka, Stretch part) {
+    @Override
+    public Optional<List<ExactTotals>> recount(KafkaSettings kafka, Stretch part) {
       return Optional.of(List.of(windows.recount(kafka, part.fromMs(), part.toMs())));
     }
 
-    @Override public void forEachRow(List<ExactTotals> totals, Rows rows) {
-      totals.stream().reduce(ExactTotals::absorb).orElseThrow()
-          .forEachRow(any -> true, (group, values) -> rows.take(windows.fromMs(), windows.toMs(), group, values));
+    @Override
+    public void forEachRow(List<ExactTotals> totals, Rows rows) {
+      totals.stream()
+          .reduce(ExactTotals::absorb)
+          .orElseThrow()
+          .forEachRow(
+              any -> true,
+              (group, values) -> rows.take(windows.fromMs(), windows.toMs(), group, values));
     }
   }
 
   /** The bill of a query whose windows are composed of panes. */
   record Composed(JobHistory history, String name, ComposedWindowBill windows) implements Bill {
-    private static ComposedWindowBill windows(JobHistory history, String name, long fromMs, long toMs) {
+    private static ComposedWindowBill windows(
+        JobHistory history, String name, long fromMs, long toMs) {
       return new ComposedWindowBill(new CompiledJobVersions(() -> history), name, fromMs, toMs);
     }
 
-    @Override public Stretch range() { return new Stretch(windows.fromMs(), windows.toMs()); }
+    @Override
+    public Stretch range() {
+      return new Stretch(windows.fromMs(), windows.toMs());
+    }
 
-    @Override public List<Field> groupFields() { return windows.groupFields(); }
+    @Override
+    public List<Field> groupFields() {
+      return windows.groupFields();
+    }
 
-    @Override public List<String> columns() { return windows.columns(); }
+    @Override
+    public List<String> columns() {
+      return windows.columns();
+    }
 
-    @Override public List<String> leftOut() { return windows.leftOut(); }
+    @Override
+    public List<String> leftOut() {
+      return windows.leftOut();
+    }
 
-    @Override public boolean spansAnEdit() { return windows.spansAnEdit(); }
+    @Override
+    public boolean spansAnEdit() {
+      return windows.spansAnEdit();
+    }
 
-    @Override public Job job() { return windows.job(); }
+    @Override
+    public Job job() {
+      return windows.job();
+    }
 
-    @Override public Optional<Query> sums() { return windows.sums(); }
+    @Override
+    public Optional<Query> sums() {
+      return windows.sums();
+    }
 
-    @Override public List<ExactTotals> recount(KafkaSettings kafka) { return ComposedRangeRecount.recount(kafka, history, windows); }
+    @Override
+    public List<ExactTotals> recount(KafkaSettings kafka) {
+      return ComposedRangeRecount.recount(kafka, history, windows);
+    }
 
-    @Override public Optional<List<ExactTotals>> recount(KafkaSettings kafka, Stretch part) {
+    @Override
+    public Optional<List<ExactTotals>> recount(KafkaSettings kafka, Stretch part) {
       return Optional.of(windows(history, name, part.fromMs(), part.toMs()))
           .filter(some -> some.sums().equals(sums()))
           .map(some -> ComposedRangeRecount.recount(kafka, history, some, windows));
     }
 
-    @Override public void forEachRow(List<ExactTotals> totals, Rows rows) {
+    @Override
+    public void forEachRow(List<ExactTotals> totals, Rows rows) {
       for (ComposedWindowBill.Period period : windows.periods(totals)) {
-        period.rows().forEach((group, values) -> rows.take(period.fromMs(), period.toMs(), group, values));
+        period
+            .rows()
+            .forEach((group, values) -> rows.take(period.fromMs(), period.toMs(), group, values));
       }
     }
   }

@@ -1,21 +1,19 @@
 package dev.weir.cli.bill;
 
-import java.io.BufferedWriter;
-import java.io.PrintWriter;
-import java.util.ArrayList;
-import java.time.Instant;
-import java.util.StringJoiner;
-import dev.weir.core.recount.ExactTotals;
-import java.io.OutputStreamWriter;
-import java.nio.charset.StandardCharsets;
-import dev.weir.gateway.http.CsvFormat;
 import dev.weir.core.job.Field;
-import java.util.List;
-import java.io.PrintStream;
-import java.math.BigDecimal;
-
-
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.gateway.http.CsvFormat;
 import dev.weir.gateway.store.ExactSums.Stretch;
+import java.io.BufferedWriter;
+import java.io.OutputStreamWriter;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
 
 /** Prints a bill, with the lines of each period in order. */
 public final class BillCsv implements Bill.Rows {
@@ -53,7 +51,8 @@ public final class BillCsv implements Bill.Rows {
     for (int i = 0; i < fields.size(); i++) {
       line.add(CsvFormat.cell(fields.get(i), fields.get(i).literal(group.get(i))));
     }
-    values.forEach(value -> line.add(value == null ? "" : value.stripTrailingZeros().toPlainString()));
+    values.forEach(
+        value -> line.add(value == null ? "" : value.stripTrailingZeros().toPlainString()));
     lines.add(line.toString());
   }
 
@@ -62,7 +61,8 @@ public final class BillCsv implements Bill.Rows {
     out.print(header);
     header = "";
     if (period != null) {
-      String times = Instant.ofEpochMilli(period.fromMs()) + "," + Instant.ofEpochMilli(period.toMs());
+      String times =
+          Instant.ofEpochMilli(period.fromMs()) + "," + Instant.ofEpochMilli(period.toMs());
       lines.stream().sorted().forEach(line -> out.print(times + line));
       lines.clear();
     }

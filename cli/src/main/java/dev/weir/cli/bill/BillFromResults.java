@@ -1,40 +1,42 @@
 package dev.weir.cli.bill;
 
-import dev.weir.core.job.SetupException;
-import dev.weir.gateway.store.UnusedEvents;
-import dev.weir.gateway.log.RangeLoader;
-import org.apache.kafka.common.KafkaException;
-import dev.weir.core.job.CompiledJob;
-import dev.weir.gateway.store.StoreRoom;
-import dev.weir.core.job.Query;
 import dev.weir.core.job.Aggregate;
-import dev.weir.gateway.store.GroupKeyValues;
-import dev.weir.gateway.store.ExactSums;
-import dev.weir.query.Decoders;
-import java.io.PrintStream;
+import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Measure;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.SetupException;
+import dev.weir.core.recount.ExactTotals;
+import dev.weir.engine.HeapShare;
+import dev.weir.engine.JobHistory;
 import dev.weir.engine.recount.BillEdges;
 import dev.weir.gateway.log.OldData;
-import dev.weir.gateway.table.DiskCache;
-import java.util.stream.IntStream;
-import dev.weir.kafka.KafkaSettings;
-import java.nio.file.Path;
-import dev.weir.core.job.Measure;
-import java.util.ArrayList;
-import dev.weir.gateway.store.UnanswerableException;
-import dev.weir.engine.JobHistory;
-import java.util.List;
-import dev.weir.core.job.Field;
-import dev.weir.engine.HeapShare;
-import java.time.Instant;
-import dev.weir.core.recount.ExactTotals;
-import dev.weir.gateway.store.ResultStore;
-import java.util.Optional;
-
-
+import dev.weir.gateway.log.RangeLoader;
+import dev.weir.gateway.store.ExactSums;
 import dev.weir.gateway.store.ExactSums.Stretch;
+import dev.weir.gateway.store.GroupKeyValues;
+import dev.weir.gateway.store.ResultStore;
+import dev.weir.gateway.store.StoreRoom;
+import dev.weir.gateway.store.UnanswerableException;
+import dev.weir.gateway.store.UnusedEvents;
+import dev.weir.gateway.table.DiskCache;
+import dev.weir.kafka.KafkaSettings;
+import dev.weir.query.Decoders;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.KafkaException;
 
-/** Works out a bill from rollups, exact results and recounts, and reads the input only for the windows that have none of those. */
-public record BillFromResults(KafkaSettings kafka, JobHistory history, Bill bill, PrintStream notes) {
+/**
+ * Works out a bill from rollups, exact results and recounts, and reads the input only for the
+ * windows that have none of those.
+ */
+public record BillFromResults(
+    KafkaSettings kafka, JobHistory history, Bill bill, PrintStream notes) {
 
   /** Totals that together cover the bill's range. */
   public List<ExactTotals> totals() {
@@ -54,7 +56,9 @@ public record BillFromResults(KafkaSettings kafka, JobHistory history, Bill bill
   }
 
   private void noteReading(Stretch part) {
-    notes.printf("weir: Reading the input from %s to %s, since results do not give its exact totals.%n", Instant.ofEpochMilli(part.fromMs()), Instant.ofEpochMilli(part.toMs()));
+    notes.printf(
+        "weir: Reading the input from %s to %s, since results do not give its exact totals.%n",
+        Instant.ofEpochMilli(part.fromMs()), Instant.ofEpochMilli(part.toMs()));
   }
 
   private Optional<List<ExactTotals>> fromResults(Query sums) {
@@ -62,8 +66,11 @@ public record BillFromResults(KafkaSettings kafka, JobHistory history, Bill bill
     DiskCache disk = DiskCache.in(Path.of(System.getProperty("java.io.tmpdir")));
     ResultStore store = ResultStore.of(history, new StoreRoom(heapBytes, disk));
     Query query = store.publisherOf(sums.name(), bill.range().toMs() - 1).orElse(null);
-if (query == null) { return Optional.empty(); }
-    List<Aggregate> aggregates = sums.measures().stream().flatMap(Measure::aggregates).distinct().toList();
+    if (query == null) {
+      return Optional.empty();
+    }
+    List<Aggregate> aggregates =
+        sums.measures().stream().flatMap(Measure::aggregates).distinct().toList();
     new RangeLoader(kafka, history, store, query, bill.range()).load();
     ExactSums exact = OldData.readFor(() -> new ExactSums(store, query, aggregates, bill.range()));
     if (exact.covered().isEmpty()) {
@@ -74,7 +81,8 @@ if (query == null) { return Optional.empty(); }
     }
     var stored = new ExactTotals(new CompiledJob(bill.job()), sums, Decoders.of(bill.job()));
     List<Field> fields = bill.groupFields();
-if (!exact.forEachGroup((group, units) -> stored.addSums(held(fields, group), aggregates, units))) {
+    if (!exact.forEachGroup(
+        (group, units) -> stored.addSums(held(fields, group), aggregates, units))) {
       return Optional.empty();
     }
     noteShortfalls(exact, stored);
@@ -90,18 +98,22 @@ if (!exact.forEachGroup((group, units) -> stored.addSums(held(fields, group), ag
     return Optional.of(totals);
   }
 
-  
-
   private static List<String> held(List<Field> fields, GroupKeyValues group) {
-    return IntStream.range(0, group.size()).mapToObj(at -> fields.get(at).held(group.value(at))).toList();
+    return IntStream.range(0, group.size())
+        .mapToObj(at -> fields.get(at).held(group.value(at)))
+        .toList();
   }
 
   private void noteShortfalls(ExactSums exact, ExactTotals stored) {
     UnusedEvents unused = OldData.readFor(exact::unused);
-    
+
     // An invalid event has no time, and so may be wild too.
-    stored.countEvents(unused.all(), unused.invalid(), unused.late() + unused.lateError() + Math.max(0, unused.wild() - unused.invalid()));
+    stored.countEvents(
+        unused.all(),
+        unused.invalid(),
+        unused.late() + unused.lateError() + Math.max(0, unused.wild() - unused.invalid()));
     BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
-    OldData.readFor(exact::doubts).forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));
+    OldData.readFor(exact::doubts)
+        .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));
   }
 }

@@ -1,8 +1,5 @@
 package dev.weir.core.compose;
 
-import java.util.Optional;
-
-
 import dev.weir.core.job.Field;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
@@ -16,6 +13,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
@@ -189,12 +187,16 @@ public final class ComposedWindowBill {
   }
 
   /** The version of the job that publishes its last window. */
-public Job job() { return newest.job(); }
+  public Job job() {
+    return newest.job();
+  }
 
-/** That version's query of each aggregate, as in a {@link Part}. Empty unless windows add up. */
-public Optional<Query> sums() { return columns.sumsIn(newest).filter(any -> addsUp()); }
+  /** That version's query of each aggregate, as in a {@link Part}. Empty unless windows add up. */
+  public Optional<Query> sums() {
+    return columns.sumsIn(newest).filter(any -> addsUp());
+  }
 
-public List<Field> groupFields() {
+  public List<Field> groupFields() {
     return newest.job().groupFields(newest.query().stated());
   }
 

@@ -1,9 +1,6 @@
 package dev.weir.core.compose;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import dev.weir.core.job.Event;
-import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.PostAggregateExpression;
@@ -160,6 +157,7 @@ record PostAggregateEvaluator(
 
   private Event groupAsEvent() {
     Event event = new Event(job.fields().size());
-    event.setGroup(job.fields(), groupBy, group); return event;
+    event.setGroup(job.fields(), groupBy, group);
+    return event;
   }
 }

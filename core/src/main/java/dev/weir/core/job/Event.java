@@ -1,12 +1,10 @@
 package dev.weir.core.job;
 
-import java.nio.charset.StandardCharsets;
-import java.util.List;
-
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * The fields of one event, reused from event to event so that reading allocates nothing. Text is a
@@ -142,7 +140,7 @@ public final class Event {
     return lengths[field];
   }
 
-/** Makes it an event that has only a group's values, which are as a pane holds them. */
+  /** Makes it an event that has only a group's values, which are as a pane holds them. */
   public void setGroup(List<Field> declared, List<Integer> groupBy, List<String> group) {
     clear();
     for (int position = 0; position < groupBy.size(); position++) {

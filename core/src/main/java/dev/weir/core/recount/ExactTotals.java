@@ -1,8 +1,5 @@
 package dev.weir.core.recount;
 
-import java.util.function.BiConsumer;
-
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.aggregate.AggregateFunction;
@@ -32,6 +29,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
@@ -216,13 +214,17 @@ public final class ExactTotals {
       if (!Double.isNaN(units[i])) {
         states.get(aggregates.indexOf(sums.get(i))).add(key, (long) units[i]);
         // Such a count only tells null from 0.
-        compiled.valuesIn(sums.get(i)).filter(count -> !sums.contains(count)).ifPresent(count -> states.get(aggregates.indexOf(count)).add(key, 1));
+        compiled
+            .valuesIn(sums.get(i))
+            .filter(count -> !sums.contains(count))
+            .ifPresent(count -> states.get(aggregates.indexOf(count)).add(key, 1));
       }
     }
   }
 
   /** Counts the events behind such sums. */
-  public void countEvents(long all, long invalidOnes, long late) { countLate(late);
+  public void countEvents(long all, long invalidOnes, long late) {
+    countLate(late);
     events += all;
     invalid += invalidOnes;
     eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += Math.max(0, all - invalidOnes - late);
@@ -314,7 +316,8 @@ public final class ExactTotals {
   }
 
   /** The same without holding them all. */
-  public void forEachRow(LongPredicate classes, BiConsumer<List<String>, List<BigDecimal>> receiver) {
+  public void forEachRow(
+      LongPredicate classes, BiConsumer<List<String>, List<BigDecimal>> receiver) {
     GroupNames names = keys.names();
     ByteBuffer spelled = ByteBuffer.wrap(names.buffer());
     GroupDictionary groups = new GroupDictionary();
@@ -329,8 +332,10 @@ public final class ExactTotals {
       int group = number;
       Function<Aggregate, Optional<BigDecimal>> exact =
           each -> added.get(aggregates.indexOf(each)).exact(group);
-      receiver.accept(valuesAt(ByteBuffer.wrap(groups.names().buffer()).position(groups.names().start(group))),
-          query.measures().stream().map(each -> value(each, exact)).toList()); }
+      receiver.accept(
+          valuesAt(ByteBuffer.wrap(groups.names().buffer()).position(groups.names().start(group))),
+          query.measures().stream().map(each -> value(each, exact)).toList());
+    }
   }
 
   private void addTo(List<StateColumn> others, int theirNumber, int key) {

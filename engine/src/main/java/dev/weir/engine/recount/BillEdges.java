@@ -27,7 +27,7 @@ public record BillEdges(List<Long> boundariesMs) {
   }
 
   /** What the doubt about one of its boundaries may cost the bill. */
-public Optional<Shortfall> shortfall(long atMs, CutDoubt doubt) {
+  public Optional<Shortfall> shortfall(long atMs, CutDoubt doubt) {
     if (doubt.equals(CutDoubt.NONE)) {
       return Optional.empty();
     }

@@ -22,10 +22,13 @@ public final class ComposedRangeRecount {
    * @throws SetupException if it cannot be sure that they are complete
    */
   public static List<ExactTotals> recount(
-      KafkaSettings kafka, JobHistory history, ComposedWindowBill bill) { return recount(kafka, history, bill, bill); }
+      KafkaSettings kafka, JobHistory history, ComposedWindowBill bill) {
+    return recount(kafka, history, bill, bill);
+  }
 
-/** The same for some of the windows of a longer bill. */
-public static List<ExactTotals> recount(KafkaSettings kafka, JobHistory history, ComposedWindowBill bill, ComposedWindowBill whole) {
+  /** The same for some of the windows of a longer bill. */
+  public static List<ExactTotals> recount(
+      KafkaSettings kafka, JobHistory history, ComposedWindowBill bill, ComposedWindowBill whole) {
     List<ComposedWindowBill.Part> parts = bill.parts();
     for (ComposedWindowBill.Part part : parts) {
       if (part.splitsPanes() && history.first().byArrival()) {

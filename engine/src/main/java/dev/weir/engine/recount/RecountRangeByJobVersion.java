@@ -119,13 +119,22 @@ public final class RecountRangeByJobVersion {
    *
    * @throws TimeRangeRecount.Refusal if it cannot be sure that the totals are complete
    */
-  public ExactTotals recount(KafkaSettings kafka) { return recount(kafka, fromMs(), toMs()); }
+  public ExactTotals recount(KafkaSettings kafka) {
+    return recount(kafka, fromMs(), toMs());
+  }
 
-/** The same for some of its windows. */
-public ExactTotals recount(KafkaSettings kafka, long startMs, long endMs) { return parts.stream().filter(p -> p.fromMs() < endMs && startMs < p.toMs())
+  /** The same for some of its windows. */
+  public ExactTotals recount(KafkaSettings kafka, long startMs, long endMs) {
+    return parts.stream()
+        .filter(p -> p.fromMs() < endMs && startMs < p.toMs())
         .map(
             p ->
-                new TimeRangeRecount(kafka, history, billed(p.query()), Math.max(startMs, p.fromMs()), Math.min(endMs, p.toMs()))
+                new TimeRangeRecount(
+                        kafka,
+                        history,
+                        billed(p.query()),
+                        Math.max(startMs, p.fromMs()),
+                        Math.min(endMs, p.toMs()))
                     .run(new BillEdges(List.of(fromMs(), toMs()))))
         .reduce(ExactTotals::absorb)
         .orElseThrow();

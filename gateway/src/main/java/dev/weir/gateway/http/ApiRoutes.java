@@ -17,10 +17,10 @@ record ApiRoutes(
     Optional<DemoButtonProxy> demo,
     Optional<Currency> currency) {
 
-  private static final int TOTAL_BYTES = 300;
+  static final int TOTAL_BYTES = 300;
   private static final Pattern QUERY =
       Pattern.compile(
-          "/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|stream|dashboard)");
+          "/api/queries/([^/]+)/(latest|history|totals|cumulative|audit|breakdown|metrics|stream|dashboard)");
   private static final Pattern BUTTON = Pattern.compile("/api/demo/(burst|kill-node)");
 
   /** Large totals are added up only if it runs {@code alone}, on the thread for slow requests. */
@@ -65,6 +65,7 @@ record ApiRoutes(
       case "history" -> Reply.of(results.history(query));
       case "totals" -> Reply.of(results.totals(query).owningItemsOf(TOTAL_BYTES));
       case "cumulative" -> Reply.of(results.cumulative(query).owningItemsOf(TOTAL_BYTES));
+      case "metrics" -> Reply.of(results.metrics(query).owningItemsOf(TOTAL_BYTES / 10));
       case "audit" -> Reply.of(results.audit(query));
       case "breakdown" -> Reply.of(results.breakdown(query).owningItemsOf(TOTAL_BYTES));
       case "dashboard" -> {

@@ -1,7 +1,6 @@
 package dev.weir.gateway.http;
 
 import dev.weir.core.job.Field;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
 import dev.weir.gateway.store.GroupKeyValues;
@@ -71,18 +70,25 @@ public final class CsvFormat {
     return csv.body;
   }
 
-  static ChunkedBody totals(TotalsResponse totals) {
-    List<String> names = totals.measures().stream().map(Measure::name).toList();
+  /** They must have the same columns, and there must be one. */
+  static ChunkedBody totals(List<TotalsResponse> all) {
     CsvFormat csv =
         new CsvFormat(
-            totals.by(), names, List.of("stale", "events_invalid", "events_late", "events_wild"));
+            all.get(0).by(),
+            all.get(0).measures(),
+            List.of("stale", "events_invalid", "events_late", "events_wild"));
+    all.forEach(csv::add);
+    return csv.body;
+  }
+
+  private void add(TotalsResponse totals) {
     RequestedWindowRange range = totals.range();
-    return csv.body.then(
+    body.then(
         totals.rows().size(),
         (out, index) -> {
           GroupTotal total = totals.rows().get(index);
-          StringJoiner line = csv.start(range.fromMs(), range.toMs(), total.group());
-          csv.finish(
+          StringJoiner line = start(range.fromMs(), range.toMs(), total.group());
+          finish(
               line,
               total.bounds()::get,
               total.reasons(),

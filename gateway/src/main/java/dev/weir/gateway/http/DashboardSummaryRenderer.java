@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.store.CoverageAudit;
 import dev.weir.gateway.store.GroupKeyValues;
@@ -48,7 +47,7 @@ interface DashboardSummaryRenderer {
     private static final int MOST_LEADERS = 20;
 
     private final List<Field> by;
-    private final List<Measure> measures;
+    private final List<String> measures;
     private final WindowCountsByCertainty counts;
     private final List<GroupTotal> totals;
     private final Map<GroupKeyValues, Integer> ranks = new HashMap<>();
@@ -65,7 +64,7 @@ interface DashboardSummaryRenderer {
         CoverageAudit audit) {
       Job job = store.jobOf(query);
       by = AuthorizedGroupFilter.fields(job, query).stream().limit(1).toList();
-      measures = new TotalsRules(job, query).measures();
+      measures = new TotalsRules(job, query).names();
       counts = running.counts();
       totals = running.totals().stream().sorted(ResultsApi.LARGEST_FIRST).toList();
       totals.forEach(total -> ranks.put(total.group(), ranks.size()));

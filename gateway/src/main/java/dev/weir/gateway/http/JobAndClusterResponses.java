@@ -100,7 +100,7 @@ final class JobAndClusterResponses {
 
   private static QueryView query(Job job, Query query, AccessRights access) {
     List<String> groupBy = AuthorizedGroupFilter.names(job, query);
-    List<Measure> totalled = new TotalsRules(job, query).measures();
+    List<String> totalled = new TotalsRules(job, query).names();
     return new QueryView(
         query.name(),
         groupBy,
@@ -127,14 +127,18 @@ final class JobAndClusterResponses {
         schedule.latenessMs());
   }
 
-  private static MeasureView column(Job job, ResultColumn column, List<Measure> totalled) {
+  private static MeasureView column(Job job, ResultColumn column, List<String> totalled) {
     return column
         .measure()
-        .map(measure -> measure(job, measure, totalled.contains(measure)))
+        .map(measure -> measure(job, measure, totalled.contains(column.name())))
         .orElseGet(
             () ->
                 new MeasureView(
-                    column.name(), column.isRank() ? "rank" : "computed", null, 1, false));
+                    column.name(),
+                    column.isRank() ? "rank" : "computed",
+                    null,
+                    1,
+                    totalled.contains(column.name())));
   }
 
   private static MeasureView measure(Job job, Measure measure, boolean hasTotal) {

@@ -5,7 +5,6 @@ import com.fasterxml.jackson.core.io.NumberOutput;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.Field;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
 import dev.weir.core.merge.Result.Basis;
@@ -83,8 +82,26 @@ final class JsonFormat {
     return body.then(JsonFormat::endList);
   }
 
-  static ChunkedBody totals(TotalsResponse totals) {
-    return ChunkedBody.json(
+  /** The totals of each step of a range. */
+  static ChunkedBody steps(Query query, RequestedWindowRange range, List<TotalsResponse> steps) {
+    ChunkedBody body =
+        ChunkedBody.json(
+            out -> {
+              out.writeStartObject();
+              range(out, query, range);
+              out.writeNumberField(
+                  "missing_windows",
+                  steps.stream().mapToLong(step -> step.counts().missing()).sum());
+              out.writeArrayFieldStart("windows");
+              out.writeEndArray();
+              out.writeArrayFieldStart("steps");
+            });
+    steps.forEach(step -> totals(body, step));
+    return body.then(JsonFormat::endList);
+  }
+
+  static ChunkedBody totals(ChunkedBody body, TotalsResponse totals) {
+    return body.then(
             out -> {
               out.writeStartObject();
               range(out, totals.query(), totals.range());
@@ -106,7 +123,7 @@ final class JsonFormat {
   static void totalRow(
       JsonGenerator out,
       List<Field> by,
-      List<Measure> measures,
+      List<String> measures,
       GroupTotal total,
       WindowCountsByCertainty counts)
       throws IOException {
@@ -142,7 +159,7 @@ final class JsonFormat {
       RequestedWindowRange range,
       long staleMs,
       long stepMs,
-      List<Measure> measures,
+      List<String> measures,
       ShownUnusedEvents unused,
       List<CumulativeSeries.Point> points) {
     return ChunkedBody.json(
@@ -243,9 +260,9 @@ final class JsonFormat {
 
   /** All of a total but its group. */
   private static void total(
-      JsonGenerator out, List<Measure> measures, GroupTotal total, WindowCountsByCertainty counts)
+      JsonGenerator out, List<String> measures, GroupTotal total, WindowCountsByCertainty counts)
       throws IOException {
-    measures(out, measures.stream().map(Measure::name).toList(), total.bounds()::get);
+    measures(out, measures, total.bounds()::get);
     if (!total.pace().isEmpty()) {
       out.writeObjectFieldStart("pace");
       for (var measure : total.pace().entrySet()) {
@@ -360,7 +377,7 @@ final class JsonFormat {
     out.writeNumber(digits);
   }
 
-  private static String digits(double value) {
+  static String digits(double value) {
     if (!Double.isFinite(value)) {
       return "null";
     }

@@ -76,8 +76,17 @@ final class QueryParameters {
     return values;
   }
 
+  boolean has(String name) {
+    return left.containsKey(name);
+  }
+
   boolean hasField(String name) {
     return left.containsKey(name) || left.containsKey("group." + name);
+  }
+
+  /** Empty if one of these group fields has its name, since that has always filtered by it. */
+  Optional<String> unlessField(String name, List<String> fields) {
+    return fields.contains(name) ? Optional.empty() : one(name);
   }
 
   Optional<String> one(String name) {
@@ -88,8 +97,8 @@ final class QueryParameters {
     return values.stream().findFirst();
   }
 
-  int count(String name, int most) {
-    String text = one(name).orElse(Integer.toString(most));
+  int count(String name, int usual, int most) {
+    String text = one(name).orElse(Integer.toString(usual));
     int count = text.matches("[0-9]{1,9}") ? Integer.parseInt(text) : 0;
     if (count < 1 || count > most) {
       throw ApiError.badRequest("Make '%s' a whole number from 1 to %d.".formatted(name, most));

@@ -3,10 +3,12 @@ package dev.weir.gateway.http;
 import dev.weir.core.job.ResultSchedule;
 import java.time.DateTimeException;
 import java.time.Instant;
+import java.time.LocalDate;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,8 +21,12 @@ import java.util.regex.Pattern;
  */
 record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
 
-  private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5})([smh])");
-  private static final Map<String, Long> UNIT_MS = Map.of("s", 1000L, "m", 60_000L, "h", 3600_000L);
+  private static final long DAY_MS = 86_400_000;
+  private static final Pattern DURATION = Pattern.compile("([1-9][0-9]{0,5})([smhd])");
+  private static final Map<String, Long> UNIT_MS =
+      Map.of("s", 1000L, "m", 60_000L, "h", 3600_000L, "d", DAY_MS);
+
+  private static final Set<String> CALENDAR = Set.of("today", "yesterday", "month");
 
   /** Times further from 1970 are taken for this, so that rounding them cannot overflow. */
   private static final long FURTHEST_MS = 999_999_999_999_999L;
@@ -54,7 +60,12 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
     /** A range that can only end with the latest window. */
     static Asked takeLast(QueryParameters params) {
       Optional<String> last = params.one("last");
-      last.filter(text -> !text.equals("today")).ifPresent(text -> durationMs("last", text));
+      if (last.filter(text -> !text.equals("today"))
+          .filter(text -> CALENDAR.contains(text) || durationMs("last", text) > 25 * 3600_000L)
+          .isPresent()) {
+        throw ApiError.badRequest(
+            "A dashboard's stream covers today, or up to 25h. Ask for totals.");
+      }
       return new Asked(
           Optional.empty(), Optional.empty(), last, parseZone(params.one("tz").orElse("UTC")));
     }
@@ -63,21 +74,50 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
     RequestedWindowRange within(
         long firstMs, long latestEndMs, LongFunction<ResultSchedule> scheduleAt) {
       long askedEnd = toMs.orElse(latestEndMs);
-      long end = Math.min(scheduleAt.apply(askedEnd).roundUp(askedEnd), latestEndMs);
+      long reached = Math.min(scheduleAt.apply(askedEnd).roundUp(askedEnd), latestEndMs);
+      long midnight = startOf(dayBefore(reached));
+      long end =
+          last.equals(Optional.of("yesterday"))
+              ? scheduleAt.apply(midnight).roundUp(midnight)
+              : reached;
       long asked =
           fromMs
-              .or(() -> last.map(text -> startOfLast(text, end)))
+              .or(() -> last.map(text -> startOfLast(text, reached)))
               .orElse(end - scheduleAt.apply(end - 1).slideMs());
       long start = Math.max(scheduleAt.apply(asked).roundUp(asked), firstMs);
       return new RequestedWindowRange(start, Math.max(start, end), asked < firstMs);
     }
 
+    /** Days are those of the calendar, and the one in which the range ends counts as the first. */
     private long startOfLast(String text, long endMs) {
-      if (text.equals("today")) {
-        var day = Instant.ofEpochMilli(endMs - 1).atZone(zone).toLocalDate();
-        return day.atStartOfDay(zone).toInstant().toEpochMilli();
-      }
-      return endMs - durationMs("last", text);
+      LocalDate day = dayBefore(endMs);
+      return switch (text) {
+        case "today" -> startOf(day);
+        case "yesterday" -> startOf(day.minusDays(1));
+        case "month" -> startOf(day.withDayOfMonth(1));
+        default ->
+            text.endsWith("d")
+                ? startOf(day.minusDays(durationMs("last", text) / DAY_MS - 1))
+                : endMs - durationMs("last", text);
+      };
+    }
+
+    /**
+     * Where the step that holds a time ends: at a multiple of its length or, for days, at midnight.
+     */
+    long endOfStep(long timeMs, long stepMs) {
+      return stepMs % DAY_MS == 0
+          ? startOf(dayBefore(timeMs + 1).plusDays(stepMs / DAY_MS))
+          : (timeMs / stepMs + 1) * stepMs;
+    }
+
+    /** The day of the last moment before a time. */
+    private LocalDate dayBefore(long timeMs) {
+      return Instant.ofEpochMilli(timeMs - 1).atZone(zone).toLocalDate();
+    }
+
+    private long startOf(LocalDate day) {
+      return day.atStartOfDay(zone).toInstant().toEpochMilli();
     }
   }
 
@@ -85,8 +125,9 @@ record RequestedWindowRange(long fromMs, long toMs, boolean clipped) {
     Matcher duration = DURATION.matcher(text);
     if (!duration.matches()) {
       throw ApiError.badRequest(
-          "Write '%s' like 30s, 10m or 1h%s."
-              .formatted(name, name.equals("last") ? ", or as 'today'" : ""));
+          "Write '%s' like 7d, 30s, 10m or 1h%s."
+              .formatted(
+                  name, name.equals("last") ? ", or as 'today', 'yesterday' or 'month'" : ""));
     }
     return Long.parseLong(duration.group(1)) * UNIT_MS.get(duration.group(2));
   }

@@ -2,7 +2,6 @@ package dev.weir.gateway.http;
 
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.gateway.auth.AccessRights;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The API's endpoints for one query's results. */
 final class ResultsApi {
@@ -26,6 +26,7 @@ final class ResultsApi {
   private static final int MOST_HISTORY_ROWS = 100_000;
   private static final int MOST_TOTALS = 10_000;
   private static final int MOST_POINTS = 400;
+  private static final int USUAL_SERIES_GROUPS = 100;
 
   static final Comparator<GroupTotal> LARGEST_FIRST =
       Comparator.<GroupTotal>comparingDouble(ResultsApi::size)
@@ -69,6 +70,18 @@ final class ResultsApi {
 
   ChunkedBody history(Query query) {
     boolean csv = wantsCsv();
+    List<String> fields = AuthorizedGroupFilter.names(job, query);
+    boolean recounts =
+        switch (params.unlessField("recounts", fields).orElse("false")) {
+          case "true" -> true;
+          case "false" -> false;
+          default -> throw ApiError.badRequest("Make 'recounts' true or false.");
+        };
+    Optional<String> step = params.unlessField("step", fields);
+    List<String> by = fields.contains("by") ? List.of() : takeBy();
+    if (step.isPresent() || !by.isEmpty()) {
+      return steps(new Question(query, by, MOST_TOTALS), step, csv);
+    }
     RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
     AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
     RequestedWindowRange range = resolve(asked, query);
@@ -76,7 +89,10 @@ final class ResultsApi {
       throw ApiError.badRequest(
           "The query's measures were changed within this range, and CSV has one header. Shorten the range, or ask for JSON.");
     }
-    List<WindowResult> windows = store.windows(query, range.fromMs(), range.toMs());
+    List<WindowResult> windows =
+        recounts
+            ? store.totals().recountedWindows(query, range.fromMs(), range.toMs())
+            : store.windows(query, range.fromMs(), range.toMs());
     long rows = 0;
     for (WindowResult window : windows) {
       QueryAccess.requireDuring(store, selection, window); // A HOP reaches back before the range.
@@ -133,7 +149,7 @@ final class ResultsApi {
         .filter(other -> !query.stated().groupBy().containsAll(other.stated().groupBy()))
         .filter(
             other ->
-                other.composition().isEmpty() || !new TotalsRules(job, other).measures().isEmpty())
+                other.composition().isEmpty() || !new TotalsRules(job, other).names().isEmpty())
         .filter(other -> other.isInEventTime() == query.isInEventTime())
         .filter(other -> QueryAccess.mayRead(job, other, access))
         .toList();
@@ -141,73 +157,155 @@ final class ResultsApi {
 
   private ChunkedBody totals(Query query, List<String> by) {
     boolean csv = wantsCsv();
-    RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
-    int top = params.count("top", MOST_TOTALS);
-    Optional<String> sort = params.one("sort");
-    String search = params.one("search").orElse("");
-    AuthorizedGroupFilter selection =
-        AuthorizedGroupFilter.take(job, query, params, access).forTotals(job);
-    List<String> names = AuthorizedGroupFilter.names(job, query);
-    if (!names.containsAll(by)) {
-      throw ApiError.badRequest("Choose 'by' from: " + String.join(", ", names) + ".");
+    Question question = new Question(query, by, MOST_TOTALS);
+    TotalsResponse totals = question.over(question.range);
+    return csv
+        ? CsvFormat.totals(List.of(totals))
+        : JsonFormat.totals(new ChunkedBody(ChunkedBody.JSON), totals);
+  }
+
+  /** A request for totals. Making one takes the rest of the parameters. */
+  private final class Question {
+    final Query query;
+    final RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
+    final RequestedWindowRange range;
+    private final AuthorizedGroupFilter selection;
+    private final List<String> measures;
+    private final int[] positions;
+    private final TotalsOrder order;
+
+    Question(Query query, List<String> by, int usualTop) {
+      this.query = query;
+      int top = params.count("top", usualTop, MOST_TOTALS);
+      Optional<String> sort = params.one("sort");
+      String search = params.one("search").orElse("");
+      selection = AuthorizedGroupFilter.take(job, query, params, access).forTotals(job);
+      List<String> names = AuthorizedGroupFilter.names(job, query);
+      if (!names.containsAll(by)) {
+        throw ApiError.badRequest("Choose 'by' from: " + String.join(", ", names) + ".");
+      }
+      measures = totalled(query);
+      positions = by.stream().mapToInt(names::indexOf).toArray();
+      List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
+      order = TotalsOrder.of(sort, search, top, byFields, measures);
+      range = resolve(asked, query);
     }
-    List<Measure> measures = totalled(query);
-    int[] positions = by.stream().mapToInt(names::indexOf).toArray();
-    List<Field> byFields = IntStream.of(positions).mapToObj(selection.fields()::get).toList();
-    TotalsOrder order = TotalsOrder.of(sort, search, top, byFields, measures);
-    RequestedWindowRange range = resolve(asked, query);
-    var ranking = new TotalsAdder(store, job, selection, range, alone).rank(positions, order);
-    RangeTotals.Sum sum = ranking.first();
-    TotalsResponse totals =
-        new TotalsResponse(
-            query,
-            range,
-            range.clipped() && store.beganWithAChange(query),
-            staleMs(asked, range, query),
-            sum.counts(),
-            ShownUnusedEvents.of(sum.unused(), job, access.readsEveryGroup()),
-            byFields,
-            measures,
-            ranking.matches(),
-            sum.totals());
-    return csv ? CsvFormat.totals(totals) : JsonFormat.totals(totals);
+
+    /** The answer for all of its range, or for a part. */
+    TotalsResponse over(RequestedWindowRange part) {
+      var ranking = new TotalsAdder(store, job, selection, part, alone).rank(positions, order);
+      RangeTotals.Sum sum = ranking.first();
+      return new TotalsResponse(
+          query,
+          part,
+          part.clipped() && store.beganWithAChange(query),
+          part.toMs() < range.toMs() ? 0 : staleMs(asked, range, query),
+          sum.counts(),
+          ShownUnusedEvents.of(sum.unused(), job, access.readsEveryGroup()),
+          order.by(),
+          measures,
+          ranking.matches(),
+          sum.totals());
+    }
+  }
+
+  private ChunkedBody steps(Question question, Optional<String> step, boolean csv) {
+    RequestedWindowRange range = question.range;
+    List<Long> boundsMs =
+        stepBounds(question.query, question.asked, range, stepMs(question.query, step, 0));
+    store.totals().series(question.query, boundsMs); // So that old rollups are read in one go.
+    List<TotalsResponse> steps = new ArrayList<>();
+    int rows = 0;
+    for (int index = 1; index < boundsMs.size(); index++) {
+      steps.add(
+          question.over(
+              new RequestedWindowRange(
+                  boundsMs.get(index - 1), boundsMs.get(index), index == 1 && range.clipped())));
+      rows += steps.get(index - 1).rows().size();
+      if (rows > MOST_HISTORY_ROWS / 2) {
+        throw ApiError.badRequest(
+            "That is over %d totals. Filter by a group field, give 'top', or lengthen 'step'."
+                .formatted(MOST_HISTORY_ROWS / 2));
+      }
+    }
+    return (csv ? CsvFormat.totals(steps) : JsonFormat.steps(question.query, range, steps))
+        .owningItemsOf(ApiRoutes.TOTAL_BYTES);
+  }
+
+  private long stepMs(Query query, Optional<String> step, long usualMs) {
+    return Math.max(
+        store.schedule(query).slideMs(),
+        step.map(text -> RequestedWindowRange.durationMs("step", text)).orElse(usualMs));
+  }
+
+  /** A range's ends, and the first window boundary from the end of each step between them. */
+  private List<Long> stepBounds(
+      Query query, RequestedWindowRange.Asked asked, RequestedWindowRange range, long stepMs) {
+    if ((range.toMs() - range.fromMs()) / stepMs > MOST_POINTS) {
+      throw ApiError.badRequest(
+          "That is over %d points. Lengthen 'step' or shorten the range.".formatted(MOST_POINTS));
+    }
+    List<Long> boundsMs = new ArrayList<>(List.of(range.fromMs()));
+    long atMs = range.fromMs();
+    do {
+      long endMs = asked.endOfStep(atMs, stepMs);
+      atMs = Math.min(range.toMs(), store.scheduleAt(query, endMs).roundUp(endMs));
+      boundsMs.add(atMs);
+    } while (atMs < range.toMs());
+    return boundsMs;
+  }
+
+  /**
+   * For Prometheus: totals if a range or {@code by} is given, and else the latest window's rows.
+   */
+  ChunkedBody metrics(Query query) {
+    if (Stream.of("by", "from", "to", "last", "tz", "sort", "search").anyMatch(params::has)) {
+      Question question = new Question(query, takeBy(), USUAL_SERIES_GROUPS);
+      return PrometheusFormat.totals(question.over(question.range));
+    }
+    int top = params.count("top", USUAL_SERIES_GROUPS, MOST_TOTALS);
+    AuthorizedGroupFilter selection = AuthorizedGroupFilter.take(job, query, params, access);
+    WindowResult window = store.latest(query).orElseThrow(ResultsApi::noResultsYet);
+    QueryAccess.requireDuring(store, selection, window);
+    return PrometheusFormat.window(window, selection, top, overdueMs(query, window.endMs()));
   }
 
   /** How long ago the first window that was asked for, but is not in the range, was due. */
   private long staleMs(RequestedWindowRange.Asked asked, RequestedWindowRange range, Query query) {
     boolean whole = asked.toMs().filter(toMs -> toMs <= range.toMs()).isPresent();
-    ResultSchedule schedule = store.scheduleAt(query, range.toMs());
-    return whole ? 0 : Math.max(0, nowMs - schedule.dueMs(range.toMs() + schedule.slideMs()));
+    return whole ? 0 : overdueMs(query, range.toMs());
   }
 
-  private List<Measure> totalled(Query query) {
+  private long overdueMs(Query query, long lastEndMs) {
+    ResultSchedule schedule = store.scheduleAt(query, lastEndMs);
+    return Math.max(0, nowMs - schedule.dueMs(lastEndMs + schedule.slideMs()));
+  }
+
+  private List<String> totalled(Query query) {
     TotalsRules rules = new TotalsRules(job, query);
-    if (rules.measures().isEmpty()) {
+    if (rules.names().isEmpty()) {
       throw ApiError.badRequest(rules.whyNone());
     }
-    return rules.measures();
+    return rules.names();
   }
 
   /** A total as it grew over a range. */
   ChunkedBody cumulative(Query query) {
     RequestedWindowRange.Asked asked = RequestedWindowRange.Asked.take(params);
-    Optional<Long> step =
-        params.one("step").map(text -> RequestedWindowRange.durationMs("step", text));
+    Optional<String> step = params.one("step");
     AuthorizedGroupFilter selection =
         AuthorizedGroupFilter.take(job, query, params, access).forTotals(job);
-    List<Measure> measures = totalled(query);
+    List<String> measures = totalled(query);
     RequestedWindowRange range = resolve(asked, query);
     long lengthMs = range.toMs() - range.fromMs();
     long stepMs =
-        Math.max(
-            store.schedule(query).slideMs(),
-            step.orElse(lengthMs > 3_600_000 ? 900_000L : 60_000L));
-    if (lengthMs / stepMs > MOST_POINTS) {
-      throw ApiError.badRequest(
-          "That is over %d points. Lengthen 'step' or shorten the range.".formatted(MOST_POINTS));
-    }
+        stepMs(
+            query,
+            step,
+            lengthMs > 2 * 86_400_000L ? 86_400_000L : lengthMs > 3_600_000 ? 900_000L : 60_000L);
+    List<Long> boundsMs = stepBounds(query, asked, range, stepMs);
     new TotalsAdder(store, job, selection, range, alone).requireMemory(new int[0]);
-    CumulativeSeries series = store.totals().series(query, range.fromMs(), range.toMs(), stepMs);
+    CumulativeSeries series = store.totals().series(query, boundsMs);
     List<CumulativeSeries.Point> points = series.cumulative(selection.filter());
     return JsonFormat.cumulative(
         query,

@@ -1,7 +1,6 @@
 package dev.weir.gateway.http;
 
 import dev.weir.core.job.Field;
-import dev.weir.core.job.Measure;
 import dev.weir.gateway.store.GroupKeyValues;
 import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.KeyEstimates;
@@ -32,11 +31,11 @@ record TotalsOrder(
 
   /** By a field or a measure; descending if its name follows a minus sign. */
   static TotalsOrder of(
-      Optional<String> sort, String search, int top, List<Field> by, List<Measure> measures) {
-    String key = sort.orElse("-" + measures.get(0).name());
+      Optional<String> sort, String search, int top, List<Field> by, List<String> names) {
+    String key = sort.orElse("-" + names.get(0));
     boolean descending = key.startsWith("-");
     String name = key.substring(descending ? 1 : 0);
-    List<String> names = measures.stream().map(Measure::name).toList();
+
     int field = by.stream().map(Field::name).toList().indexOf(name);
     if (field < 0 && !names.contains(name)) {
       throw ApiError.badRequest(

@@ -1,7 +1,6 @@
 package dev.weir.gateway.http;
 
 import dev.weir.core.job.Field;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.gateway.store.GroupTotal;
 import dev.weir.gateway.store.WindowCountsByCertainty;
@@ -22,6 +21,6 @@ record TotalsResponse(
     WindowCountsByCertainty counts,
     ShownUnusedEvents unused,
     List<Field> by,
-    List<Measure> measures,
+    List<String> measures,
     int groups,
     List<GroupTotal> rows) {}

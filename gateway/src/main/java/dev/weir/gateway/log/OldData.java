@@ -1,19 +1,17 @@
 package dev.weir.gateway.log;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ShardResult;
-
-
 import dev.weir.gateway.store.UnanswerableException;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.common.errors.InterruptException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Does something to a store, and first reads whatever old rows or rollups that needs. */
 public final class OldData {
-private static final Logger LOG = LoggerFactory.getLogger(OldData.class);
+  private static final Logger LOG = LoggerFactory.getLogger(OldData.class);
 
   private OldData() {}
 
@@ -37,9 +35,14 @@ private static final Logger LOG = LoggerFactory.getLogger(OldData.class);
   /** A recount is passed over if the rows that it must be weighed with are gone. */
   static void addRecount(ResultStore store, ShardResult... recount) {
     try {
-      readFor(() -> { store.addRecount(recount); return null; });
+      readFor(
+          () -> {
+            store.addRecount(recount);
+            return null;
+          });
     } catch (UnanswerableException gone) {
-      LOG.warn("Totals cannot use the recount of {}: {}", recount[0].positionMs(), gone.getMessage());
+      LOG.warn(
+          "Totals cannot use the recount of {}: {}", recount[0].positionMs(), gone.getMessage());
     }
   }
 

@@ -1,21 +1,20 @@
 package dev.weir.gateway.log;
 
-import dev.weir.gateway.store.WindowCountsByCertainty;
-import dev.weir.engine.JobHistoryFollower;
-import dev.weir.kafka.KafkaSettings;
-import org.apache.kafka.clients.admin.Admin;
-import dev.weir.gateway.store.ShardResult;
-import java.util.function.Predicate;
-import java.util.Arrays;
+import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.engine.JobHistory;
-import dev.weir.core.job.Query;
-import dev.weir.gateway.store.ResultStore;
+import dev.weir.engine.JobHistoryFollower;
 import dev.weir.gateway.store.ExactSums;
+import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
-import java.util.function.BooleanSupplier;
+import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.store.WindowCountsByCertainty;
+import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
-
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.Admin;
 
 /**
  * Fills a store with what Kafka has of one query over one range, for a command that then ends. It
@@ -45,7 +44,12 @@ public final class RangeLoader {
   private long usefulMs;
 
   /** The store must be empty, and the query one of its own. */
-  public RangeLoader(KafkaSettings kafka, JobHistory history, ResultStore store, Query query, ExactSums.Stretch range) {
+  public RangeLoader(
+      KafkaSettings kafka,
+      JobHistory history,
+      ResultStore store,
+      Query query,
+      ExactSums.Stretch range) {
     this.kafka = kafka;
     this.store = store;
     this.query = query;
@@ -68,8 +72,16 @@ public final class RangeLoader {
     Predicate<WindowCountsByCertainty> lacksResults = counts -> counts.missing() > 0;
     for (long atMs = firstThat(lacksResults, fromMs); atMs < toMs; ) {
       long sinceMs = atMs;
-      boolean isAtEnd = read(ResultTopic.RESULTS, atMs, RESULTS_PATIENCE_MS, () -> lacksResults.test(countsOf(sinceMs, toMs)));
-      atMs = isAtEnd ? toMs : firstThat(lacksResults, roundUp(Math.max(atMs + 1, reachedMs - STEP_MS)));
+      boolean isAtEnd =
+          read(
+              ResultTopic.RESULTS,
+              atMs,
+              RESULTS_PATIENCE_MS,
+              () -> lacksResults.test(countsOf(sinceMs, toMs)));
+      atMs =
+          isAtEnd
+              ? toMs
+              : firstThat(lacksResults, roundUp(Math.max(atMs + 1, reachedMs - STEP_MS)));
     }
     long inexactMs = firstThat(RangeLoader::lacksRecounts, fromMs);
     if (inexactMs < toMs) {
@@ -106,24 +118,29 @@ public final class RangeLoader {
   }
 
   /** Says whether it stopped at the topic's end. It waits there for a result that is due soon. */
-  private boolean read(ResultTopic topic, long sinceMs, long patienceMs, BooleanSupplier wantsMore) {
+  private boolean read(
+      ResultTopic topic, long sinceMs, long patienceMs, BooleanSupplier wantsMore) {
     long[] positions;
     try (Admin admin = kafka.admin()) {
       positions = new OffsetsByTime(admin, readers.nameOf(topic), store.shards()).at(sinceMs);
     }
     long waitMs = store.scheduleAt(query, toMs - 1).dueMs(toMs) - System.currentTimeMillis();
-    long untilMs = TopicTailer.nowMs() + (topic == ResultTopic.RESULTS && waitMs < MOST_WAIT_MS ? Math.max(0, waitMs) : 0);
+    long untilMs =
+        TopicTailer.nowMs()
+            + (topic == ResultTopic.RESULTS && waitMs < MOST_WAIT_MS ? Math.max(0, waitMs) : 0);
     reachedMs = 0;
     usefulMs = Long.MAX_VALUE;
     CommittedResultReader reader = readers.open(topic, positions, all -> all.forEach(this::add));
-    try (TopicTailer tail = new TopicTailer(kafka, readers.nameOf(topic), positions, reader::take)) {
+    try (TopicTailer tail =
+        new TopicTailer(kafka, readers.nameOf(topic), positions, reader::take)) {
       long heardMs = TopicTailer.nowMs();
       while (wantsMore.getAsBoolean() && reachedMs - usefulMs < patienceMs) {
         long[] before = positions.clone();
         tail.poll(shard -> true, TopicTailer.WAIT_MS);
         reader.expireReceipts(tail);
         heardMs = Arrays.equals(before, positions) ? heardMs : TopicTailer.nowMs();
-        if ((tail.completeAsOfMs() >= untilMs && !reader.holdsAny()) || TopicTailer.nowMs() - Math.max(heardMs, untilMs) > SILENCE_MS) {
+        if ((tail.completeAsOfMs() >= untilMs && !reader.holdsAny())
+            || TopicTailer.nowMs() - Math.max(heardMs, untilMs) > SILENCE_MS) {
           return true;
         }
       }
@@ -133,8 +150,13 @@ public final class RangeLoader {
 
   private void add(ShardResult result) {
     reachedMs = Math.max(reachedMs, result.committedMs());
-    boolean isWanted = result.query().equals(query.name()) && fromMs <= result.positionMs() && result.positionMs() < toMs;
-    boolean isNew = isWanted && (result.location().recount() || !OldData.readFor(() -> store.hasResultOf(result)));
+    boolean isWanted =
+        result.query().equals(query.name())
+            && fromMs <= result.positionMs()
+            && result.positionMs() < toMs;
+    boolean isNew =
+        isWanted
+            && (result.location().recount() || !OldData.readFor(() -> store.hasResultOf(result)));
     usefulMs = isNew ? reachedMs : Math.min(usefulMs, reachedMs);
     if (isNew && result.location().recount()) {
       OldData.addRecount(store, result);

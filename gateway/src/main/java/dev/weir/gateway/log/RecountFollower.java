@@ -4,7 +4,6 @@ import dev.weir.gateway.store.ResultStore;
 import dev.weir.gateway.store.ResultTopic;
 import dev.weir.gateway.store.ResultsCursor;
 import dev.weir.gateway.store.ShardResult;
-import dev.weir.gateway.store.UnanswerableException;
 import dev.weir.kafka.KafkaSettings;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,8 +17,6 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a store up to date with the recounts topic, once the store has the day's results. It has a
@@ -27,8 +24,6 @@ import org.slf4j.LoggerFactory;
  * for that.
  */
 final class RecountFollower implements RetryingThread.Work {
-
-  
 
   private static final long PAUSE_MS = 50;
 

@@ -63,8 +63,7 @@ final class ResultReaderFactory {
     JobHistory known = history.get();
     for (int next = store.jobVersions(); next < known.versions().size(); next++) {
       JobManifest version = known.versions().get(next);
-      store.addJobVersion(
-          version.jobVersion(), known.outline(version), version.firstWindowMs());
+      store.addJobVersion(version.jobVersion(), known.outline(version), version.firstWindowMs());
     }
   }
 

@@ -1,20 +1,19 @@
 package dev.weir.gateway.store;
 
-import dev.weir.gateway.table.PageSpace;
 import dev.weir.core.edge.CutDoubt;
-import java.util.NavigableSet;
-import java.util.ArrayList;
-import dev.weir.gateway.table.DiskCache;
 import dev.weir.core.edge.WindowEdges;
-import java.util.stream.IntStream;
-import java.util.TreeMap;
-import dev.weir.core.job.Query;
 import dev.weir.core.job.Aggregate;
-import java.util.Map;
+import dev.weir.core.job.Query;
+import dev.weir.gateway.table.DiskCache;
+import dev.weir.gateway.table.PageSpace;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
+import java.util.Map;
+import java.util.NavigableSet;
 import java.util.SortedMap;
-
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 
 /**
  * The sums of some aggregates over those windows of a range that have exact rows, for a bill. Each
@@ -76,7 +75,8 @@ public final class ExactSums {
     covered.forEach(stretch -> versions.forEach(version -> plan(version, stretch)));
   }
 
-  private static int slotIn(QueryResultHistory history, QueryResultHistory asked, Aggregate aggregate) {
+  private static int slotIn(
+      QueryResultHistory history, QueryResultHistory asked, Aggregate aggregate) {
     int slot = asked.rules().slotOf(aggregate);
     SlotSource source = slot < 0 ? null : SlotSource.best(history, asked, slot);
     return source != null && source.isSame() ? source.slot() : -1;
@@ -94,13 +94,16 @@ public final class ExactSums {
     for (QuarterSummary quarter : history.periods().summaries(own.fromMs, own.toMs)) {
       long endMs = quarter.lastMs() + slideMs;
       int exact = quarter.counts().exact() + quarter.counts().recounted();
-      if (exact * slideMs == endMs - quarter.firstMs() && lacking.subSet(quarter.firstMs(), endMs).isEmpty()) {
+      if (exact * slideMs == endMs - quarter.firstMs()
+          && lacking.subSet(quarter.firstMs(), endMs).isEmpty()) {
         cover(Math.max(own.fromMs, quarter.firstMs()), Math.min(own.toMs, endMs));
         continue;
       }
       for (List<WindowIndexEntry> window : history.facts().windows(quarter, own.fromMs, own.toMs)) {
         long atMs = window.get(0).positionMs();
-        if (!lacking.contains(atMs) && window.stream().filter(each -> each.certainty() == Certainty.EXACT).count() == history.shards()) {
+        if (!lacking.contains(atMs)
+            && window.stream().filter(each -> each.certainty() == Certainty.EXACT).count()
+                == history.shards()) {
           cover(atMs, atMs + slideMs);
         }
       }
@@ -139,7 +142,9 @@ public final class ExactSums {
 
   /** The events that the covered windows may lack. */
   public UnusedEvents unused() {
-    return covered.stream().map(each -> lineage.unusedFor(each.fromMs, each.toMs)).reduce(UnusedEvents.NONE, UnusedEvents::plus);
+    return covered.stream()
+        .map(each -> lineage.unusedFor(each.fromMs, each.toMs))
+        .reduce(UnusedEvents.NONE, UnusedEvents::plus);
   }
 
   /** By time, the doubt about each end of the range that a covered window has. */
@@ -168,7 +173,8 @@ public final class ExactSums {
       if (!wholes.isEmpty() || !windows.isEmpty()) {
         List<PeriodRollups> periods = new ArrayList<>(rollupsOf(version.history, windows));
         periods.addAll(store.archive().read(wholes));
-        version.sums = PeriodRollups.exactSum(rules, List.of(version.sums), periods, scratch).merged(scratch);
+        version.sums =
+            PeriodRollups.exactSum(rules, List.of(version.sums), periods, scratch).merged(scratch);
         wholes.clear();
         windows.clear();
         return true;
@@ -177,12 +183,20 @@ public final class ExactSums {
     return false;
   }
 
-  private List<PeriodRollups> rollupsOf(QueryResultHistory history, List<List<WindowIndexEntry>> windows) {
-    List<ShardResult> rows = store.rows(history, windows.stream().flatMap(List::stream).map(WindowIndexEntry::best).toList());
+  private List<PeriodRollups> rollupsOf(
+      QueryResultHistory history, List<List<WindowIndexEntry>> windows) {
+    List<ShardResult> rows =
+        store.rows(
+            history, windows.stream().flatMap(List::stream).map(WindowIndexEntry::best).toList());
     Rollup none = Rollup.none(history.rules(), Certainty.EXACT);
     return IntStream.range(0, windows.size())
         .mapToObj(nth -> rows.subList(nth * history.shards(), (nth + 1) * history.shards()))
-        .map(shards -> new PeriodRollups(shards.stream().map(each -> Map.of(Certainty.EXACT, none.plus(List.of(each)))).toList()))
+        .map(
+            shards ->
+                new PeriodRollups(
+                    shards.stream()
+                        .map(each -> Map.of(Certainty.EXACT, none.plus(List.of(each))))
+                        .toList()))
         .toList();
   }
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The totals of one group, with a bound for each of {@link TotalsRules#measures}.
+ * The totals of one group, with a bound for each of {@link TotalsRules#names}.
  *
  * @param basis the weakest of its windows', unless every bound is exact
  * @param reasons why it is degraded

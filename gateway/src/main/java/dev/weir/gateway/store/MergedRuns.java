@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -85,7 +84,6 @@ final class MergedRuns {
     return true;
   }
 
-  
   private static Run extended(
       TotalsRules rules,
       Run run,
@@ -94,7 +92,10 @@ final class MergedRuns {
       PageSpace scratch,
       PageSpace space) {
     List<List<Rollup>> stretches = new ArrayList<>(run.stretches);
-    stretches.set(0, List.of(PeriodRollups.exactSum(rules, run.stretches.get(0), rollups, scratch).merged(space)));
+    stretches.set(
+        0,
+        List.of(
+            PeriodRollups.exactSum(rules, run.stretches.get(0), rollups, scratch).merged(space)));
     for (PeriodRollups period : rollups) {
       Stream.of(Certainty.ESTIMATED, Certainty.OPEN)
           .map(period::of)

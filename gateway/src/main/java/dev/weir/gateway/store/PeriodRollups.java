@@ -1,11 +1,9 @@
 package dev.weir.gateway.store;
 
-import java.util.ArrayList;
-
-
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import dev.weir.gateway.table.PageSpace;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -48,8 +46,12 @@ record PeriodRollups(List<Map<Certainty, Rollup>> shards) {
     return sums;
   }
 
-  /** The exact rollups of all shards over some periods, added to earlier ones. Each shard is merged by itself first, since its tables have much the same groups. */
-  static Rollup exactSum(TotalsRules rules, List<Rollup> earlier, List<PeriodRollups> periods, PageSpace scratch) {
+  /**
+   * The exact rollups of all shards over some periods, added to earlier ones. Each shard is merged
+   * by itself first, since its tables have much the same groups.
+   */
+  static Rollup exactSum(
+      TotalsRules rules, List<Rollup> earlier, List<PeriodRollups> periods, PageSpace scratch) {
     List<Rollup> all = new ArrayList<>(earlier);
     for (int shard = 0; shard < periods.get(0).shards.size(); shard++) {
       List<Rollup> terms = new ArrayList<>();

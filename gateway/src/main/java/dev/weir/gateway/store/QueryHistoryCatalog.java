@@ -32,7 +32,7 @@ final class QueryHistoryCatalog {
   private record Version(Job job, long firstWindowMs) {}
 
   private final int shards;
-private final RollupArchive archive;
+  private final RollupArchive archive;
   private final MergedRuns runs = new MergedRuns();
   private final List<Version> versions = new ArrayList<>();
   private final Map<String, QueryResultHistory> byKey = new LinkedHashMap<>();
@@ -45,7 +45,8 @@ private final RollupArchive archive;
   private int current = 1;
 
   QueryHistoryCatalog(Job job, int shards, long firstWindowMs, RollupArchive archive) {
-    this.shards = shards; this.archive = archive;
+    this.shards = shards;
+    this.archive = archive;
     versions.add(new Version(job, firstWindowMs));
     open(1);
   }
@@ -90,7 +91,13 @@ private final RollupArchive archive;
                   name -> byKey.get(key(name, number - 1)).firstEndMs());
       var history =
           new QueryResultHistory(
-              version.job, query, version.job.shardsOr(shards), number, version.firstWindowMs, firstEndMs, this);
+              version.job,
+              query,
+              version.job.shardsOr(shards),
+              number,
+              version.firstWindowMs,
+              firstEndMs,
+              this);
       String key = key(query.name(), number);
       int before = lastVersionWith(query.name(), number - 1);
       QueryAcrossVersions earlier = before == 0 ? null : lineages.get(key(query.name(), before));

@@ -63,7 +63,6 @@ record RangeCover(RangeFacts facts, MergedRuns runs) {
     return span;
   }
 
-  
   Plan plan(long fromMs, long toMs) {
     Plan plan = new Plan(new ArrayList<>(), new ArrayList<>());
     Predicate<QuarterSummary> fits = quarter -> quarter.isWithin(fromMs, toMs);

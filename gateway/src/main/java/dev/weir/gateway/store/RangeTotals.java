@@ -4,7 +4,6 @@ import dev.weir.core.job.Query;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.gateway.table.DiskCache;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,7 +66,10 @@ public final class RangeTotals {
     }
   }
 
-  /** The same of whatever the store has been given, however old. Where Kafka has only the summary of a quarter that the range ends in, it leaves that out. */
+  /**
+   * The same of whatever the store has been given, however old. Where Kafka has only the summary of
+   * a quarter that the range ends in, it leaves that out.
+   */
   public WindowCountsByCertainty countsSoFar(Query query, long fromMs, long toMs) {
     synchronized (store) {
       try {
@@ -212,19 +214,12 @@ public final class RangeTotals {
     return true;
   }
 
-  /** The same span, cut at the first window boundary from each multiple of a step. */
-  public CumulativeSeries series(Query query, long fromMs, long toMs, long stepMs) {
-    List<Long> boundsMs = new ArrayList<>(List.of(fromMs));
-    long atMs = fromMs;
-    do {
-      long nextStepMs = (atMs / stepMs + 1) * stepMs;
-      atMs = Math.min(toMs, roundUp(query, nextStepMs));
-      boundsMs.add(atMs);
-    } while (atMs < toMs);
+  /** The spans between some window boundaries. */
+  public CumulativeSeries series(Query query, List<Long> boundsMs) {
     return new CumulativeSeries(
         store.rulesOfSaved(store.keyOf(query)),
         boundsMs.subList(1, boundsMs.size()),
-        spans(query, fromMs, boundsMs));
+        spans(query, boundsMs.get(0), boundsMs));
   }
 
   private long roundUp(Query query, long timeMs) {

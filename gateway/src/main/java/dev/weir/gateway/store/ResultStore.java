@@ -1,20 +1,16 @@
 package dev.weir.gateway.store;
 
-import dev.weir.engine.JobHistory;
-import dev.weir.engine.JobManifest;
-
-
-import java.util.Collections;
-
-
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.recount.StragglerNotice;
+import dev.weir.engine.JobHistory;
+import dev.weir.engine.JobManifest;
 import dev.weir.gateway.table.DiskCache;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -70,7 +66,8 @@ public final class ResultStore {
   /** For every version of a job. */
   public static ResultStore of(JobHistory history, StoreRoom room) {
     JobManifest first = history.first();
-    ResultStore store = new ResultStore(history.job(first), first.shards(), first.firstWindowMs(), room);
+    ResultStore store =
+        new ResultStore(history.job(first), first.shards(), first.firstWindowMs(), room);
     for (JobManifest each : history.versions()) {
       store.addJobVersion(each.jobVersion(), history.outline(each), each.firstWindowMs());
     }
@@ -150,7 +147,11 @@ public final class ResultStore {
 
   /** The version of a query that publishes the window in which a time lies, if any does. */
   public synchronized Optional<Query> publisherOf(String name, long timeMs) {
-    return catalog.all().stream().filter(each -> each.firstPositionMs() <= timeMs && timeMs < each.endPositionMs()).map(QueryResultHistory::query).filter(query -> query.name().equals(name)).reduce((earlier, later) -> later);
+    return catalog.all().stream()
+        .filter(each -> each.firstPositionMs() <= timeMs && timeMs < each.endPositionMs())
+        .map(QueryResultHistory::query)
+        .filter(query -> query.name().equals(name))
+        .reduce((earlier, later) -> later);
   }
 
   /** Tells a query apart from those of the same name in other versions. */
@@ -186,7 +187,7 @@ public final class ResultStore {
   }
 
   /** How many it follows. That changes only when it is cleared. */
-public int shards() {
+  public int shards() {
     return shards;
   }
 

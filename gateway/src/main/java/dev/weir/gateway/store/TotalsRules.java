@@ -1,5 +1,6 @@
 package dev.weir.gateway.store;
 
+import dev.weir.core.compose.ComputedColumns;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.ConfidenceConstants;
@@ -32,8 +33,9 @@ import java.util.stream.Stream;
 /**
  * How a query's measures are totalled. Sums and counts add up, each in a <em>slot</em> of its own
  * and in the events' own whole units, in which exact terms add exactly. A ratio is the ratio of two
- * totals, so it has a total only if the query also lists its numerator and its denominator. Nothing
- * has a total where windows overlap, or where groups may be left out on purpose.
+ * totals, so it has a total only if the query also lists its numerator and its denominator. Other
+ * arithmetic on sums is likewise done on their totals. Nothing has a total where windows overlap,
+ * or where groups may be left out on purpose.
  */
 public final class TotalsRules {
 
@@ -57,6 +59,7 @@ public final class TotalsRules {
   private final boolean[] signed;
 
   private final List<Measure> totalled;
+  private final ComputedColumns computed;
 
   public TotalsRules(Job job, Query query) {
     this(job, query, 1, 0);
@@ -87,11 +90,17 @@ public final class TotalsRules {
             .filter(m -> slotOf(m.numerator()) >= 0)
             .filter(m -> m.denominator().map(d -> slotOf(d) >= 0).orElse(true))
             .toList();
+    computed = new ComputedColumns(job, query, aggregate -> slotOf(aggregate) >= 0);
   }
 
   /** The measures that have totals. */
   public List<Measure> measures() {
     return totalled;
+  }
+
+  /** Of those measures, and then of the columns that are computed from their totals. */
+  public List<String> names() {
+    return Stream.concat(totalled.stream().map(Measure::name), computed.names().stream()).toList();
   }
 
   /** Why {@link #measures} is empty, for whoever asked for a total. */
@@ -198,16 +207,21 @@ public final class TotalsRules {
     return unscaled(rows.estimate(row, measureOfSlot[slot]), slot);
   }
 
-  /** The slots from which one of the {@link #measures} is worked out. */
+  /** The slots from which one of the {@link #names} is worked out. */
   int[] slotsOf(int measure) {
-    Measure its = totalled.get(measure);
-    return Stream.concat(Stream.of(its.numerator()), its.denominator().stream())
-        .mapToInt(this::slotOf)
-        .toArray();
+    return measure < totalled.size()
+        ? totalled.get(measure).aggregates().mapToInt(this::slotOf).toArray()
+        : IntStream.range(0, slots()).toArray();
   }
 
   /** The estimate that its total has, given those of its {@link #slotsOf}. */
   double estimate(int measure, double[] ofSlots) {
+    if (measure >= totalled.size()) {
+      return computed
+          .of(sum -> Bound.exact(Math.rint(ofSlots[slotOf(sum)])))
+          .get(measure - totalled.size())
+          .estimate();
+    }
     double top = BoundAccumulator.tidy(ofSlots[0]);
     double bottom = ofSlots.length == 1 ? 1 : BoundAccumulator.tidy(ofSlots[1]);
     return bottom == 0 ? Double.NaN : top * totalled.get(measure).scale() / bottom;
@@ -399,13 +413,20 @@ public final class TotalsRules {
     return judged(part.group(), bounds, part.basis(), part.reasons(), part.sawInvalidInput(), pace);
   }
 
+  /** It works out the computed columns afresh, from the bounds of the {@link #measures}. */
   GroupTotal judged(
       GroupKeyValues key,
-      List<ServedBound> bounds,
+      List<ServedBound> given,
       Basis inexact,
       Collection<String> inherited,
       boolean sawInvalid,
       Map<String, Double> pace) {
+    List<ServedBound> bounds = new ArrayList<>(given.subList(0, totalled.size()));
+    computed
+        .of(
+            sum ->
+                unscaled(given.get(totalled.indexOf(measure(slotOf(sum)))), slotOf(sum)).inCore())
+        .forEach(bound -> bounds.add(ServedBound.of(bound)));
     Set<String> reasons = new TreeSet<>(inherited);
     reasons.remove(ACCURACY);
     if (bounds.stream().anyMatch(this::offTarget)) {
@@ -469,10 +490,13 @@ public final class TotalsRules {
   }
 
   private ServedBound term(ShardRows rows, int row, int slot) {
-    ServedBound bound = rows.bound(row, measureOfSlot[slot]);
+    return unscaled(rows.bound(row, measureOfSlot[slot]), slot);
+  }
+
+  private ServedBound unscaled(ServedBound bound, int slot) {
     return new ServedBound(
         unscaled(bound.estimate(), slot),
-        unscaled(bound.low(), slot),
+        Math.max(Bound.NO_LOW, unscaled(bound.low(), slot)),
         unscaled(bound.high(), slot));
   }
 
@@ -493,7 +517,7 @@ public final class TotalsRules {
   }
 
   /** Negative if it has none. */
-int slotOf(Aggregate aggregate) {
+  int slotOf(Aggregate aggregate) {
     for (int slot = 0; slot < measureOfSlot.length; slot++) {
       if (measure(slot).numerator().equals(aggregate)) {
         return slot;

@@ -23,7 +23,13 @@ final class UncertainCutTotal {
     var allowance =
         new EdgeAllowance(rules.job(), rules.measures().stream().map(Optional::of).toList(), edges);
     List<ServedBound> bounds =
-        allowance.widen(asCut.bounds().stream().map(ServedBound::inCore).toList()).stream()
+        allowance
+            .widen(
+                asCut.bounds().stream()
+                    .limit(rules.measures().size())
+                    .map(ServedBound::inCore)
+                    .toList())
+            .stream()
             .map(ServedBound::of)
             .toList();
     Map<String, Double> pace = new LinkedHashMap<>(asCut.pace());

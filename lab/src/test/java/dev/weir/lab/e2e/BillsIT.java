@@ -33,8 +33,10 @@ class BillsIT {
       long fromMs = site.awaitWindows(windows -> !windows.isEmpty()).get(0).windowStart();
       send(site, 200);
       long sentByMs = System.currentTimeMillis();
-site.awaitWindowsPast(sentByMs); node.stop(Site.PATIENCE);
-List<String> audited = rowsOf(site.run("recount", "--from", fromMs, "--to", sentByMs)).toList();
+      site.awaitWindowsPast(sentByMs);
+      node.stop(Site.PATIENCE);
+      List<String> audited =
+          rowsOf(site.run("recount", "--from", fromMs, "--to", sentByMs)).toList();
       assertThat(billed(site, fromMs)).isEqualTo(200);
       long midwayMs =
           site.awaitWindows(all -> true).stream()
@@ -47,7 +49,9 @@ List<String> audited = rowsOf(site.run("recount", "--from", fromMs, "--to", sent
 
       MistakesIT.assertExplained(bill(site, fromMs), "cannot be recounted");
       MistakesIT.assertExplained(bill(site, midwayMs), "cannot be recounted");
-assertThat(rowsOf(site.run("bill", "--from", fromMs, "--to", sentByMs))).as("a bill from results needs no input").isEqualTo(audited);
+      assertThat(rowsOf(site.run("bill", "--from", fromMs, "--to", sentByMs)))
+          .as("a bill from results needs no input")
+          .isEqualTo(audited);
       long afterMs = System.currentTimeMillis() + 2 * Site.WINDOW_MS;
       await().atMost(Site.PATIENCE).until(() -> System.currentTimeMillis() > afterMs);
       send(site, 50);

@@ -89,8 +89,10 @@ class LateEventsIT {
       assertThat(
               site.run("recount", "--from", windowMs, "--to", windowMs + 1, "--accept=late_input"))
           .contains("20 events are left out", "from,to,shop,n");
-      assertThat(site.run("bill", "--from", windowMs, "--to", windowMs + 1, "--accept=late_input")).contains("20 events are left out").doesNotContain("Reading the input");
-long nextMs = windowMs + Site.WINDOW_MS;
+      assertThat(site.run("bill", "--from", windowMs, "--to", windowMs + 1, "--accept=late_input"))
+          .contains("20 events are left out")
+          .doesNotContain("Reading the input");
+      long nextMs = windowMs + Site.WINDOW_MS;
       assertThat(site.run("recount", "--from", nextMs, "--to", nextMs + 1))
           .doesNotContain("left out");
     }

@@ -101,7 +101,8 @@ class RecountsIT {
       producer.commitTransaction();
 
       await().atMost(Site.PATIENCE).until(() -> recountedSpend(site) == events.spend());
-      String csv = BillsIT.recountAndBill(site, "--from", fromMs, "--to", System.currentTimeMillis());
+      String csv =
+          BillsIT.recountAndBill(site, "--from", fromMs, "--to", System.currentTimeMillis());
       assertThat(csv).startsWith("from,to,campaign_id,region,spend,impressions,clicks,ctr\n");
       assertThat(
               BillsIT.rowsOf(csv).mapToLong(line -> Long.parseLong(line.split(",", -1)[4])).sum())

@@ -36,10 +36,13 @@ class UncertainCutsIT {
       assertHasRoomFor(100, site, heldMs - Site.WINDOW_MS);
       assertThat(refusal(site, fromMs, heldMs)).contains("--accept uncertain_cut");
       site.run("recount", "--from", fromMs, "--to", heldMs, "--accept", "uncertain_cut");
-      var bill = site.start("bill", "--namespace", site.topics().namespace(), "--from", fromMs, "--to", heldMs);
-assertThat(bill.awaitExit(Site.PATIENCE)).isOne();
-assertThat(bill.output()).contains("--accept uncertain_cut");
-assertThat(BillsIT.recountAndBill(site, "--from", fromMs, "--to", toMs)).contains("\"eu\",100,100,");
+      var bill =
+          site.start(
+              "bill", "--namespace", site.topics().namespace(), "--from", fromMs, "--to", heldMs);
+      assertThat(bill.awaitExit(Site.PATIENCE)).isOne();
+      assertThat(bill.output()).contains("--accept uncertain_cut");
+      assertThat(BillsIT.recountAndBill(site, "--from", fromMs, "--to", toMs))
+          .contains("\"eu\",100,100,");
       site.verify();
     }
   }

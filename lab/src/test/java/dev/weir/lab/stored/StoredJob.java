@@ -134,8 +134,9 @@ final class StoredJob implements AutoCloseable {
                                 + seen.path("recounted_windows").asInt());
     String bill = succeed(weir("recount", "--query", query, "--from", fromMs, "--to", toMs));
     String fromResults = succeed(weir("bill", "--query", query, "--from", fromMs, "--to", toMs));
-assertThat(fromResults.lines().filter(line -> !line.contains(" "))).isEqualTo(bill.lines().filter(line -> !line.contains(" ")).toList());
-return new Answer(
+    assertThat(fromResults.lines().filter(line -> !line.contains(" ")))
+        .isEqualTo(bill.lines().filter(line -> !line.contains(" ")).toList());
+    return new Answer(
         totals.path("rows").valueStream().map(StoredJob::describe).sorted().toList(),
         bill.lines()
             .filter(line -> !line.contains(" "))

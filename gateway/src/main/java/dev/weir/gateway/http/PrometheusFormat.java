@@ -1,0 +1,188 @@
+package dev.weir.gateway.http;
+
+import dev.weir.core.estimate.Bound;
+import dev.weir.core.job.Field;
+import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultColumn;
+import dev.weir.gateway.store.GroupKeyValues;
+import dev.weir.gateway.store.ServedBound;
+import dev.weir.gateway.store.ShardResult;
+import dev.weir.gateway.store.ShardRows;
+import dev.weir.gateway.store.WindowResult;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.ToDoubleFunction;
+
+/** Rows or totals in Prometheus's text format, as gauges with their bounds beside them. */
+final class PrometheusFormat {
+
+  /** Weir's own labels, and those that Prometheus adds. */
+  private static final Set<String> TAKEN = Set.of("query", "measure", "job", "instance");
+
+  private record Row(GroupKeyValues group, IntFunction<ServedBound> bounds, boolean degraded) {}
+
+  private final ChunkedBody body = new ChunkedBody("text/plain;version=0.0.4;charset=utf-8");
+  private final String prefix;
+  private final String queryLabel;
+  private final List<String> labels = new ArrayList<>();
+
+  private PrometheusFormat(String prefix, Query query, List<Field> fields) {
+    this.prefix = prefix;
+    queryLabel = label("query", query.name());
+    for (Field field : fields) {
+      String name = field.name().replaceAll("\\W", "_");
+      while (TAKEN.contains(name) || labels.contains(name) || !Character.isLetter(name.charAt(0))) {
+        name = "group_" + name;
+      }
+      labels.add(name);
+    }
+  }
+
+  static ChunkedBody totals(TotalsResponse totals) {
+    List<Row> rows =
+        totals.rows().stream()
+            .map(total -> new Row(total.group(), total.bounds()::get, !total.reasons().isEmpty()))
+            .toList();
+    return new PrometheusFormat("weir_total", totals.query(), totals.by())
+        .write(totals.measures(), rows, totals.groups(), totals.range().toMs(), totals.staleMs());
+  }
+
+  /** The rows of a window that have the largest first measure. */
+  static ChunkedBody window(
+      WindowResult window, AuthorizedGroupFilter selection, int top, long staleMs) {
+    // An undefined estimate is NaN, which comes last.
+    Comparator<Row> order =
+        Comparator.<Row>comparingDouble(row -> -row.bounds.apply(0).estimate())
+            .thenComparing(Row::group);
+    List<String> measures = window.query().columns().stream().map(ResultColumn::name).toList();
+    PriorityQueue<Row> lastFirst =
+        new PriorityQueue<>(
+            measures.isEmpty() ? Comparator.comparing(Row::group).reversed() : order.reversed());
+    int groups = 0;
+    for (ShardResult result : window.shards()) {
+      ShardRows rows = result.rows();
+      for (int row : rows.select(selection.filter())) {
+        Row next =
+            new Row(
+                rows.group(row), measure -> rows.bound(row, measure), !rows.reasons(row).isEmpty());
+        if (++groups <= top || lastFirst.comparator().compare(next, lastFirst.element()) > 0) {
+          lastFirst.add(next);
+        }
+        if (lastFirst.size() > top) {
+          lastFirst.remove();
+        }
+      }
+    }
+    List<Row> first = lastFirst.stream().sorted(Comparator.comparing(Row::group)).toList();
+    return new PrometheusFormat("weir_window", window.query(), selection.fields())
+        .write(measures, first, groups, window.endMs(), staleMs);
+  }
+
+  private ChunkedBody write(
+      List<String> measures, List<Row> rows, int groups, long endMs, long staleMs) {
+    bounds("estimate", "A measure's estimate", measures, rows, ServedBound::estimate);
+    bounds("low", "Its lower bound", measures, rows, ServedBound::low);
+    bounds(
+        "high",
+        "Its upper bound",
+        measures,
+        rows,
+        bound -> bound.isNull() ? Double.NaN : bound.high());
+    gauge(
+        "degraded",
+        "1 if the group is flagged",
+        rows.size(),
+        row -> labelsOf(rows.get(row)),
+        row -> rows.get(row).degraded ? 1 : 0);
+    gauge(
+        "groups_left_out",
+        "The groups beyond the limit on series",
+        1,
+        any -> queryLabel,
+        any -> groups - rows.size());
+    gauge(
+        "end_timestamp_seconds",
+        "The end of the last window",
+        1,
+        any -> queryLabel,
+        any -> endMs / 1e3);
+    gauge(
+        "stale_seconds",
+        "How long the next window has been overdue",
+        1,
+        any -> queryLabel,
+        any -> staleMs / 1e3);
+    return body;
+  }
+
+  private void bounds(
+      String name,
+      String help,
+      List<String> measures,
+      List<Row> rows,
+      ToDoubleFunction<ServedBound> part) {
+    int each = measures.size();
+    gauge(
+        name,
+        help,
+        rows.size() * each,
+        nth -> labelsOf(rows.get(nth / each)) + "," + label("measure", measures.get(nth % each)),
+        nth -> part.applyAsDouble(rows.get(nth / each).bounds.apply(nth % each)));
+  }
+
+  private void gauge(
+      String suffix,
+      String help,
+      int series,
+      IntFunction<String> labelsOf,
+      IntToDoubleFunction valueOf) {
+    String name = prefix + "_" + suffix;
+    body.then(out -> out.writeRaw("# HELP " + name + " " + help + "\n# TYPE " + name + " gauge\n"));
+    body.then(
+        series,
+        (out, nth) ->
+            out.writeRaw(
+                name
+                    + "{"
+                    + labelsOf.apply(nth)
+                    + "} "
+                    + number(valueOf.applyAsDouble(nth))
+                    + "\n"));
+  }
+
+  /** Prometheus takes an empty label for an absent one, so a null has a label of its own. */
+  private String labelsOf(Row row) {
+    StringJoiner all = new StringJoiner(",").add(queryLabel);
+    for (int position = 0; position < labels.size(); position++) {
+      String value = row.group.value(position);
+      all.add(
+          value == null
+              ? label(labels.get(position) + "_is_null", "true")
+              : label(labels.get(position), value));
+    }
+    return all.toString();
+  }
+
+  private static String label(String name, String value) {
+    // The round trip replaces half a surrogate pair, which UTF-8 cannot carry.
+    String legal = new String(value.getBytes(StandardCharsets.UTF_8), StandardCharsets.UTF_8);
+    return name
+        + "=\""
+        + legal.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n")
+        + '"';
+  }
+
+  private static String number(double value) {
+    if (value == Double.POSITIVE_INFINITY || value <= Bound.NO_LOW) {
+      return value > 0 ? "+Inf" : "-Inf";
+    }
+    return Double.isNaN(value) ? "NaN" : JsonFormat.digits(value);
+  }
+}

@@ -1,0 +1,106 @@
+package dev.weir.gateway;
+
+import static dev.weir.gateway.Served.PACING;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.weir.gateway.store.ResultStore;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Questions about days, over a job that ran from 2027-01-31 until 02:00 UTC on 2027-02-02. */
+class LongRangesApiTest {
+
+  private static final int HOUR = 360;
+  private static final int WINDOWS = 50 * HOUR;
+
+  private static Served served;
+
+  @BeforeAll
+  static void publish() {
+    Log log = new Log(1, Instant.parse("2027-01-31T00:00:00Z").toEpochMilli());
+    MemoryRollupLog rollups = new MemoryRollupLog();
+    ResultStore store = rollups.attach(log.store(Long.MAX_VALUE));
+    for (int nth = 0; nth < WINDOWS; nth++) {
+      var spend = nth == WINDOWS - 1 ? Log.bound(1.5, 1, null) : Log.exact(1);
+      store.add(
+          log.window(nth, 0).row("c1", "east", spend, 1, 0).row("c\"2\n", "west", 2).commit());
+    }
+    store.addRecount(
+        log.window(WINDOWS - 1, 0).row("c1", "east", 1).row("c\"2\n", "west", 2).recount());
+    rollups.save(store);
+    store.advanceTo(store.newestCommitMs());
+    served = new Served(Gateway.Options.local(0)).serve(store, Duration.ofMinutes(1));
+  }
+
+  @AfterAll
+  static void stop() {
+    served.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "last=today, 2",
+    "last=1d, 2",
+    "last=2d, 26",
+    "last=30d, 50",
+    "last=yesterday, 24",
+    "last=month, 26",
+    "last=month&tz=Asia/Tokyo, 35",
+    "last=yesterday&tz=America/New_York, 24",
+    "last=month&to=2027-02-01T00:00:00Z, 24"
+  })
+  void daysAndMonthsFollowTheCalendarOfAZone(String range, int hours) throws Exception {
+    JsonNode spend =
+        served.get(PACING + "totals?campaign_id=c1&" + range).json().at("/rows/0/measures/spend");
+
+    assertThat(spend).hasSize(3).map(JsonNode::asInt).containsOnly(hours * HOUR);
+  }
+
+  @Test
+  void historyGivesEachStepsTotalsFromMidnightInAZone() throws Exception {
+    String history = PACING + "history?last=30d&step=1d&tz=Asia/Tokyo&by=region";
+    JsonNode steps = served.get(history).json().get("steps");
+
+    assertThat(steps)
+        .map(step -> step.at("/rows/1/measures/spend/high").asInt() / HOUR)
+        .containsExactly(15, 24, 11);
+    assertThat(steps.get(0).findValuesAsText("region")).containsExactly("west", "east");
+    assertThat(served.get(history + "&format=csv").text().lines())
+        .hasSize(7)
+        .anyMatch(
+            line -> line.startsWith("2027-01-31T15:00:00Z,2027-02-01T15:00:00Z,\"east\",8640,"));
+    assertThat(served.get(PACING + "history?last=30d&step=1m").text()).contains("Lengthen 'step'");
+  }
+
+  @Test
+  void historyHasRecountsOnlyIfAsked() throws Exception {
+    String spend = "/windows/0/rows/0/measures/spend/estimate";
+
+    assertThat(served.get(PACING + "history?campaign_id=c1").json().at(spend).asDouble())
+        .isEqualTo(1.5);
+    assertThat(
+            served.get(PACING + "history?campaign_id=c1&recounts=true").json().at(spend).asDouble())
+        .isEqualTo(1);
+  }
+
+  @Test
+  void metricsHaveBoundsAndALimitOnSeries() throws Exception {
+    assertThat(served.get(PACING + "metrics").text().lines())
+        .contains(
+            "weir_window_high{query=\"pacing\",campaign_id=\"c1\",region=\"east\",measure=\"spend\"} +Inf",
+            "weir_window_low{query=\"pacing\",campaign_id=\"c\\\"2\\n\",region=\"west\",measure=\"spend\"} 2");
+    assertThat(served.get(PACING + "metrics?top=1").text())
+        .contains("weir_window_groups_left_out{query=\"pacing\"} 1\n")
+        .doesNotContain("east");
+    assertThat(served.get(PACING + "metrics?last=month&by=region&top=1").text().lines())
+        .contains(
+            "weir_total_estimate{query=\"pacing\",region=\"west\",measure=\"spend\"} 18720",
+            "weir_total_groups_left_out{query=\"pacing\"} 1");
+  }
+}
