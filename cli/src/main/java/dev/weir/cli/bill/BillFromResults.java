@@ -1,5 +1,10 @@
 package dev.weir.cli.bill;
 
+import java.util.function.BiConsumer;
+import java.util.Arrays;
+import dev.weir.core.job.Condition;
+
+
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Field;
@@ -81,11 +86,15 @@ public record BillFromResults(
     }
     var stored = new ExactTotals(new CompiledJob(bill.job()), sums, Decoders.of(bill.job()));
     List<Field> fields = bill.groupFields();
-    if (!exact.forEachGroup(
-        (group, units) -> stored.addSums(held(fields, group), aggregates, units))) {
+    double[] sizes = new double[aggregates.size()];
+BiConsumer<GroupKeyValues, double[]> add = (group, units) -> {
+  stored.addSums(held(fields, group), aggregates, units);
+  Arrays.setAll(sizes, i -> sizes[i] + (Double.isNaN(units[i]) ? 0 : Math.abs(units[i])));
+};
+if (!exact.forEachGroup(add)) {
       return Optional.empty();
     }
-    noteShortfalls(exact, stored);
+    noteShortfalls(exact, stored, sums.where().equals(Condition.ALWAYS) ? Long.MAX_VALUE : fewestEvents(aggregates, sizes));
     List<ExactTotals> totals = new ArrayList<>(List.of(stored));
     for (Stretch gap : exact.gaps()) {
       noteReading(gap);
@@ -104,14 +113,17 @@ public record BillFromResults(
         .toList();
   }
 
-  private void noteShortfalls(ExactSums exact, ExactTotals stored) {
+  /** Results do not say how many events passed a WHERE, but sums of such sizes take so many. */
+private long fewestEvents(List<Aggregate> aggregates, double[] sizes) {
+ return IntStream.range(0, sizes.length).mapToLong(i -> (long) (sizes[i] / bill.job().mostPerEvent(aggregates.get(i)))).max().orElseThrow(); }
+
+private void noteShortfalls(ExactSums exact, ExactTotals stored, long selected) {
     UnusedEvents unused = OldData.readFor(exact::unused);
 
     // An invalid event has no time, and so may be wild too.
-    stored.countEvents(
-        unused.all(),
-        unused.invalid(),
-        unused.late() + unused.lateError() + Math.max(0, unused.wild() - unused.invalid()));
+    long late = unused.late() + unused.lateError() + Math.max(0, unused.wild() - unused.invalid());
+long used = Math.max(0, unused.all() - unused.invalid() - late);
+stored.countEvents(unused.all(), Math.min(used, selected), unused.invalid(), late);
     BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
     OldData.readFor(exact::doubts)
         .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));

@@ -188,7 +188,7 @@ public final class ExactTotals {
             (keyed && compiled.job().strata().contains(field))
                 || (event.hasBadFields() && !event.isBad(field));
     if (query.where().fields().allMatch(isKnown) && query.where().test(event)) {
-      owners.addSelected();
+      owners.addSelected(1);
       if (groupFields.length > 0 && query.groupBy().stream().allMatch(isKnown)) {
         spellGroupKey(0);
         owners.add(valuesAt(groupKey), 1);
@@ -222,12 +222,17 @@ public final class ExactTotals {
     }
   }
 
-  /** Counts the events behind such sums. */
-  public void countEvents(long all, long invalidOnes, long late) {
-    countLate(late);
+  /**
+   * Counts the events behind such sums. Any invalid one may have passed the query's WHERE.
+   *
+   * @param counted no more than passed it and were used
+   */
+  public void countEvents(long all, long counted, long invalidOnes, long late) {
     events += all;
     invalid += invalidOnes;
-    eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += Math.max(0, all - invalidOnes - late);
+    owners.addSelected(invalidOnes);
+    eventsByTiming[TIMINGS.indexOf(EventTiming.COUNTED)] += counted;
+    countLate(late);
   }
 
   private List<StateColumn> newStates() {

@@ -14,8 +14,7 @@ final class InvalidEventOwners {
   private final Map<List<String>, Long> byGroup = new HashMap<>();
   private long selected;
 
-  void addSelected() {
-    selected++;
+  void addSelected(long events) { selected += events;
   }
 
   void add(List<String> group, long events) {
