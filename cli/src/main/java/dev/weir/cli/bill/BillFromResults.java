@@ -1,12 +1,8 @@
 package dev.weir.cli.bill;
 
-import java.util.function.BiConsumer;
-import java.util.Arrays;
-import dev.weir.core.job.Condition;
-
-
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
+import dev.weir.core.job.Condition;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
@@ -31,8 +27,10 @@ import java.io.PrintStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.KafkaException;
 
@@ -87,14 +85,18 @@ public record BillFromResults(
     var stored = new ExactTotals(new CompiledJob(bill.job()), sums, Decoders.of(bill.job()));
     List<Field> fields = bill.groupFields();
     double[] sizes = new double[aggregates.size()];
-BiConsumer<GroupKeyValues, double[]> add = (group, units) -> {
-  stored.addSums(held(fields, group), aggregates, units);
-  Arrays.setAll(sizes, i -> sizes[i] + (Double.isNaN(units[i]) ? 0 : Math.abs(units[i])));
-};
-if (!exact.forEachGroup(add)) {
+    BiConsumer<GroupKeyValues, double[]> add =
+        (group, units) -> {
+          stored.addSums(held(fields, group), aggregates, units);
+          Arrays.setAll(sizes, i -> sizes[i] + (Double.isNaN(units[i]) ? 0 : Math.abs(units[i])));
+        };
+    if (!exact.forEachGroup(add)) {
       return Optional.empty();
     }
-    noteShortfalls(exact, stored, sums.where().equals(Condition.ALWAYS) ? Long.MAX_VALUE : fewestEvents(aggregates, sizes));
+    noteShortfalls(
+        exact,
+        stored,
+        sums.where().equals(Condition.ALWAYS) ? Long.MAX_VALUE : fewestEvents(aggregates, sizes));
     List<ExactTotals> totals = new ArrayList<>(List.of(stored));
     for (Stretch gap : exact.gaps()) {
       noteReading(gap);
@@ -114,16 +116,20 @@ if (!exact.forEachGroup(add)) {
   }
 
   /** Results do not say how many events passed a WHERE, but sums of such sizes take so many. */
-private long fewestEvents(List<Aggregate> aggregates, double[] sizes) {
- return IntStream.range(0, sizes.length).mapToLong(i -> (long) (sizes[i] / bill.job().mostPerEvent(aggregates.get(i)))).max().orElseThrow(); }
+  private long fewestEvents(List<Aggregate> aggregates, double[] sizes) {
+    return IntStream.range(0, sizes.length)
+        .mapToLong(i -> (long) (sizes[i] / bill.job().mostPerEvent(aggregates.get(i))))
+        .max()
+        .orElseThrow();
+  }
 
-private void noteShortfalls(ExactSums exact, ExactTotals stored, long selected) {
+  private void noteShortfalls(ExactSums exact, ExactTotals stored, long selected) {
     UnusedEvents unused = OldData.readFor(exact::unused);
 
     // An invalid event has no time, and so may be wild too.
     long late = unused.late() + unused.lateError() + Math.max(0, unused.wild() - unused.invalid());
-long used = Math.max(0, unused.all() - unused.invalid() - late);
-stored.countEvents(unused.all(), Math.min(used, selected), unused.invalid(), late);
+    long used = Math.max(0, unused.all() - unused.invalid() - late);
+    stored.countEvents(unused.all(), Math.min(used, selected), unused.invalid(), late);
     BillEdges edges = new BillEdges(List.of(bill.range().fromMs(), bill.range().toMs()));
     OldData.readFor(exact::doubts)
         .forEach((atMs, doubt) -> edges.shortfall(atMs, doubt).ifPresent(stored::note));

@@ -14,7 +14,8 @@ final class InvalidEventOwners {
   private final Map<List<String>, Long> byGroup = new HashMap<>();
   private long selected;
 
-  void addSelected(long events) { selected += events;
+  void addSelected(long events) {
+    selected += events;
   }
 
   void add(List<String> group, long events) {

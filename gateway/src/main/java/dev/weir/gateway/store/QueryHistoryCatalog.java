@@ -93,7 +93,7 @@ final class QueryHistoryCatalog {
           new QueryResultHistory(
               version.job,
               query,
-              shardsOf(version),
+              version.job.shardsOr(shards),
               number,
               version.firstWindowMs,
               firstEndMs,
@@ -142,13 +142,10 @@ final class QueryHistoryCatalog {
 
   /** Each number of shards that the job has had, in ascending order. */
   List<Integer> shardCounts() {
-    return versions.stream().map(this::shardsOf).distinct().toList();
+    return versions.stream().map(each -> each.job.shardsOr(shards)).distinct().toList();
   }
 
-  /** A job that has not been given a number has that of the first version. */
-private int shardsOf(Version version) { return version.job.shards() > 0 ? version.job.shards() : shards; }
-
-int versions() {
+  int versions() {
     return versions.size();
   }
 

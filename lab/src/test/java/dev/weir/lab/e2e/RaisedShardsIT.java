@@ -95,7 +95,7 @@ class RaisedShardsIT {
 
   private static void assertTotal(Site site, int port, long fromMs, long toMs) {
     long impressions =
-        site.run("recount", "--query", "pacing", "--from", fromMs, "--to", toMs)
+        BillsIT.recountAndBill(site, "--query", "pacing", "--from", fromMs, "--to", toMs)
             .lines()
             .skip(1)
             .filter(line -> line.split(",", -1).length == 8)

@@ -110,7 +110,7 @@ class StoredJobsIT {
     return await()
         .atMost(StoredJob.PATIENCE)
         .ignoreExceptionsInstanceOf(IOException.class)
-        .until(() -> job.totals("pacing", then.fromMs(), then.toMs()), seen -> seen.has("rows"))
+        .until(() -> job.totals("pacing", 0, then.stoppedMs()), seen -> seen.has("rows"))
         .get("rows");
   }
 
