@@ -11,6 +11,27 @@
 | `fe9b4cf1` | 2704 | 30,804,854 | 232 | 1,437 | 11, on a machine that was suspended four times: P9, P10, P15, P18, P21, P23, P25, P26, P28, P45, P47. `change` and `power` could not judge |
 | `528ed207` | 2707 | 36,167,107 | 260 | 1,177 | 2: P28 (two windows were 18 and 22 s late at 700 kbit/s; AUDIT-10), and P44 by the judge's error. The cores were crowded, and 481 windows were late |
 | `8e1929e2` | 2708 | 33,119,822 | 254 | 1,170 | 7: P9, P10, P21, P45 (one final result after a broker's clock stepped back; KNOWN-5), P28 (up to 16 s late; AUDIT-10), P18 (four timely results were marked late; PUBLISH-20), and P44 by the judge's error. The cores were crowded, and 546 windows were late, so P25 to P27 and P29 had under ten checks each |
+| `dc59342c` | 2801 | 43,615,749 | 318 | 1,477 | 6: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input). `burst` could not judge, nor could P28 be |
+| `5b712094` | 2802 | 33,241,250 | 227 | 1,134 | 2, in 18 of the 31 scenarios: P24 (a false flag, since fixed), P26 (one window) |
+
+## The runs at `dc59342c` and `5b712094`
+
+Both used [stricter judges and two new scenarios](review-of-changed-tests.md#the-judges-of-promises). The first came before flat columns and blocks of results, so 18 scenarios were run again after them.
+Those did not include `broker-clocks` or `power-input`. In each run 99.78% of bounds held, no result was lost, repeated or revised, and every recount and bill was exact.
+
+| Promise | Scenario | What was seen | Cause | State |
+|---|---|---|---|---|
+| P9, P10, P21, P45 | `broker-clocks` | One exact result had 12,058 of 13,628 events | A broker's clock stepped back into a final window | A [limit](../docs/limits.md#input), as before |
+| P3, P39 | `power-input` | Kafka lost 18,296 events. Four windows that lost none were given up too | The input is not flushed | A limit, as at `f881921f` |
+| P24 | `composed`, `lost-ledger` | In the second run, three windows in event time were flagged `too_many_groups` after a restart, and not in the replay. All numbers agreed | In a composer's snapshot, the new reason shared a bit with the error of late counts | Fixed in `319c9276` (`PaneInputCountsTest`), where one rerun of `composed` with that seed broke nothing |
+| P26 | `nodes` | In the second run, one window was 0.8 s late, and marked. It closed 4 s after a node's link was mended | Both shards' writes stalled at once, for 0.6 and 1 s, on cores that were 75% busy and a shared disk | Not traced |
+
+**Time was hardly judged.** Builds and other clusters kept the load average near 100, and 443 and 382 windows were late. That left P25 with 29 and 13 windows, P26 with 8 and 10, P27 with 8 faults and none,
+P29 with 3 and 4, and P28 with none. So P28, which every earlier run broke, is not shown to hold. P18 held in both runs.
+
+**The judge's error.** It first objected under P22 in `arrival`, where one shard was published before a cut was known, and the other after the cut had proved sound. It asked both for the first one's room. Each shard is now judged by its own flag.
+
+**Times in doubt** came only from power cuts. In the first run all six began under 0.2 s before the cut and ended before the cluster was well again, so none needed the judge's 15 s of grace.
 
 ## One scenario at `b54c493d`
 

@@ -1,7 +1,7 @@
 # A review of the tests that changed after `a85f4f5d`
 
 **Problem.** A fix may change a test only for one as strict, and its author is a poor judge of that. So someone who wrote none of them read every hunk that took a line
-from a test, a study or the check of promises, up to `ce2205a3`, including those in tests that were new. That is about 100 files. Of deleted classes, mostly only the tests' names were matched with their successors'.
+from a test, a study or the check of promises, up to `7fb7e91f`, including those in tests that were new. That is about 100 files. Of deleted classes, mostly only the tests' names were matched with their successors'.
 Most changes were renames, or expected failures that now pass.
 
 ## Eased, and restored
@@ -30,6 +30,7 @@ and for a slow remote tier show what Weir does about them, and not the limit its
 - `RestoreIT` lost its case of a quiet input, and three classes went with the code that they tested. Its new first test is quiet after the loss, and also wipes the node's disk.
 - `SkippedRangeCoverageTest` calls `narrow` what it called `unflagged`, with the same thresholds. `DisturbanceStudiesIT` gained a seed, which can only make it stricter.
 - `PartitionCountIT`'s silent broker has its own id, since connections are now kept by id. It still shows that no other broker answers in its place.
+- `LargeResultsTest` allows a second halving to get under 10,000 rows. The rule is the same, but which groups fill the room has changed.
 - `JsonDecoderTest` now asks for no allocation only on plain values, in a job of format 4. So a flood of bad values may cost more than it did. That was not measured.
 
 ## The judges of promises
