@@ -103,7 +103,8 @@ event, closing stayed at 4.4 to 5.1 µs a row, and adding rose from 2.7 to 3.9 �
 
 On real processes that shared four loaded cores, a reader took 2,500 ns an event with a million groups and
 1,650 with 6,560. The merger took 8 to 10 µs a row with JSON, and every window was late. Adding and drafting
-were 15% of its samples, and reading its own results for recounts 48%.
+were 15% of its samples, and reading its own results for recounts 48%. A second pair of runs gave the same
+reader ratio, 1.5. With 250,000 groups it was 1.25, and windows were read 1.5, 1.9 and 2.5 s after their ends.
 
 A job with a breakdown still has objects for every stratum, since each needs a reservoir of rows.
 
