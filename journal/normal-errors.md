@@ -37,7 +37,7 @@ raised, and it is just the kind that is near the target. Six windows of each tra
 | Prices that follow the load | 96.9% | **93.8%** | 96.3% |
 | Stray events | 99.0% | 95.2% | 96.8% |
 
-The median arm did not move.
+The median arm did not move. The finished method, with a new seed (`simulate width --seed 12`), gives ±1.32% and ±2.58%. Of its rows 97.2% and 96.0% held, and of the unflagged ones 98.1% and 96.6%.
 
 ## What it costs
 

@@ -57,17 +57,21 @@ The 200 that came in batches of their own held 98.2% at 1.26. A replay of 25,600
 ## The pacing trial
 
 The trial's node is meant to have 30% of the CPU that `--exact` needs in the burst. Its default of 0.16 was that on the machine where it was written. These runs were on a slower and crowded one, where `--exact` needs about
-one core, and the generator reached only 60 to 75% of the burst's rate.
+one core (scaled up from 0.42 at 350,000 events a second), and the generator reached only 50 to 75% of the burst's rate.
 
 | Run | `--cpus` | True spend at the end, % of the budget |
 |---|---|---|
 | 5 | 0.16 | 97.0, **93.9**, **96.96**, **96.7**, 98.9, 97.7 |
 | 6 | 0.3 | 99.1, **95.2**, **88.3**, **87.0**, **87.2**, **87.6** |
+| 7, after the fix below | 0.3 | 98.8, 98.6, 98.5, 98.8, 98.4, 97.3 |
 
 In run 5 the node skipped a quarter even of the normal load, and read a seventh of the burst. Upper arms were 3 to 6% of a budget. For the last campaign, 1.96 standard errors alone were 3.0%, so no honest bound could have met the floor.
 
 **Run 6 found another cause.** After the burst the arms were at most 1.5%. But in the backlog after the outage, one partition's window was sampled as a single range, 765 offsets of 370,000. A total allows for a group without a row
 as if it were like the groups that were seen in only one block, and with one block every group is. That put 12% of a budget on every total. Such groups now count only if their series is not thin, as long as 20 groups have such a series.
+
+**Run 7 passed**, with no overspend, but it is one run and its last campaign had little to spare. Its burst reached half of the intended rate. One window near the end missed input, for a cause that was not looked into, and
+was still open. The default of 0.16 has not been seen to pass.
 
 ## Left alone
 
