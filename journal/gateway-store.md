@@ -62,3 +62,25 @@ windows as pieces of their own was simpler, but gives other bounds than the merg
 
 A total over all groups takes 800 bytes for each. It is now added up in slices of names. A top ten first adds up estimates alone, in flat
 arrays, and works out bounds for the ten.
+
+## Bills
+
+`weir bill` fills the same store from the same rollups, and hands each group's sums to the class that `weir recount` adds events into. So ratios,
+nulls, computed columns and refusals are worked out once. Rollups have only the sums that a query selects, so `MIN`, `MAX` and a bare `AVG` still need the input.
+
+## Measured
+
+`weir bench history --days 1`: a million groups in eight shards, 1 GB of heap, 1,000 streams, and a full window every ten seconds. This is one run, on
+four cores that the gateway shared with the broker, the clients and other work, on a machine with a load of 50 to 80.
+
+| | Aim | Got |
+|---|--:|--:|
+| From an empty disk to today's total, with the broker's log in memory | 60 s | 8.9 s |
+| A day's bill | 60 s | 43 s, of 50 CPU-seconds |
+| Today's top ten, six times | 0.2 s | 0.25, 0.26, 0.28, 0.41, 1.09 and 1.45 s |
+| 10,000 totals a second for 30 s, p99 in three rounds | 50 ms | 154 s, 4.5 s and 1.4 s |
+| A day's rollup in Kafka | | 25 bytes a row |
+
+Loading beats both embedded stores by far: 5.2 s for 96 million rows. The wrong guess was the merge. It was thought to cost 60 ns a row, and took
+400 to 650. So three long ranges took 150 CPU-seconds to merge, and until then the gateway gave under 2,000 totals a second, which is the first round. Its profile
+is flat, in the loads of each table's next row. Merging a page of one column at a time, instead of a row of 32 tables, is what to try next.

@@ -146,6 +146,7 @@ public final class LongHistoryBenchCommand implements Callable<Integer> {
         .lines()
         .filter(line -> line.matches("weir_gateway_\\w+_bytes .*"))
         .forEach(line -> say("%s", line));
+    say("Refused: %s", clients.refusals());
     return clients.wrong();
   }
 

@@ -8,7 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,10 +31,13 @@ final class PacedTotalsClients {
   private static final int CONNECTIONS = 16;
   private static final Pattern TOTAL = Pattern.compile("\"from\":(\\d+),\"to\":(\\d+),");
 
+  private static final Pattern ERROR = Pattern.compile("\"error\":\"(\\w+)");
+
   private final int port;
   private final int campaigns;
   private final LongHistory truth;
   private final AtomicInteger wrong = new AtomicInteger();
+  private final Map<String, Integer> refusals = new ConcurrentHashMap<>();
 
   PacedTotalsClients(int port, int campaigns, LongHistory truth) {
     this.port = port;
@@ -40,7 +45,11 @@ final class PacedTotalsClients {
     this.truth = truth;
   }
 
-  /** Those that were refused count too. */
+  /** How many requests got each error. */
+  Map<String, Integer> refusals() {
+    return refusals;
+  }
+
   int wrong() {
     return wrong.get();
   }
@@ -111,7 +120,12 @@ final class PacedTotalsClients {
             : -1;
     if (!answer.contains(
         "\"spend\":{\"estimate\":" + spend + ",\"low\":" + spend + ",\"high\":" + spend + "}")) {
-      wrong.incrementAndGet();
+      Matcher error = ERROR.matcher(answer);
+      if (error.find()) {
+        refusals.merge(error.group(1), 1, Integer::sum);
+      } else {
+        wrong.incrementAndGet();
+      }
     }
   }
 }
