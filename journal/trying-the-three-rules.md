@@ -37,3 +37,15 @@ Each had six calm windows and six that skipped, with hashed and spread keys, at 
 Of 384,698 bounds 99.5% held, and 97.3% in the worst of 90 combinations. Of 101,190 unflagged ones 99.7% held. Three combinations were under 95% of those, on 8 to 42 rows. Two were run
 with thirteen times as many jobs, beside their neighbours, and the worst was then 95.6% of 777. The third, 31 of 33, was not repeated. At low keep probabilities unflagged rows hold about 1.5 points less often
 than all rows, on plain traffic too.
+
+## Many groups, blocks and the gateway's store
+
+These ran later, at `5dae647e` and `f52fffb4`.
+
+| Trial | Result |
+|---|---|
+| An upgrade from `a85f4f5d`, then 2 shards raised to 5 with `results: blocks`, under an open transaction and two kills just before a close | Both gateways' totals held the truth, to one event at a cut by arrival, and `verify` passed |
+| 659,218 groups on heaps of 700 MB, which overflowed, with two such kills | Recounts, the bill and totals were exact. With JSON rows, all 10 replays were the same |
+| The same with recounts off | Totals held. But one of the 20 largest groups got `high` of 1,109,891 for 9,891 events. The cause was not sought |
+| A gateway's one file was scribbled on, cut and zeroed between runs, and scribbled on and deleted under it | Totals stayed exact. A minute's history may never have been read from that file, so this shows little |
+| `weir bill` over a tail that was lost unwatched | Refused, as `recount` is |
