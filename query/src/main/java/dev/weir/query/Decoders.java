@@ -8,7 +8,7 @@ import dev.weir.core.sample.EventBatch;
 import dev.weir.query.binary.RegistryDecoder;
 import dev.weir.query.binary.SchemaReadyBatchGate;
 import dev.weir.query.binary.ValidatingBinaryEventReader;
-import dev.weir.query.json.NestedJsonReader;
+import dev.weir.query.json.JsonEventReader;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -19,12 +19,7 @@ import java.util.stream.Stream;
  */
 public final class Decoders {
 
-  private static final Format JSON =
-      job ->
-          JsonDecoder.canRead(job)
-              ? new JsonDecoder(job)
-              : new PeeklessDecoder(job, new NestedJsonReader(job));
-
+  private static final Format JSON = Decoders::ofJson;
   private static final Format BINARY =
       job -> new PeeklessDecoder(job, new ValidatingBinaryEventReader(job));
 
@@ -59,6 +54,15 @@ public final class Decoders {
     return peekNeeds(job, Field::isInHeader) ? new PeeklessDecoder(job, withHeaders) : withHeaders;
   }
 
+  private static Decoder ofJson(Job job) {
+    if (JsonEventReader.isFlat(job)) {
+      return new JsonDecoder(job);
+    }
+    return NestedSizesDecoder.canRead(job)
+        ? new NestedSizesDecoder(job)
+        : new PeeklessDecoder(job, new JsonEventReader(job));
+  }
+
   private static Decoder ofFields(Job job) {
     Decoder members = ofMembers(job);
     if (!computes(job)) {
@@ -86,9 +90,9 @@ public final class Decoders {
 
   /** Whether a peek costs much less than a decode. If not, only skipping ranges saves CPU. */
   public static boolean hasCheapPeek(Job job) {
-    return ((isJson(job) && JsonDecoder.canRead(job)) || computes(job))
-        && !peekComputes(job)
-        && !peekNeeds(job, Field::isInHeader);
+    boolean searches =
+        JsonEventReader.isFlat(job) || (job.keyGivesStratum() && NestedSizesDecoder.canRead(job));
+    return ((isJson(job) && searches) || computes(job)) && !peekComputes(job) && !peekNeeds(job, Field::isInHeader);
   }
 
   private static boolean computes(Job job) {

@@ -8,13 +8,13 @@ import dev.weir.query.json.FieldReader;
 import dev.weir.query.json.JsonFields;
 import dev.weir.query.json.KeyReader;
 import dev.weir.query.json.MemberNameSearch;
-import dev.weir.query.json.ValidatingJsonScanner;
+import dev.weir.query.json.JsonEventReader;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
  * Reads events that are JSON objects. A decode checks every byte with a {@link
- * ValidatingJsonScanner}; a peek goes straight to the members that it wants with a {@link
+ * JsonEventReader}; a peek goes straight to the members that it wants with a {@link
  * MemberNameSearch}. Both hand the values that they find to the same {@link FieldReader}s, so they
  * cannot disagree about what a value means. One thread owns an instance.
  */
@@ -30,7 +30,7 @@ public final class JsonDecoder implements Decoder {
   /** Null if the job reads no keys. */
   private final KeyReader keys;
 
-  private final ValidatingJsonScanner validator;
+  private final JsonEventReader events;
   private final MemberNameSearch sizeSearch;
   private final MemberNameSearch sizeAndStratumSearch;
 
@@ -38,7 +38,8 @@ public final class JsonDecoder implements Decoder {
     fields = job.members();
     List<Integer> stratumFields =
         job.stratumInputs().stream().filter(f -> f < fields.size()).toList();
-    values = new JsonFields(job);
+    events = new JsonEventReader(job);
+    values = events.fields();
     strata = stratumFields.stream().mapToInt(Integer::intValue).toArray();
     isOptional = new boolean[strata.length];
     for (int i = 0; i < strata.length; i++) {
@@ -53,17 +54,8 @@ public final class JsonDecoder implements Decoder {
         job.keySeparator()
             .map(separator -> new KeyReader(keyParts, separator, job.rules()))
             .orElse(null);
-    validator =
-        new ValidatingJsonScanner(fields.stream().map(field -> field.path().get(0)).toList());
     sizeSearch = searchFor(IntStream.of(summed));
     sizeAndStratumSearch = searchFor(IntStream.concat(IntStream.of(summed), IntStream.of(strata)));
-  }
-
-  /** Whether each field that a job reads is a top-level member of its own. */
-  static boolean canRead(Job job) {
-    List<Field> fields = job.members();
-    return fields.stream().allMatch(field -> field.path().size() == 1)
-        && fields.stream().map(Field::path).distinct().count() == fields.size();
   }
 
   private MemberNameSearch searchFor(IntStream wanted) {
@@ -120,10 +112,7 @@ public final class JsonDecoder implements Decoder {
 
   @Override
   public String decode(byte[] buffer, int start, int length, Event into) {
-    String problem = values.check(validator, buffer, start, length, into);
-    return problem != null
-        ? problem
-        : values.read(buffer, validator.valueStarts(), start + length, into);
+    return events.decode(buffer, start, length, into);
   }
 
   @Override

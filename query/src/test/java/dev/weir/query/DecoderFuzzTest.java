@@ -10,7 +10,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.JobFileRules;
 import dev.weir.core.job.Validity;
 import dev.weir.query.json.MemberNameSearch;
-import dev.weir.query.json.VectorApiSwitch;
+import dev.weir.query.json.VectorLoop;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -176,7 +176,7 @@ class DecoderFuzzTest {
 
   @Property
   void vectorsFindWhatProbesFindEvenInInvalidEvents(@ForAll("jobs") Job job, @ForAll long seed) {
-    assumeTrue(VectorApiSwitch.areAvailable(), "This CPU has no wide vectors");
+    assumeTrue(VectorLoop.areAvailable(), "This CPU has no wide vectors");
     Random random = new Random(seed);
     Mischief mischief = new Mischief(job, random);
     String name = job.fields().get(random.nextInt(job.fields().size())).name();

@@ -1,5 +1,6 @@
 package dev.weir.engine.node;
 
+import dev.weir.core.job.Encoding;
 import dev.weir.engine.JobManifest;
 import dev.weir.engine.NodeContext;
 import dev.weir.engine.ReaderCpuBudget;
@@ -64,6 +65,9 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     closers.push(context.start("group", membership)::close);
     closers.push(readerThreads::close);
 
+    if (offer.reads() && context.compiled().job().encoding().kind() == Encoding.Kind.JSON) {
+      closers.push(context.start("vectors", new VectorWarmUp(cpu))::close);
+    }
     if (!context.exact()) {
       startRescue(offer.reads(), cpu);
     }
@@ -76,7 +80,6 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
     closers.push(
         context.start("rescue-planner", new RescuePlannerTask(context, replicas, plans))::close);
     if (reads) {
-      closers.push(context.start("vectors", new VectorWarmUp(cpu, warmUp::isQuietMoment))::close);
       closers.push(new RescuePlanFollower(context, readerThreads)::close);
       var progress = new ProgressSender(context, readerThreads, plans, this::isAvailable);
       closers.push(context.start("progress", progress)::close);

@@ -2,59 +2,56 @@ package dev.weir.engine.warm;
 
 import dev.weir.engine.ReaderCpuBudget;
 import dev.weir.engine.WorkerThread;
-import dev.weir.query.json.VectorApiSwitch;
+import dev.weir.query.json.VectorLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
-import java.util.function.BooleanSupplier;
+import java.util.HashMap;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Gets the peek's {@linkplain VectorApiSwitch vector loop} compiled. That takes about a third of a
- * second of CPU, which is spent only by a node that is otherwise warm, has CPU to spare, and is far
- * from a close.
+ * Gets the {@linkplain VectorLoop vector loops} of a JSON job compiled, one after the other. That
+ * takes a second or two of CPU. It is spent at once, on a small share of the node's CPU, since the
+ * node that has none to spare is the one that needs them most.
  */
 public final class VectorWarmUp implements WorkerThread.Task {
-
   private static final Logger LOG = LoggerFactory.getLogger(VectorWarmUp.class);
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   private static final long IDLE_MS = 1000;
   private static final double SHARE_OF_CPU = 0.15;
 
-  /** A JVM that has not compiled the loop after this much practice never will. */
-  private static final long MOST_CPU_NS = 2_000_000_000L;
+  /** A JVM that has not made a loop fast after this much practice never will. */
+  private static final long MOST_CPU_NS = 5_000_000_000L;
 
   private final ReaderCpuBudget cpu;
-  private final BooleanSupplier isQuietMoment;
-  private long spentNs;
+  private final Map<VectorLoop, Long> spentNs = new HashMap<>();
 
-  public VectorWarmUp(ReaderCpuBudget cpu, BooleanSupplier isQuietMoment) {
+  public VectorWarmUp(ReaderCpuBudget cpu) {
     this.cpu = cpu;
-    this.isQuietMoment = isQuietMoment;
   }
 
   @Override
   public void step() {
-    if (VectorApiSwitch.areFast()
-        || !isQuietMoment.getAsBoolean()
-        || cpu.idleCores() < SHARE_OF_CPU * cpu.cpus()) {
-      WorkerThread.rest(IDLE_MS);
-      return;
+    for (VectorLoop loop : VectorLoop.ALL) {
+      if (!loop.isFast() && spentNs.getOrDefault(loop, 0L) < MOST_CPU_NS && loop.mayBecomeFast()) {
+        practise(loop);
+        return;
+      }
     }
+    WorkerThread.rest(IDLE_MS);
+  }
+
+  private void practise(VectorLoop loop) {
     long beforeNs = THREADS.getCurrentThreadCpuTime();
-    if (spentNs > MOST_CPU_NS || !VectorApiSwitch.areAvailable()) {
-      LOG.debug("Peeks will not use vector instructions");
-      WorkerThread.rest(Long.MAX_VALUE);
-      return;
-    }
-    VectorApiSwitch.practise();
+    loop.practise();
     long tookNs = THREADS.getCurrentThreadCpuTime() - beforeNs;
-    spentNs += tookNs;
-    if (VectorApiSwitch.areFast()) {
-      LOG.info("Peeks now use vector instructions");
+    long allNs = spentNs.merge(loop, tookNs, Long::sum);
+    if (loop.isFast()) {
+      LOG.info("{} now use vector instructions, after {} ms of practice", loop, allNs / 1_000_000);
     }
-    WorkerThread.rest((long) (tookNs / 1e6 / (SHARE_OF_CPU * Math.min(1, cpu.cpus()))));
+    WorkerThread.rest(1 + (long) (tookNs / 1e6 / (SHARE_OF_CPU * Math.min(1, cpu.cpus()))));
   }
 
   @Override

@@ -52,6 +52,13 @@ final class RecordIterator implements EventBatch.Events {
   static final int PIECE_BYTES = 64 << 10;
 
   private static final int USUAL_BUFFER_BYTES = 4 * PIECE_BYTES;
+
+  /** Records that have been passed stay in the buffer up to here, which a core's cache holds. */
+  private static final int MOST_PASSED_BYTES = 6 * PIECE_BYTES;
+
+  /** A decoder's padding, and room for it to use whole vectors to the end. */
+  private static final int SPARE_BYTES = 8 * Decoder.PADDING;
+
   private static final int BYTES_BETWEEN_LOOKS = 64 << 10;
   private static final int LONGEST_VARINT = 5;
   private static final int LONGEST_VARLONG = 10;
@@ -62,6 +69,13 @@ final class RecordIterator implements EventBatch.Events {
   private final BufferSupplier supplier = BufferSupplier.create();
   private byte[] buffer = new byte[USUAL_BUFFER_BYTES];
   private ZstdDecompressor zstd;
+  private WholeGzipDecompressor gzip;
+
+  /**
+   * Whether the buffer still begins where the batch does. Then a second walk, such as follows a
+   * look at the schemas' ids or at one slice, unpacks nothing again.
+   */
+  private boolean hasFirstByte;
 
   /** Null once it has no more to give. */
   private Source source;
@@ -100,10 +114,8 @@ final class RecordIterator implements EventBatch.Events {
   private int valueLength;
 
   EventBatch.Events open(DefaultRecordBatch batch, ByteBuffer records) {
-    if (buffer.length > LONGEST_KEPT_BUFFER) {
-      buffer = new byte[USUAL_BUFFER_BYTES];
-    }
-    closeSource();
+    @SuppressWarnings("ReferenceEquality") // Comparing the bytes is what it is to save.
+    boolean isInHand = batch == header && hasFirstByte;
     header = batch;
     baseOffset = batch.baseOffset();
     offset = baseOffset - 1;
@@ -114,18 +126,31 @@ final class RecordIterator implements EventBatch.Events {
     allowance = (int) Math.min(allowed, MOST_UNPACKED_BYTES_OF_ANY);
     lookAt = allowance - BYTES_BETWEEN_LOOKS;
     limitNs = stoppedAt = Long.MAX_VALUE;
-    position = limit = nextRecord = 0;
+    position = nextRecord = 0;
+    if (!isInHand) {
+      begin(batch, records);
+    }
+    return this;
+  }
+
+  private void begin(DefaultRecordBatch batch, ByteBuffer records) {
+    if (buffer.length > LONGEST_KEPT_BUFFER) {
+      buffer = new byte[USUAL_BUFFER_BYTES];
+    }
+    closeSource();
+    limit = 0;
+    hasFirstByte = true;
     try {
       source = sourceOf(batch, records);
     } catch (IOException | RuntimeException malformed) {
       allowance = 0;
     }
-    return this;
   }
 
+  /** Null if the whole batch is in the buffer already. */
   private Source sourceOf(DefaultRecordBatch batch, ByteBuffer records) throws IOException {
     if (batch.compressionType() == CompressionType.GZIP) {
-      return new GzipDecompressor(records);
+      return unpackWholeGzip(records) ? null : new GzipDecompressor(records);
     }
     if (batch.compressionType() == CompressionType.LZ4 && Lz4Decompressor.canRead(records)) {
       return new Lz4Decompressor(records);
@@ -152,6 +177,25 @@ final class RecordIterator implements EventBatch.Events {
         stream.close();
       }
     };
+  }
+
+  private boolean unpackWholeGzip(ByteBuffer records) {
+    gzip = gzip == null ? new WholeGzipDecompressor() : gzip;
+    int bytes = gzip.claimedBytes(records);
+    if (bytes == WholeGzipDecompressor.DECLINED) {
+      return false;
+    }
+    makeRoom(bytes);
+    boolean isWhole = gzip.unpack(records, buffer, bytes);
+    limit = isWhole ? bytes : 0;
+    return isWhole;
+  }
+
+  private void makeRoom(int bytes) {
+    int needed = limit + bytes + SPARE_BYTES;
+    if (needed > buffer.length) {
+      buffer = Arrays.copyOf(buffer, Math.max(needed, buffer.length * 3 / 2));
+    }
   }
 
   @Override
@@ -291,19 +335,23 @@ final class RecordIterator implements EventBatch.Events {
    */
   private boolean fill(int bytes) {
     while (position > limit) { // The rest of a record that was too long.
+      hasFirstByte = false;
       position -= limit;
       limit = 0;
       if (!readPiece()) {
         position = 0;
       }
     }
-    System.arraycopy(buffer, position, buffer, 0, limit - position);
-    limit -= position;
-    position = 0;
-    while (limit < bytes && readPiece()) {
+    if (position > MOST_PASSED_BYTES) {
+      System.arraycopy(buffer, position, buffer, 0, limit - position);
+      limit -= position;
+      position = 0;
+      hasFirstByte = false;
+    }
+    while (limit - position < bytes && readPiece()) {
       // Reading is all there is to do.
     }
-    return limit >= bytes;
+    return limit - position >= bytes;
   }
 
   /** False at the end of the batch, or of what can be decompressed of it. */
@@ -311,10 +359,7 @@ final class RecordIterator implements EventBatch.Events {
     if (source == null) {
       return false;
     }
-    int needed = limit + source.pieceBytes() + Decoder.PADDING;
-    if (needed > buffer.length) {
-      buffer = Arrays.copyOf(buffer, Math.max(needed, buffer.length * 3 / 2));
-    }
+    makeRoom(source.pieceBytes());
     int read;
     try {
       read = source.read(buffer, limit);

@@ -62,12 +62,12 @@ public final class ProduceConnection implements Closeable {
   }
 
   /**
-   * Packs records into one lz4 batch, outside the heap so that a socket takes it without a copy.
+   * Packs records into one batch, outside the heap so that a socket takes it without a copy.
    */
-  public static ByteBuffer pack(List<byte[]> keys, List<byte[]> values, long timestampMs) {
+  public static ByteBuffer pack(List<byte[]> keys, List<byte[]> values, long timestampMs, String codec) {
     SimpleRecord[] records = new SimpleRecord[values.size()];
     Arrays.setAll(records, i -> new SimpleRecord(timestampMs, keys.get(i), values.get(i)));
-    ByteBuffer packed = MemoryRecords.withRecords(Compression.lz4().build(), records).buffer();
+    ByteBuffer packed = MemoryRecords.withRecords(Compression.of(codec).build(), records).buffer();
     return ByteBuffer.allocateDirect(packed.remaining()).put(packed).flip();
   }
 

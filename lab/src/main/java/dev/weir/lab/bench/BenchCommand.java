@@ -29,6 +29,7 @@ import picocli.CommandLine.Spec;
     subcommands = {
       BoundsVersusCpuCommand.class,
       OneReaderCostCommand.class,
+      InputCostCommand.class,
       ManyGroupsCostCommand.class,
       PublishingCostCommand.class,
       PlacementBenchCommand.class,

@@ -1,5 +1,7 @@
 package dev.weir.lab.bench;
 
+import java.util.Map;
+import java.util.function.Consumer;
 import dev.weir.cli.local.CleanupOnExit;
 import dev.weir.cli.local.LocalKafka;
 import java.io.IOException;
@@ -17,6 +19,10 @@ final class TrialBroker implements AutoCloseable {
   private final LocalKafka kafka;
 
   TrialBroker(Path folder, CoreSet cores) throws IOException {
+    this(folder, cores, settings -> {});
+  }
+
+  TrialBroker(Path folder, CoreSet cores, Consumer<Map<String, String>> change) throws IOException {
     log = Files.createDirectories(folder.resolve("kafka"));
     cleanUp = CleanupOnExit.of("sleep 1; rm -rf \"$1\"", log.toString());
     kafka =
@@ -24,6 +30,7 @@ final class TrialBroker implements AutoCloseable {
             .prefix(id -> cores.pin(List.of()))
             .jvmFlag(CpuTime.KEEP_COMPILERS)
             .set("log.retention.bytes", -1)
+            .configure((address, settings) -> change.accept(settings))
             .start();
   }
 

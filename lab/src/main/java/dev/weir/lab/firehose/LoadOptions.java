@@ -1,5 +1,6 @@
 package dev.weir.lab.firehose;
 
+import java.util.List;
 import dev.weir.core.job.SetupException;
 import dev.weir.tools.generate.InputTopicSpec;
 import dev.weir.tools.traffic.BaseLoad;
@@ -106,6 +107,15 @@ final class LoadOptions {
           "As for generate: zipf, with churn or not, and those that change only prices, keys or values.")
   private Set<Scenario> scenarios = EnumSet.of(Scenario.REFERENCE);
 
+  @Option(
+      names = "--values",
+      paramLabel = "FORMAT",
+      description = "One of: ${COMPLETION-CANDIDATES}. Default: json.")
+  ValueFormat values = ValueFormat.JSON;
+
+  @Option(names = "--compression", paramLabel = "CODEC", description = "Default: lz4.")
+  String compression = "lz4";
+
   @Option(names = "--batch", paramLabel = "EVENTS", description = "Default: ${DEFAULT-VALUE}.")
   int batch = 500;
 
@@ -134,6 +144,12 @@ final class LoadOptions {
     if (churns() && !scenarios.contains(Scenario.ZIPF)) {
       throw new SetupException(
           "A pool of batches has churn only with zipf. Use --scenario zipf,churn.");
+    }
+    if (values != ValueFormat.JSON && !scenarios.equals(EnumSet.of(Scenario.REFERENCE))) {
+      throw new SetupException("Only --values json can have a --scenario.");
+    }
+    if (!List.of("none", "gzip", "snappy", "lz4", "zstd").contains(compression)) {
+      throw new SetupException("--compression is one of none, gzip, snappy, lz4 and zstd.");
     }
     if (!POSSIBLE.containsAll(scenarios)) {
       throw new SetupException("A pool of batches can have only these scenarios: " + POSSIBLE);

@@ -19,7 +19,7 @@ final class PrebuiltBatch {
 
   private final int[] costs;
 
-  PrebuiltBatch(List<GeneratedAdEvent> events, EventWriter writer) {
+  PrebuiltBatch(List<GeneratedAdEvent> events, EventWriter writer, LoadOptions load) {
     List<byte[]> keys = new ArrayList<>();
     List<byte[]> values = new ArrayList<>();
     counts = new int[events.size()];
@@ -27,7 +27,7 @@ final class PrebuiltBatch {
     for (int i = 0; i < events.size(); i++) {
       GeneratedAdEvent event = events.get(i);
       keys.add(writer.key(event));
-      values.add(writer.value(event));
+      values.add(load.values.of(writer.value(event)));
       int count =
           SumsArrayLayout.at(
               SumsArrayLayout.groupOf(event),
@@ -35,7 +35,7 @@ final class PrebuiltBatch {
       counts[i] = event.valid() || event.keyed() ? count : COUNTS_FOR_NOTHING;
       costs[i] = event.valid() ? event.costMicros() : 0;
     }
-    bytes = ProduceConnection.pack(keys, values, System.currentTimeMillis());
+    bytes = ProduceConnection.pack(keys, values, System.currentTimeMillis(), load.compression);
   }
 
   ByteBuffer bytes() {

@@ -77,7 +77,7 @@ record PrebuiltBatchPool(List<PrebuiltBatch> batches, double share, int runBatch
                     event);
                 events.add(event);
               }
-              return new PrebuiltBatch(events, new EventWriter(traffic));
+              return new PrebuiltBatch(events, new EventWriter(traffic), load);
             })
         .toList();
   }

@@ -48,7 +48,7 @@ final class AvroReader implements RecordReader {
    * An event may have a few values for each of its bytes, plus this many, since a null takes no
    * bytes.
    */
-  private static final int SPARE_VALUES = 10_000;
+  static final int SPARE_VALUES = 10_000;
 
   private static final Unusable RECORD = new Unusable("a record");
   private static final Unusable COLLECTION = new Unusable("an array or a map");
@@ -56,6 +56,9 @@ final class AvroReader implements RecordReader {
 
   private final Schema schema;
   private final FieldPathNode top;
+
+  /** Made when first needed, since it has readers of its own. */
+  private AvroWalk walk;
 
   // The current event.
   private BinaryDecoder in;
@@ -138,6 +141,16 @@ final class AvroReader implements RecordReader {
       case ARRAY, MAP -> COLLECTION;
       case RECORD, UNION, NULL -> RECORD;
     };
+  }
+
+  @Override
+  public String read(byte[] buffer, int start, int length, FoundValues into) {
+    if (walk == null) {
+      walk = new AvroWalk(schema, top);
+    }
+    return walk.accepts(buffer, start, start + length, into)
+        ? null
+        : RecordReader.super.read(buffer, start, length, into);
   }
 
   @Override

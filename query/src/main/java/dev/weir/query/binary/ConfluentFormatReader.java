@@ -1,5 +1,7 @@
 package dev.weir.query.binary;
 
+import java.util.function.Function;
+import dev.weir.query.json.SwarBytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
@@ -8,7 +10,6 @@ import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
 import dev.weir.query.message.InvalidEventMessages;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,8 +33,18 @@ final class ConfluentFormatReader implements RecordReader {
   private final SchemaCache registry;
   private final List<Field> members;
   private final FieldPathNode top;
-  private final Map<Integer, RecordReader> byId = new HashMap<>();
+  private final Map<Integer, Chooser> byId = new HashMap<>();
   private int editionSeen;
+
+  // The last event: its first bytes, how many of them came before its record, and its reader.
+  private long lastHead;
+  private int passed;
+  private RecordReader last;
+
+  /** Finds the reader for what follows the id of one schema. */
+  private interface Chooser {
+    RecordReader readerOf(byte[] buffer, int start, int length);
+  }
 
   ConfluentFormatReader(Encoding.Kind kind, SchemaCache registry, List<Field> members) {
     this.kind = kind;
@@ -46,58 +57,88 @@ final class ConfluentFormatReader implements RecordReader {
   static int idOf(byte[] buffer, int start, int length) {
     return length < HEADER_BYTES || buffer[start] != 0
         ? NO_ID
-        : ByteBuffer.wrap(buffer).getInt(start + 1);
+        : Integer.reverseBytes(SwarBytes.loadInt(buffer, start + 1));
   }
 
   @Override
   public String read(byte[] buffer, int start, int length, Object[] into) {
+    RecordReader reader = readerOf(buffer, start, length);
+    return reader.read(buffer, start + passed, length - passed, into);
+  }
+
+  @Override
+  public String read(byte[] buffer, int start, int length, FoundValues into) {
+    RecordReader reader = readerOf(buffer, start, length);
+    return reader.read(buffer, start + passed, length - passed, into);
+  }
+
+  /** Most events begin as the last one did. */
+  private RecordReader readerOf(byte[] buffer, int start, int length) {
+    long head = SwarBytes.load(buffer, start);
+    if (last != null
+        && length >= passed
+        && (head ^ lastHead) << (Long.SIZE - Byte.SIZE * passed) == 0
+        && editionSeen == registry.edition()) {
+      return last;
+    }
+    last = null;
+    passed = HEADER_BYTES;
     int id = idOf(buffer, start, length);
     if (id < 0) {
-      return "no schema id at the start";
+      return refusing("no schema id at the start");
     }
     if (editionSeen != registry.edition()) {
       editionSeen = registry.edition();
       byId.clear();
     }
-    RecordReader reader = byId.get(id);
-    if (reader == null) {
+    Chooser chooser = byId.get(id);
+    if (chooser == null) {
       Optional<SchemaRegistry.Registered> schema = registry.find(id);
       if (schema.isEmpty()) {
-        return registry.whyNone(id);
+        return refusing(registry.whyNone(id));
       }
       if (byId.size() >= MOST_SCHEMAS) {
         byId.clear();
       }
       var all = Stream.concat(schema.stream(), registry.copiesOf(id).stream()).distinct().toList();
-      reader =
+      chooser =
           SchemaRegistry.Registered.areAlike(all)
-              ? readerOf(id, schema.get())
+              ? chooserOf(id, schema.get())
               : unreadable(id, "the registry has given its id to two schemas");
-      byId.put(id, reader);
+      byId.put(id, chooser);
     }
-    return reader.read(buffer, start + HEADER_BYTES, length - HEADER_BYTES, into);
+    RecordReader reader = chooser.readerOf(buffer, start + HEADER_BYTES, length - HEADER_BYTES);
+    last = passed <= Long.BYTES ? reader : null;
+    lastHead = head;
+    return reader;
   }
 
-  private RecordReader readerOf(int id, SchemaRegistry.Registered schema) {
+  private Chooser chooserOf(int id, SchemaRegistry.Registered schema) {
     if (!schema.kind().equals(kind.name())) {
-      return refusing("schema " + id + " is " + schema.kind() + ", and not " + kind);
+      return always(refusing("schema " + id + " is " + schema.kind() + ", and not " + kind));
     }
     try {
       if (kind == Encoding.Kind.AVRO) {
         Schema type = AvroReader.parse(schema.references().values(), schema.text());
-        return new AvroReader(type, FieldPathNode.treeOf(AvroAliases.resolve(type, members)));
+        return always(new AvroReader(type, FieldPathNode.treeOf(AvroAliases.resolve(type, members))));
       }
       ProtobufScanner scanner = new ProtobufScanner();
       FileDescriptor file = ProtoSchemaParser.parse(schema.references(), schema.text());
-      return (buffer, start, length, into) ->
-          readMessage(file, scanner, buffer, start, length, into);
+      Map<Descriptor, RecordReader> byType = new HashMap<>();
+      return (buffer, start, length) ->
+          chooseMessage(file, CodedInputStream.newInstance(buffer, start, length),
+              type -> byType.computeIfAbsent(type, first -> new ProtobufReader(type, top, scanner)));
     } catch (RuntimeException e) {
       return unreadable(id, InvalidEventMessages.value("" + e.getMessage()));
     }
   }
 
-  private static RecordReader unreadable(int id, String why) {
-    return refusing("schema " + id + Decoder.UNREADABLE_SCHEMA + why);
+  private static Chooser always(RecordReader reader) {
+    return (buffer, start, length) -> reader;
+  }
+
+  private static Chooser unreadable(int id, String why) {
+    return always(refusing("schema " + id + Decoder.UNREADABLE_SCHEMA + why));
   }
 
   private static RecordReader refusing(String reason) {
@@ -108,14 +149,7 @@ final class ConfluentFormatReader implements RecordReader {
    * A list of indexes says which of the file's messages follows. An empty one means the first. Some
    * clients count the types that are made for maps among nested messages, and some do not.
    */
-  private String readMessage(
-      FileDescriptor file,
-      ProtobufScanner scanner,
-      byte[] buffer,
-      int start,
-      int length,
-      Object[] into) {
-    CodedInputStream in = CodedInputStream.newInstance(buffer, start, length);
+  private RecordReader chooseMessage(FileDescriptor file, CodedInputStream in, Function<Descriptor, RecordReader> readers) {
     List<Descriptor> types;
     try {
       int indexes = in.readSInt32();
@@ -127,16 +161,16 @@ final class ConfluentFormatReader implements RecordReader {
       types = List.of();
     }
     if (types.size() != 1) {
-      return types.isEmpty()
+      passed = Integer.MAX_VALUE; // So that it is not remembered.
+      return refusing(types.isEmpty()
           ? "no such message in the schema"
           : "the message"
               + Decoder.UNREADABLE_SCHEMA
               + "it is %s or %s, as clients differ on counting maps. Declare maps last"
-                  .formatted(types.get(0).getName(), types.get(1).getName());
+                  .formatted(types.get(0).getName(), types.get(1).getName()));
     }
-    int passed = in.getTotalBytesRead();
-    return new ProtobufReader(types.get(0), top, scanner)
-        .read(buffer, start + passed, length - passed, into);
+    passed += in.getTotalBytesRead();
+    return readers.apply(types.get(0));
   }
 
   /** The messages that some further indexes name, by either way of counting. */

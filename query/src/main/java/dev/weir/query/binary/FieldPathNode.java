@@ -55,6 +55,11 @@ final class FieldPathNode {
     return top;
   }
 
+  /** The fields that end here. */
+  int[] fields() {
+    return fields.stream().mapToInt(Integer::intValue).toArray();
+  }
+
   FieldPathNode at(String name) {
     return inner.getOrDefault(name, UNWANTED);
   }

@@ -26,11 +26,13 @@ final class ProtobufReader implements RecordReader {
   private final Descriptor type;
   private final FieldPathNode top;
   private final ProtobufScanner scanner;
+  private final ProtobufTable table;
 
   ProtobufReader(Descriptor type, FieldPathNode top, ProtobufScanner scanner) {
     this.scanner = scanner;
     this.type = type;
     this.top = top;
+    table = new ProtobufTable(type, top, scanner);
   }
 
   static boolean has(Descriptor type, Field field) {
@@ -74,6 +76,13 @@ final class ProtobufReader implements RecordReader {
   }
 
   @Override
+  public String read(byte[] buffer, int start, int length, FoundValues into) {
+    return table.accepts(buffer, start, start + length, into, 0)
+        ? null
+        : RecordReader.super.read(buffer, start, length, into);
+  }
+
+  @Override
   public String read(byte[] buffer, int start, int length, Object[] into) {
     try {
       return visit(
@@ -98,9 +107,7 @@ final class ProtobufReader implements RecordReader {
             + "no file defines it";
       }
       if (field != null
-          && (!field.hasPresence()
-              || message.values().containsKey(field)
-              || (field.hasDefaultValue() && !parent.isStrict()))) {
+          && (hasValueIfAbsent(field, parent) || message.values().containsKey(field))) {
         wanted.getValue().set(valueOf(message, field), into);
         String problem = visitInside(field, message.values().get(field), wanted.getValue(), into);
         if (problem != null) {
@@ -131,7 +138,11 @@ final class ProtobufReader implements RecordReader {
     return null;
   }
 
-  private static boolean isOfUnknownType(FieldDescriptor field) {
+  static boolean hasValueIfAbsent(FieldDescriptor field, FieldPathNode parent) {
+    return !field.hasPresence() || (field.hasDefaultValue() && !parent.isStrict());
+  }
+
+  static boolean isOfUnknownType(FieldDescriptor field) {
     return field.getJavaType() == FieldDescriptor.JavaType.MESSAGE
         && field.getMessageType().isPlaceholder();
   }
@@ -144,7 +155,7 @@ final class ProtobufReader implements RecordReader {
     return valueOf(field, found == null ? field.getDefaultValue() : found);
   }
 
-  private static Object valueOf(FieldDescriptor field, Object value) {
+  static Object valueOf(FieldDescriptor field, Object value) {
     return switch (field.getType()) {
       case UINT32, FIXED32 -> Integer.toUnsignedLong((Integer) value);
       case UINT64, FIXED64 -> new BigDecimal(Long.toUnsignedString((Long) value));

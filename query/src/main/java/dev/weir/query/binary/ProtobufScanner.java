@@ -189,7 +189,7 @@ final class ProtobufScanner {
   }
 
   /** Null for a number that a closed enum does not list, which counts as an unknown field. */
-  private static Object scalar(CodedInputStream in, FieldDescriptor field) throws IOException {
+  static Object scalar(CodedInputStream in, FieldDescriptor field) throws IOException {
     return switch (field.getType()) {
       case INT32, UINT32 -> in.readInt32();
       case INT64, UINT64 -> in.readInt64();

@@ -19,4 +19,10 @@ public interface RecordReader {
    * @return null if the event is well formed, and otherwise why not
    */
   String read(byte[] buffer, int start, int length, Object[] into);
+
+  /** The same, by a fast path if the reader has one and that accepts the event. */
+  default String read(byte[] buffer, int start, int length, FoundValues into) {
+    into.clear();
+    return read(buffer, start, length, into.objects);
+  }
 }

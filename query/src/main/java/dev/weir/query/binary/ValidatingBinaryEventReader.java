@@ -8,7 +8,6 @@ import dev.weir.query.format.FieldValues;
 import dev.weir.query.format.FullEventReader;
 import dev.weir.query.format.LargeEvents;
 import dev.weir.query.message.InvalidEventMessages;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -20,7 +19,7 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
   private final List<Field> fields;
   private final RecordReader records;
   private final BadFields bad;
-  private final Object[] values;
+  private final FoundValues found;
   private final String[] missing;
   private final String[] rules;
   private Object illegal;
@@ -29,7 +28,7 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
     fields = job.members();
     bad = new BadFields(job);
     records = RecordReaderFactory.of(job.encoding(), fields);
-    values = new Object[fields.size()];
+    found = new FoundValues(fields);
     missing = fields.stream().map(InvalidEventMessages::missing).toArray(String[]::new);
     rules = fields.stream().map(InvalidEventMessages::rule).toArray(String[]::new);
   }
@@ -49,10 +48,12 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
   }
 
   private String read(byte[] buffer, int start, int length, Event into) {
-    String problem = records.read(buffer, start, length, values);
+    found.fill(into);
+    Object[] values = found.objects;
+    String problem = records.read(buffer, start, length, found);
     boolean isWellFormed = problem == null;
     for (int field = 0; isWellFormed && field < values.length; field++) {
-      if (!fields.get(field).isInHeader()
+      if (!found.isInEvent(field) && !fields.get(field).isInHeader()
           && !FieldValues.set(field, fields.get(field), values[field], into)
           && bad.reject(field, into)
           && problem == null) {
@@ -60,7 +61,7 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
         problem = values[field] == null ? missing[field] : rules[field];
       }
     }
-    Arrays.fill(values, null); // Now, so that no huge text is kept until the next event.
+    found.clear(); // Now, so that no huge text is kept until the next event.
     return problem;
   }
 

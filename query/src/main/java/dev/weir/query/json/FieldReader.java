@@ -215,6 +215,16 @@ public final class FieldReader {
     return JsonTokens.integer(buffer, start, end) == end && setInteger(buffer, start, end, into);
   }
 
+  /** Takes valid UTF-8 from a binary format, if that is plainly legal as it stands. */
+  public boolean takesText(byte[] buffer, int start, int end, Event into) {
+    return isLiteral && field.isText() && setText(buffer, start, end, into);
+  }
+
+  /** The same for an integer. */
+  public boolean takesInteger(long value, Event into) {
+    return isLiteral && field.type() == Field.Type.INTEGER && setNumber(value, into);
+  }
+
   /** Reads a part of a key, which is valid UTF-8 with no quotes or escapes. */
   boolean readBare(byte[] buffer, int start, int end, Event into) {
     if (!isLiteral) {

@@ -16,7 +16,7 @@ import java.util.List;
  * first one's object. If so the first stays, and otherwise it gives way. So a top-level member
  * displaces every earlier one, and only another top-level member can displace it.
  *
- * <p><b>With vectors.</b> If one name is wanted and {@link VectorApiSwitch} says that vectors are
+ * <p><b>With vectors.</b> If one name is wanted and {@link VectorLoop} says that vectors are
  * fast, they find its usual spelling instead. Any sign of another spelling leaves the event to the
  * probes, so the answer is the same for all bytes, valid or not.
  *
@@ -47,7 +47,7 @@ public final class MemberNameSearch {
   /** For each slot, one of the names that its grams come from. */
   private final byte[] likelyNames = new byte[1 << SLOT_BITS];
 
-  private final VectorApiSwitch.Watch vectors = new VectorApiSwitch.Watch();
+  private final VectorLoop.Watch watch = VectorLoop.PEEK.new Watch();
 
   private final int[] valueStarts;
 
@@ -55,6 +55,8 @@ public final class MemberNameSearch {
   private final int[] countedTo;
 
   private final int[] depths;
+
+  private boolean metANameTwice;
 
   public MemberNameSearch(List<String> wanted) {
     names = new FieldNameMatcher(wanted);
@@ -81,6 +83,11 @@ public final class MemberNameSearch {
     return valueStarts[name];
   }
 
+  /** Whether the event just searched has two members of some wanted name, at any depths. */
+  public boolean metANameTwice() {
+    return metANameTwice;
+  }
+
   /** Whether a value in the valid JSON object that begins at {@code start} is its own member's. */
   public static boolean isTopLevel(byte[] buffer, int start, int valueStart) {
     return depthAt(buffer, start, valueStart, 0) == 1;
@@ -88,7 +95,7 @@ public final class MemberNameSearch {
 
   public void search(byte[] buffer, int start, int end) {
     if (valueStarts.length != 1
-        || !VectorApiSwitch.areFast()
+        || !VectorLoop.PEEK.isFast()
         || !searchByVectors(buffer, start, end)) {
       searchByProbes(buffer, start, end);
     }
@@ -102,12 +109,13 @@ public final class MemberNameSearch {
   public boolean searchByVectors(byte[] buffer, int start, int end) {
     ByteLiteral usual = usualSpellings[0];
     int length = usual.length() - "\"\":".length();
-    if (start < length || end + 2 * VectorScan.LANES > buffer.length) {
+    if (start < length || end + 2 * VectorOperations.LANES > buffer.length) {
       return false;
     }
     valueStarts[0] = ABSENT;
+    metANameTwice = false;
     byte lastLetter = usual.byteAt(length);
-    for (int at = start; (at = vectors.next(buffer, at, end, length, lastLetter)) < end; at++) {
+    for (int at = start; (at = next(buffer, at, end, length, lastLetter)) < end; at++) {
       int quote = at - length;
       if (buffer[at] == '\\') {
         if (usual.contains(JsonEscapes.unit(buffer, at, end))) {
@@ -122,12 +130,22 @@ public final class MemberNameSearch {
     return true;
   }
 
+  private int next(byte[] buffer, int from, int end, int length, byte lastLetter) {
+    boolean isTimed = watch.begin();
+    int found = VectorScan.next(buffer, from, end, length, lastLetter);
+    if (isTimed) {
+      watch.end(found - from);
+    }
+    return found;
+  }
+
   private static boolean mayPrecede(byte b) {
     return b == ',' || b == '{' || JsonTokens.isSpace(b);
   }
 
   public void searchByProbes(byte[] buffer, int start, int end) {
     Arrays.fill(valueStarts, ABSENT);
+    metANameTwice = false;
     for (int first = start + stride - 1; first < end; first += Long.SIZE * stride) {
       for (long hits = probe(buffer, first, end); hits != 0; hits &= hits - 1) {
         int probe = first + Long.numberOfTrailingZeros(hits) * stride;
@@ -205,6 +223,7 @@ public final class MemberNameSearch {
   }
 
   private void offer(int name, byte[] buffer, int valueStart) {
+    metANameTwice |= valueStarts[name] != ABSENT && valueStarts[name] != valueStart;
     int depth =
         valueStarts[name] == ABSENT
             ? 0

@@ -8,10 +8,10 @@ import java.nio.ByteOrder;
  * Tests and parses eight bytes at a time, as one long (SWAR: SIMD within a register). The first
  * byte in memory is the lowest in the long.
  */
-final class SwarBytes {
+public final class SwarBytes {
 
   static final long ONES = 0x0101010101010101L;
-  static final long HIGHS = 0x8080808080808080L;
+  public static final long HIGHS = 0x8080808080808080L;
 
   private static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -21,11 +21,11 @@ final class SwarBytes {
 
   private SwarBytes() {}
 
-  static int loadInt(byte[] buffer, int at) {
+  public static int loadInt(byte[] buffer, int at) {
     return (int) INTS.get(buffer, at);
   }
 
-  static long load(byte[] buffer, int at) {
+  public static long load(byte[] buffer, int at) {
     return (long) LONGS.get(buffer, at);
   }
 
@@ -56,7 +56,7 @@ final class SwarBytes {
   }
 
   /** The index of the first byte that has a bit set, or 8. */
-  static int first(long marks) {
+  public static int first(long marks) {
     return Long.numberOfTrailingZeros(marks) >>> 3;
   }
 }

@@ -1,7 +1,7 @@
 package dev.weir.query.json;
 
 /** UTF-8 in place. The JDK's coders want buffers, and so an allocation for each event. */
-final class Utf8 {
+public final class Utf8 {
 
   private Utf8() {}
 
@@ -27,7 +27,21 @@ final class Utf8 {
     return legal && lengthOf(codePoint) == length ? length : -1;
   }
 
-  static boolean isValid(byte[] buffer, int start, int end) {
+  /** The buffer must have a decoder's padding. */
+  public static boolean isValid(byte[] buffer, int start, int end) {
+    // Short ASCII takes no branch on its length.
+    int at = start;
+    long bytes = 0;
+    for (; end - at > 2 * Long.BYTES; at += 2 * Long.BYTES) {
+      bytes |= SwarBytes.load(buffer, at) | SwarBytes.load(buffer, at + Long.BYTES);
+    }
+    int ascii = SwarBytes.first(SwarBytes.load(buffer, at) & SwarBytes.HIGHS);
+    int more = SwarBytes.first(SwarBytes.load(buffer, at + Long.BYTES) & SwarBytes.HIGHS);
+    ascii += more & -(ascii / Long.BYTES);
+    return ((bytes & SwarBytes.HIGHS) == 0 && at + ascii >= end) || hasValidSequences(buffer, start, end);
+  }
+
+  private static boolean hasValidSequences(byte[] buffer, int start, int end) {
     for (int at = start; at < end; ) {
       int ascii = SwarBytes.first(SwarBytes.load(buffer, at) & SwarBytes.HIGHS);
       int length = ascii > 0 ? ascii : sequenceLength(buffer, at, end);

@@ -1,55 +1,15 @@
 package dev.weir.query.json;
 
-import static java.lang.invoke.MethodType.methodType;
+import static dev.weir.query.json.VectorOperations.AND;
+import static dev.weir.query.json.VectorOperations.EQUAL;
+import static dev.weir.query.json.VectorOperations.FIRST_TRUE;
+import static dev.weir.query.json.VectorOperations.LANES;
+import static dev.weir.query.json.VectorOperations.LOAD;
+import static dev.weir.query.json.VectorOperations.OR;
 
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-
-/**
- * The one loop that uses the JDK's Vector API. It must not be loaded unless the module {@code
- * jdk.incubator.vector} is present.
- *
- * <p>The API is called through constant method handles, which the optimising compiler inlines like
- * plain calls. So the project builds without the module, and without a warning that cannot be
- * turned off.
- */
+/** The vector loop of a peek for one name. */
 final class VectorScan {
-
-  /** How many bytes a vector holds. */
-  static final int LANES;
-
-  private static final MethodHandle LOAD;
-  private static final MethodHandle EQUAL;
-  private static final MethodHandle AND;
-  private static final MethodHandle OR;
-  private static final MethodHandle FIRST_TRUE;
-
-  static {
-    try {
-      Class<?> vector = Class.forName("jdk.incubator.vector.ByteVector");
-      Class<?> species = Class.forName("jdk.incubator.vector.VectorSpecies");
-      Class<?> mask = Class.forName("jdk.incubator.vector.VectorMask");
-      Object widest = vector.getField("SPECIES_PREFERRED").get(null);
-      LANES = (int) species.getMethod("length").invoke(widest);
-      MethodHandles.Lookup api = MethodHandles.publicLookup();
-      LOAD =
-          api.findStatic(vector, "fromArray", methodType(vector, species, byte[].class, int.class))
-              .bindTo(widest)
-              .asType(methodType(Object.class, byte[].class, int.class));
-      EQUAL = erased(api.findVirtual(vector, "eq", methodType(mask, byte.class)));
-      AND = erased(api.findVirtual(mask, "and", methodType(mask, mask)));
-      OR = erased(api.findVirtual(mask, "or", methodType(mask, mask)));
-      FIRST_TRUE = erased(api.findVirtual(mask, "firstTrue", methodType(int.class)));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("The Vector API has changed", e);
-    }
-  }
-
   private VectorScan() {}
-
-  private static MethodHandle erased(MethodHandle method) {
-    return method.asType(method.type().erase());
-  }
 
   /**
    * Finds the next backslash that is followed by a {@code u}, or the last letter of the next string

@@ -5,16 +5,17 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.format.FieldPaths;
 import dev.weir.query.format.FullEventReader;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Reads JSON events whose fields lie at any depth. Each object or array on the way to a field has a
- * {@link ValidatingJsonScanner} of its own, which passes over it once more. One thread owns an
- * instance.
+ * Decodes JSON events, whose fields may lie at any depth. A {@link VectorJsonScanner} takes those
+ * that it can. For the rest, each object on the way to a field has a {@link ValidatingJsonScanner}
+ * of its own, which passes over it once more. One thread owns an instance.
  */
-public final class NestedJsonReader implements FullEventReader {
+public final class JsonEventReader implements FullEventReader {
   /** An object or an array that leads to some fields. */
   private final class Level {
     final ValidatingJsonScanner validator;
@@ -29,8 +30,13 @@ public final class NestedJsonReader implements FullEventReader {
 
     final int lastIndex;
 
-    Level(List<Integer> wanted, int depth) {
+    /** The number of its first member among those of all levels. The others follow. */
+    final int first;
+
+    Level(List<Integer> wanted, int depth, int parent) {
       List<String> names = wanted.stream().map(f -> path(f).get(depth)).distinct().toList();
+      first = members.size();
+      names.forEach(name -> members.add(new VectorJsonScanner.Member(name, parent)));
       validator = new ValidatingJsonScanner(names);
       indexes = names.stream().mapToInt(FieldPaths::indexIn).toArray();
       lastIndex = IntStream.of(indexes).max().orElse(FieldPaths.NO_INDEX);
@@ -45,7 +51,7 @@ public final class NestedJsonReader implements FullEventReader {
         leaves[member] =
             within.stream().filter(f -> !further.contains(f)).mapToInt(f -> f).toArray();
         deeper[member] = further.stream().mapToInt(f -> f).toArray();
-        inner[member] = further.isEmpty() ? null : new Level(further, depth + 1);
+        inner[member] = further.isEmpty() ? null : new Level(further, depth + 1, first + member);
       }
     }
 
@@ -53,6 +59,19 @@ public final class NestedJsonReader implements FullEventReader {
     void locateMembers(byte[] buffer, int end) {
       for (int member = 0; member < leaves.length; member++) {
         locate(member, buffer, validator.valueStart(member), end);
+      }
+    }
+
+    /** The same from what vectors found, which is all but what lies in arrays. */
+    void takeMembers(int[] found, byte[] buffer, int end) {
+      for (int member = 0; member < leaves.length; member++) {
+        int at = found[first + member];
+        if (inner[member] != null && at != ValidatingJsonScanner.ABSENT && buffer[at] == '{') {
+          setAll(leaves[member], at);
+          inner[member].takeMembers(found, buffer, end);
+        } else {
+          locate(member, buffer, at, end);
+        }
       }
     }
 
@@ -96,18 +115,45 @@ public final class NestedJsonReader implements FullEventReader {
     }
   }
 
+  /** A declined event is scanned twice, so after a few in a row only one in this many is tried. */
+  private static final int EVENTS_BETWEEN_TRIES = 64;
+
+  private static final int MOST_DECLINED = 8;
+
   private final List<Field> fields;
   private final JsonFields values;
   private final boolean entersArrays;
+
+  /** If so, the members that a scanner finds are the fields themselves, in order. */
+  private final boolean isFlat;
+
   private final int[] valueStarts;
+  private final List<VectorJsonScanner.Member> members = new ArrayList<>();
   private final Level top;
 
-  public NestedJsonReader(Job job) {
+  /** Made when vectors are first used. */
+  private VectorJsonScanner vectors;
+
+  private long declined;
+
+  public JsonEventReader(Job job) {
     fields = job.members();
     values = new JsonFields(job);
     entersArrays = !job.rules().isBeforeFormat4();
+    isFlat = isFlat(job);
     valueStarts = new int[fields.size()];
-    top = new Level(IntStream.range(0, fields.size()).boxed().toList(), 0);
+    top = new Level(IntStream.range(0, fields.size()).boxed().toList(), 0, VectorJsonScanner.TOP);
+  }
+
+  /** Whether each field that a job reads is a top-level member of its own. */
+  public static boolean isFlat(Job job) {
+    List<Field> fields = job.members();
+    return fields.stream().allMatch(field -> field.path().size() == 1)
+        && fields.stream().map(Field::path).distinct().count() == fields.size();
+  }
+
+  public JsonFields fields() {
+    return values;
   }
 
   private List<String> path(int field) {
@@ -116,13 +162,45 @@ public final class NestedJsonReader implements FullEventReader {
 
   @Override
   public String decode(byte[] buffer, int start, int length, Event into) {
+    if (VectorLoop.VALIDATION.isFast()
+        && (++declined <= MOST_DECLINED || declined % EVENTS_BETWEEN_TRIES == 0)
+        && vectorsAccept(buffer, start, length)) {
+      declined = 0;
+      return readAccepted(buffer, start + length, into);
+    }
+    return judge(buffer, start, length, into);
+  }
+
+  boolean vectorsAccept(byte[] buffer, int start, int length) {
+    if (vectors == null) {
+      if (members.size() > NameFilter.MOST_NAMES) {
+        return false;
+      }
+      vectors = new VectorJsonScanner(members);
+    }
+    return vectors.accepts(buffer, values.jsonStart(buffer, start, length), start + length);
+  }
+
+  String readAccepted(byte[] buffer, int end, Event into) {
+    into.forgetBadFields();
+    if (!isFlat) {
+      Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
+      top.takeMembers(vectors.valueStarts(), buffer, end);
+    }
+    return values.read(buffer, isFlat ? vectors.valueStarts() : valueStarts, end, into);
+  }
+
+  String judge(byte[] buffer, int start, int length, Event into) {
     String problem = values.check(top.validator, buffer, start, length, into);
     if (problem != null) {
       return problem;
     }
-    Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
-    top.locateMembers(buffer, start + length);
-    return values.read(buffer, valueStarts, start + length, into);
+    int end = start + length;
+    if (!isFlat) {
+      Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
+      top.locateMembers(buffer, end);
+    }
+    return values.read(buffer, isFlat ? top.validator.valueStarts() : valueStarts, end, into);
   }
 
   @Override
