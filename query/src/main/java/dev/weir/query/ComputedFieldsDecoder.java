@@ -71,6 +71,11 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   }
 
   @Override
+  public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
+    members.expect(buffer, starts, lengths, count);
+  }
+
+  @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     return members.readKey(buffer, start, length, into);
   }
@@ -78,6 +83,11 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   @Override
   public void peekSizes(byte[] buffer, int start, int length, Event into) {
     members.peekSizes(buffer, start, length, into);
+  }
+
+  @Override
+  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+    return members.peekSoleSizes(buffer, starts, lengths, count, sizes);
   }
 
   @Override

@@ -51,6 +51,11 @@ final class EventTimeDecoder implements Decoder {
   }
 
   @Override
+  public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
+    fields.expect(buffer, starts, lengths, count);
+  }
+
+  @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     return fields.readKey(buffer, start, length, into);
   }
@@ -58,6 +63,11 @@ final class EventTimeDecoder implements Decoder {
   @Override
   public void peekSizes(byte[] buffer, int start, int length, Event into) {
     fields.peekSizes(buffer, start, length, into);
+  }
+
+  @Override
+  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+    return fields.peekSoleSizes(buffer, starts, lengths, count, sizes);
   }
 
   @Override

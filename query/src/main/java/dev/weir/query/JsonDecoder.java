@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import dev.weir.query.json.SoleSizeSearch;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
@@ -22,6 +23,10 @@ public final class JsonDecoder implements Decoder {
 
   private final List<Field> fields;
   private final JsonFields values;
+
+  /** Null if the job has no use for one. */
+  private final SoleSizeSearch soleSizes;
+
   private final int[] strata;
   private final boolean[] isOptional;
   private final int[] summed;
@@ -40,6 +45,7 @@ public final class JsonDecoder implements Decoder {
         job.stratumInputs().stream().filter(f -> f < fields.size()).toList();
     events = new JsonEventReader(job);
     values = events.fields();
+    soleSizes = SoleSizeSearch.of(job, values);
     strata = stratumFields.stream().mapToInt(Integer::intValue).toArray();
     isOptional = new boolean[strata.length];
     for (int i = 0; i < strata.length; i++) {
@@ -63,6 +69,11 @@ public final class JsonDecoder implements Decoder {
   }
 
   @Override
+  public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
+    events.expect(buffer, starts, lengths, count);
+  }
+
+  @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     return keys != null && length > 0 && keys.read(buffer, start, start + length, into);
   }
@@ -76,8 +87,16 @@ public final class JsonDecoder implements Decoder {
   }
 
   @Override
+  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+    return soleSizes != null && soleSizes.peek(buffer, starts, lengths, count, sizes);
+  }
+
+  @Override
   public boolean peek(byte[] buffer, int start, int length, Event into) {
     int end = start + length;
+    if (events.isProved(buffer, start, length) && peekAtProved(buffer, end, into)) {
+      return true;
+    }
     int first = values.jsonStart(buffer, start, length);
     sizeAndStratumSearch.search(buffer, first, end);
     setSizes(sizeAndStratumSearch, buffer, end, into);
@@ -96,17 +115,37 @@ public final class JsonDecoder implements Decoder {
     return true;
   }
 
+  /** A search finds the same members, provided that all are at the top. */
+  private boolean peekAtProved(byte[] buffer, int end, Event into) {
+    for (int field : summed) {
+      int at = events.provedStart(field);
+      if (at < 0) {
+        return false;
+      }
+      setSize(field, buffer, at, end, into);
+    }
+    for (int field : strata) {
+      int at = events.provedStart(field);
+      if (at < 0 || !values.reader(field).readJson(buffer, at, end, into)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   private void setSizes(MemberNameSearch search, byte[] buffer, int end, Event into) {
     for (int i = 0; i < summed.length; i++) {
-      int field = summed[i];
-      int at = search.valueStart(i);
-      if (!peeksSizes) {
-        into.setNumber(field, fields.get(field).max());
-      } else if (at == MemberNameSearch.ABSENT
-          || !values.reader(field).readJson(buffer, at, end, into)) {
-        // The field is null or bad, and so it adds nothing.
-        into.setNumber(field, 0);
-      }
+      setSize(summed[i], buffer, search.valueStart(i), end, into);
+    }
+  }
+
+  private void setSize(int field, byte[] buffer, int at, int end, Event into) {
+    if (!peeksSizes) {
+      into.setNumber(field, fields.get(field).max());
+    } else if (at == MemberNameSearch.ABSENT
+        || !values.reader(field).readJson(buffer, at, end, into)) {
+      // The field is null or bad, and so it adds nothing.
+      into.setNumber(field, 0);
     }
   }
 

@@ -38,6 +38,11 @@ final class KeyOverridingDecoder implements Decoder {
   }
 
   @Override
+  public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
+    values.expect(buffer, starts, lengths, count);
+  }
+
+  @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     return false;
   }

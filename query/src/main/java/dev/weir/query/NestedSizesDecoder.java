@@ -1,5 +1,6 @@
 package dev.weir.query;
 
+import dev.weir.query.json.SoleSizeSearch;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
@@ -18,6 +19,10 @@ import java.util.List;
 final class NestedSizesDecoder implements Decoder {
   private final Decoder decoder;
   private final JsonFields values;
+
+  /** Null if the job has no use for one. */
+  private final SoleSizeSearch soleSizes;
+
   private final int[] summed;
   private final MemberNameSearch search;
   private final boolean readsKeys;
@@ -26,6 +31,7 @@ final class NestedSizesDecoder implements Decoder {
     JsonEventReader events = new JsonEventReader(job);
     decoder = new PeeklessDecoder(job, events);
     values = events.fields();
+    soleSizes = SoleSizeSearch.of(job, values);
     summed = job.summedFields().stream().mapToInt(Integer::intValue).toArray();
     search = new MemberNameSearch(lastNames(job));
     readsKeys = job.keySeparator().isPresent();
@@ -60,6 +66,11 @@ final class NestedSizesDecoder implements Decoder {
   }
 
   @Override
+  public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
+    decoder.expect(buffer, starts, lengths, count);
+  }
+
+  @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     return decoder.readKey(buffer, start, length, into);
   }
@@ -79,6 +90,11 @@ final class NestedSizesDecoder implements Decoder {
         into.setNumber(summed[i], 0);
       }
     }
+  }
+
+  @Override
+  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+    return soleSizes != null && soleSizes.peek(buffer, starts, lengths, count, sizes);
   }
 
   @Override

@@ -47,6 +47,11 @@ final class PeeklessDecoder implements Decoder {
   }
 
   @Override
+  public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
+    values.expect(buffer, starts, lengths, count);
+  }
+
+  @Override
   public boolean readKey(byte[] buffer, int start, int length, Event into) {
     return keys != null && length > 0 && keys.read(buffer, start, start + length, into);
   }

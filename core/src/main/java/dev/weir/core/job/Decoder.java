@@ -67,6 +67,13 @@ public interface Decoder {
    */
   default void noteSchemasIn(Map<Integer, Integer> editions) {}
 
+  /**
+   * Says which values will probably be decoded or given to {@link #peek} next, in the order in
+   * which they lie in a buffer, so that it can work on several at once. It changes no answer. None
+   * of the arrays may change until the next call, which may have a count of 0.
+   */
+  default void expect(byte[] buffer, int[] starts, int[] lengths, int count) {}
+
   /** False if every peek is a decode, so that a reader which is behind can only skip. */
   default boolean gainsByShedding() {
     return true;
@@ -86,6 +93,17 @@ public interface Decoder {
    * to find.
    */
   void peekSizes(byte[] buffer, int start, int length, Event into);
+
+  /**
+   * Does {@link #peekSizes} for one or more values, in the order in which they lie in a buffer, if
+   * the job has just one size and that is cheaper.
+   *
+   * @param sizes gets each one's size, or -1 for one that needs a peek of its own
+   * @return false if it did nothing
+   */
+  default boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+    return false;
+  }
 
   /**
    * The cheapest look for an event without a key. If it returns true, the stratum fields are legal

@@ -57,7 +57,7 @@ final class RecordIterator implements EventBatch.Events {
   private static final int MOST_PASSED_BYTES = 6 * PIECE_BYTES;
 
   /** A decoder's padding, and room for it to use whole vectors to the end. */
-  private static final int SPARE_BYTES = 8 * Decoder.PADDING;
+  private static final int SPARE_BYTES = Decoder.PADDING + 1024;
 
   private static final int BYTES_BETWEEN_LOOKS = 64 << 10;
   private static final int LONGEST_VARINT = 5;

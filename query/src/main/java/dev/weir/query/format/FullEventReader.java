@@ -9,6 +9,9 @@ public interface FullEventReader {
   /** As {@link Decoder#beginBatch}. */
   default void beginBatch(long paneStartMs, Decoder.KafkaRecord inHand) {}
 
+  /** As {@link Decoder#expect}. */
+  default void expect(byte[] buffer, int[] starts, int[] lengths, int count) {}
+
   /** As {@link dev.weir.core.job.Decoder#decode}. */
   String decode(byte[] buffer, int start, int length, Event into);
 

@@ -35,6 +35,20 @@ final class ByteLiteral {
     return bytes[index];
   }
 
+  /** Writes its first two words, each followed by its mask, and says whether they are all of it. */
+  boolean copyHead(long[] into, int at) {
+    into[at] = firstWord;
+    into[at + 1] = firstMask;
+    into[at + 2] = secondWord;
+    into[at + 3] = secondMask;
+    return length <= HEAD;
+  }
+
+  /** Whether it is the text of at most 16 bytes that two words begin with. */
+  boolean is(long first, long second, int bytes) {
+    return (((first ^ firstWord) & firstMask) | ((second ^ secondWord) & secondMask) | (bytes ^ length)) == 0;
+  }
+
   boolean contains(int character) {
     for (byte each : bytes) {
       if (each == character) {

@@ -26,6 +26,8 @@ public final class FieldReader {
   private final Field field;
   private final ByteLiteral[] values;
   private final boolean isLiteral;
+  private final boolean isPlainText;
+  private final boolean isPlainInteger;
 
   // Whether what each fast path accepts is sure to mean what it says.
   private final boolean takesPlain;
@@ -50,6 +52,8 @@ public final class FieldReader {
     takesPlain = isLiteral || noNumberIsNull;
     takesCommon =
         !field.reading().strict() && (field.reading().nullIf().isEmpty() || noNumberIsNull);
+    isPlainText = isLiteral && field.isText();
+    isPlainInteger = isLiteral && field.type() == Field.Type.INTEGER;
     this.values = field.values().stream().map(ByteLiteral::new).toArray(ByteLiteral[]::new);
     missing = InvalidEventMessages.missing(field);
     rule = InvalidEventMessages.rule(field);
@@ -70,6 +74,35 @@ public final class FieldReader {
    * null is left to the caller.
    */
   public boolean readJson(byte[] buffer, int at, int end, Event into) {
+    return (isPlainText ? readShortText(buffer, at, end, into) : isPlainInteger && readShortInteger(buffer, at, end, into))
+        || readAnyJson(buffer, at, end, into);
+  }
+
+  /** The usual text, with no branch on its length: up to 16 bytes of ASCII. */
+  private boolean readShortText(byte[] buffer, int quote, int end, Event into) {
+    long first = SwarBytes.load(buffer, quote + 1);
+    long second = SwarBytes.load(buffer, quote + 1 + Long.BYTES);
+    int length = SwarBytes.first(JsonTokens.firstSpecial(first));
+    length += SwarBytes.first(JsonTokens.firstSpecial(second)) & -(length >> 3);
+    int stop = quote + 1 + length;
+    if (length == 0 || stop >= end || buffer[stop] != '"' || buffer[quote] != '"'
+        || (values.length > 0 && !values[0].is(first, second, length))) {
+      return false;
+    }
+    into.setText(index, buffer, quote + 1, length);
+    return true;
+  }
+
+  /** The usual integer: under 8 digits, before a comma or a brace. */
+  private boolean readShortInteger(byte[] buffer, int at, int end, Event into) {
+    long word = SwarBytes.load(buffer, at);
+    int digits = SwarBytes.leadingDigits(word) & (Long.BYTES - 1);
+    int next = (byte) (word >>> (Byte.SIZE * digits));
+    return digits > 0 && (next - ',') * (next - '}') == 0 && at + digits < end
+        && setNumber(SwarBytes.decimal(word, digits), into);
+  }
+
+  private boolean readAnyJson(byte[] buffer, int at, int end, Event into) {
     return at < end
         && ((takesPlain && readPlain(buffer, at, end, into))
             || (takesCommon && readCommon(buffer, at, end, into))
@@ -217,12 +250,12 @@ public final class FieldReader {
 
   /** Takes valid UTF-8 from a binary format, if that is plainly legal as it stands. */
   public boolean takesText(byte[] buffer, int start, int end, Event into) {
-    return isLiteral && field.isText() && setText(buffer, start, end, into);
+    return isPlainText && setText(buffer, start, end, into);
   }
 
   /** The same for an integer. */
   public boolean takesInteger(long value, Event into) {
-    return isLiteral && field.type() == Field.Type.INTEGER && setNumber(value, into);
+    return isPlainInteger && setNumber(value, into);
   }
 
   /** Reads a part of a key, which is valid UTF-8 with no quotes or escapes. */

@@ -36,7 +36,7 @@ public final class JsonEventReader implements FullEventReader {
     Level(List<Integer> wanted, int depth, int parent) {
       List<String> names = wanted.stream().map(f -> path(f).get(depth)).distinct().toList();
       first = members.size();
-      names.forEach(name -> members.add(new VectorJsonScanner.Member(name, parent)));
+      names.forEach(name -> members.add(new VectorJsonScanner.Member(name, parent, depth)));
       validator = new ValidatingJsonScanner(names);
       indexes = names.stream().mapToInt(FieldPaths::indexIn).toArray();
       lastIndex = IntStream.of(indexes).max().orElse(FieldPaths.NO_INDEX);
@@ -65,7 +65,7 @@ public final class JsonEventReader implements FullEventReader {
     /** The same from what vectors found, which is all but what lies in arrays. */
     void takeMembers(int[] found, byte[] buffer, int end) {
       for (int member = 0; member < leaves.length; member++) {
-        int at = found[first + member];
+        int at = found[proved + first + member];
         if (inner[member] != null && at != ValidatingJsonScanner.ABSENT && buffer[at] == '{') {
           setAll(leaves[member], at);
           inner[member].takeMembers(found, buffer, end);
@@ -115,11 +115,6 @@ public final class JsonEventReader implements FullEventReader {
     }
   }
 
-  /** A declined event is scanned twice, so after a few in a row only one in this many is tried. */
-  private static final int EVENTS_BETWEEN_TRIES = 64;
-
-  private static final int MOST_DECLINED = 8;
-
   private final List<Field> fields;
   private final JsonFields values;
   private final boolean entersArrays;
@@ -130,11 +125,13 @@ public final class JsonEventReader implements FullEventReader {
   private final int[] valueStarts;
   private final List<VectorJsonScanner.Member> members = new ArrayList<>();
   private final Level top;
+  private final boolean suitsVectors;
 
   /** Made when vectors are first used. */
   private VectorJsonScanner vectors;
 
-  private long declined;
+  /** What it said of the last event. */
+  private int proved;
 
   public JsonEventReader(Job job) {
     fields = job.members();
@@ -143,6 +140,7 @@ public final class JsonEventReader implements FullEventReader {
     isFlat = isFlat(job);
     valueStarts = new int[fields.size()];
     top = new Level(IntStream.range(0, fields.size()).boxed().toList(), 0, VectorJsonScanner.TOP);
+    suitsVectors = VectorJsonScanner.canFind(members);
   }
 
   /** Whether each field that a job reads is a top-level member of its own. */
@@ -161,36 +159,48 @@ public final class JsonEventReader implements FullEventReader {
   }
 
   @Override
-  public String decode(byte[] buffer, int start, int length, Event into) {
-    if (VectorLoop.VALIDATION.isFast()
-        && (++declined <= MOST_DECLINED || declined % EVENTS_BETWEEN_TRIES == 0)
-        && vectorsAccept(buffer, start, length)) {
-      declined = 0;
-      return readAccepted(buffer, start + length, into);
-    }
-    return judge(buffer, start, length, into);
+  public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
+    // With only four lanes, vectors lose to the scalar scanner for as long as that can predict.
+    boolean gains = VectorLoop.VALIDATION.isFast() && (Planes.GROUP > 4 || top.validator.hasMetManyShapes());
+    expectWithVectors(buffer, starts, lengths, gains ? count : 0);
   }
 
-  boolean vectorsAccept(byte[] buffer, int start, int length) {
-    if (vectors == null) {
-      if (members.size() > NameFilter.MOST_NAMES) {
-        return false;
-      }
+  void expectWithVectors(byte[] buffer, int[] starts, int[] lengths, int count) {
+    if (vectors == null && count > 0 && suitsVectors) {
       vectors = new VectorJsonScanner(members);
     }
-    return vectors.accepts(buffer, values.jsonStart(buffer, start, length), start + length);
-  }
-
-  String readAccepted(byte[] buffer, int end, Event into) {
-    into.forgetBadFields();
-    if (!isFlat) {
-      Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
-      top.takeMembers(vectors.valueStarts(), buffer, end);
+    if (vectors != null) {
+      vectors.expect(buffer, starts, lengths, count);
     }
-    return values.read(buffer, isFlat ? vectors.valueStarts() : valueStarts, end, into);
   }
 
-  String judge(byte[] buffer, int start, int length, Event into) {
+  /** Whether vectors prove an event to be JSON. Only an expected one can be. */
+  public boolean isProved(byte[] buffer, int start, int length) {
+    proved = vectors == null ? VectorJsonScanner.NOT_PROVED : vectors.prove(buffer, start);
+    return proved != VectorJsonScanner.NOT_PROVED
+        && buffer[values.jsonStart(buffer, start, length)] == '{';
+  }
+
+  /** Where a flat job's field begins in the event just proved; negative if it is absent. */
+  public int provedStart(int field) {
+    return vectors.valueStarts()[proved + field];
+  }
+
+  @Override
+  public String decode(byte[] buffer, int start, int length, Event into) {
+    if (!isProved(buffer, start, length)) {
+      return judge(buffer, start, length, into);
+    }
+    into.forgetBadFields();
+    if (isFlat) {
+      return values.read(buffer, vectors.valueStarts(), proved, start + length, into);
+    }
+    Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
+    top.takeMembers(vectors.valueStarts(), buffer, start + length);
+    return values.read(buffer, valueStarts, 0, start + length, into);
+  }
+
+  private String judge(byte[] buffer, int start, int length, Event into) {
     String problem = values.check(top.validator, buffer, start, length, into);
     if (problem != null) {
       return problem;
@@ -200,7 +210,7 @@ public final class JsonEventReader implements FullEventReader {
       Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
       top.locateMembers(buffer, end);
     }
-    return values.read(buffer, isFlat ? top.validator.valueStarts() : valueStarts, end, into);
+    return values.read(buffer, isFlat ? top.validator.valueStarts() : valueStarts, 0, end, into);
   }
 
   @Override

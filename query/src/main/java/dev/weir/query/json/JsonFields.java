@@ -36,7 +36,11 @@ public final class JsonFields {
 
   /** Where the JSON of a record's value begins. */
   public int jsonStart(byte[] buffer, int start, int length) {
-    return buffer[start] == 0 && mayBeFramed && length > FRAME_BYTES ? start + FRAME_BYTES : start;
+    return mayBeFramed ? afterAnyFrame(buffer, start, length) : start;
+  }
+
+  static int afterAnyFrame(byte[] buffer, int start, int length) {
+    return buffer[start] == 0 && length > FRAME_BYTES ? start + FRAME_BYTES : start;
   }
 
   /**
@@ -52,11 +56,11 @@ public final class JsonFields {
     return problem;
   }
 
-  /** Ends a decode, given where each field's value begins, and gives its reason. */
-  public String read(byte[] buffer, int[] valueStarts, int end, Event into) {
+  /** Ends a decode, given where each field's value begins from some index on, and gives its reason. */
+  public String read(byte[] buffer, int[] valueStarts, int first, int end, Event into) {
     String problem = null;
     for (int field = 0; field < readers.length; field++) {
-      int at = valueStarts[field];
+      int at = valueStarts[first + field];
       if (at < 0 || !readers[field].readJson(buffer, at, end, into)) {
         // The value is known to be well formed, so if it begins with an n it is null.
         boolean isNull = at == ValidatingJsonScanner.ABSENT || (at >= 0 && buffer[at] == 'n');

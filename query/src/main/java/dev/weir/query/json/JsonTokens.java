@@ -55,7 +55,8 @@ final class JsonTokens {
     }
   }
 
-  private static long firstSpecial(long word) {
+  /** Marks the first quote, backslash, control or non-ASCII byte, and perhaps later ones. */
+  static long firstSpecial(long word) {
     // Flipping one bit puts the quote next to the control characters, so one test finds them all.
     long quoteOrControl = (word ^ (SwarBytes.ONES * 2)) - SwarBytes.ONES * 0x21;
     long backslash = (word ^ (SwarBytes.ONES * '\\')) - SwarBytes.ONES;

@@ -50,14 +50,21 @@ final class MemberNamePredictor {
   private LeadIn last = root;
   private int used;
   private int misses;
+  private boolean hasOverflowed;
 
   MemberNamePredictor() {
     Arrays.setAll(pool, i -> new LeadIn());
     lost.followers = MOST_ALTERNATIVES;
   }
 
+  /** Whether it has ever met more orders than it could learn. */
+  boolean hasOverflowed() {
+    return hasOverflowed;
+  }
+
   void beginEvent() {
     if (last == lost && ++misses == MISSES_BEFORE_FORGETTING) {
+      hasOverflowed = true;
       root.follower = null;
       root.followers = used = misses = 0;
     }

@@ -94,9 +94,7 @@ public final class MemberNameSearch {
   }
 
   public void search(byte[] buffer, int start, int end) {
-    if (valueStarts.length != 1
-        || !VectorLoop.PEEK.isFast()
-        || !searchByVectors(buffer, start, end)) {
+    if (valueStarts.length != 1 || !VectorLoop.PEEK.isFast() || !searchByVectors(buffer, start, end)) {
       searchByProbes(buffer, start, end);
     }
   }
@@ -109,7 +107,7 @@ public final class MemberNameSearch {
   public boolean searchByVectors(byte[] buffer, int start, int end) {
     ByteLiteral usual = usualSpellings[0];
     int length = usual.length() - "\"\":".length();
-    if (start < length || end + 2 * VectorOperations.LANES > buffer.length) {
+    if (start < length || end + 2 * ByteLanes.LANES > buffer.length) {
       return false;
     }
     valueStarts[0] = ABSENT;
@@ -139,7 +137,7 @@ public final class MemberNameSearch {
     return found;
   }
 
-  private static boolean mayPrecede(byte b) {
+  static boolean mayPrecede(byte b) {
     return b == ',' || b == '{' || JsonTokens.isSpace(b);
   }
 

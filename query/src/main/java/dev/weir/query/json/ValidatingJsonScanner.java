@@ -36,6 +36,11 @@ public final class ValidatingJsonScanner {
     return valueStarts;
   }
 
+  /** Whether events have had too many shapes for it to predict their members. */
+  boolean hasMetManyShapes() {
+    return predictor.hasOverflowed();
+  }
+
   /** Returns null if the bytes are one JSON object, and otherwise why not. */
   public String check(byte[] buffer, int start, int end) {
     Arrays.fill(valueStarts, ABSENT);

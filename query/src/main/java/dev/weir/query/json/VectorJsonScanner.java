@@ -2,201 +2,230 @@ package dev.weir.query.json;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
- * Proves with vectors that an event is one JSON object, and notes where some members' values begin,
- * at any depth. It learns nothing from earlier events, so their shapes may all differ.
+ * Proves with vectors that events are JSON objects, and notes where some members' values begin, at
+ * any depth. It takes a group at a time, with an event in each lane: eight with AVX-512, and four
+ * with AVX2. It learns nothing from earlier events, so their shapes may all differ.
  *
  * <p>It only accepts. What it declines goes to the {@link ValidatingJsonScanner}, which judges:
- * malformed events, those over 16 KB or 64 levels, white space other than spaces between tokens,
- * and a wanted name that comes twice or may be spelt with an escape. One thread owns an instance.
- * {@code journal/vector-json.md} has the measurements.
+ * malformed events, those over 8 KB or 8 levels, white space other than one space after a colon or
+ * a comma, and a wanted name that comes twice or may be spelt with an escape. One thread owns an
+ * instance. {@code journal/vector-json.md} has the measurements.
  */
 final class VectorJsonScanner {
   static final int TOP = -1;
+  static final int NOT_PROVED = -1;
 
   private static final int ABSENT = ValidatingJsonScanner.ABSENT;
-  private static final int DEEPEST = Long.SIZE - 1;
+
+  private static final int HEAD = 6;
+  private static final int HASH_BITS = 9;
+
+  /** If most of a group is declined, it was wasted. After some in a row, only a few are tried. */
+  private static final int MOST_WASTED = 4;
+
+  private static final int EVENTS_BETWEEN_TRIES = 1024;
 
   /** A wanted member of the event, or of the object that is the value of an earlier one. */
-  record Member(String name, int parent) {}
+  record Member(String name, int parent, int depth) {}
 
   private final VectorLoop.Watch watch = VectorLoop.VALIDATION.new Watch();
-  private final BytePlanes bytes = new BytePlanes();
-  private final TokenPlanes tokens = new TokenPlanes();
-  private final NameFilter filter;
-  private final boolean[] isInName = new boolean[128];
+  private final EventGroup group;
 
   // By member.
-  private final ByteLiteral[] quotedNames;
-  private final long[] children;
+  private final ByteLiteral[] spellings;
+  private final int[] parents;
+  private final int[] nextOfHash;
+
+  /**
+   * For each member, and one that matches nothing: the first two words of its spelling, each with
+   * its mask; 0 if those prove that it is found; and the spelling's length.
+   */
+  private final long[] heads;
+
+  // By depth.
+  private final int[][] nameLengths;
+  private final byte[][] firstByHash;
+
+  /** By lane and then by member. */
   private final int[] valueStarts;
 
-  private final long atTop;
+  // The events that are expected, the next of them, and those that are in the group.
+  private byte[] buffer;
+  private int[] starts;
+  private int[] lengths;
+  private int count;
+  private int next;
+  private int groupFrom;
+  private int groupTo;
 
-  /** For each open object or array, a bit for each member that is wanted of the one around it. */
-  private final long[] wantedOutside = new long[DEEPEST + 1];
+  private long wasted;
 
   VectorJsonScanner(List<Member> members) {
-    filter = new NameFilter(members.stream().map(Member::name).toList());
-    quotedNames = new ByteLiteral[members.size()];
-    children = new long[members.size()];
-    valueStarts = new int[members.size()];
-    long top = 0;
-    for (int index = 0; index < members.size(); index++) {
-      Member member = members.get(index);
-      quotedNames[index] = new ByteLiteral(member.name() + '"');
-      member.name().chars().filter(c -> c < isInName.length).forEach(c -> isInName[c] = true);
-      if (member.parent() == TOP) {
-        top |= 1L << index;
-      } else {
-        children[member.parent()] |= 1L << index;
-      }
+    group = new EventGroup(members.stream().map(Member::name).toList());
+    spellings =
+        members.stream().map(each -> new ByteLiteral(each.name + "\":")).toArray(ByteLiteral[]::new);
+    parents = members.stream().mapToInt(Member::parent).toArray();
+    valueStarts = new int[Planes.GROUP * members.size()];
+    nameLengths = new int[members.stream().mapToInt(Member::depth).max().orElse(-1) + 1][];
+    Arrays.setAll(nameLengths, depth -> lengthsInThrees(members, depth));
+    firstByHash = new byte[nameLengths.length][1 << HASH_BITS];
+    for (byte[] byHash : firstByHash) {
+      Arrays.fill(byHash, (byte) members.size());
     }
-    atTop = top;
+    nextOfHash = new int[members.size()];
+    heads = new long[(members.size() + 1) * HEAD];
+    Arrays.fill(heads, 1);
+    for (int member = 0; member < members.size(); member++) {
+      int depth = members.get(member).depth;
+      int head = member * HEAD;
+      heads[head + 4] = spellings[member].copyHead(heads, head) && depth == 0 ? 0 : 1;
+      heads[head + 5] = spellings[member].length();
+      nextOfHash[member] = firstByHash[depth][hash(heads[head])];
+      firstByHash[depth][hash(heads[head])] = (byte) member;
+    }
   }
 
-  /** By member, where its value begins in the event just accepted, or ABSENT. */
+  static boolean canFind(List<Member> members) {
+    return members.size() <= Long.SIZE
+        && members.stream()
+            .allMatch(each -> each.depth <= PlaneSteps.DEEPEST && each.name.matches("[\\w.@$-]{1,63}"));
+  }
+
+  private static int[] lengthsInThrees(List<Member> members, int depth) {
+    int[] lengths =
+        members.stream()
+            .filter(member -> member.depth == depth)
+            .mapToInt(member -> member.name.length())
+            .distinct()
+            .toArray();
+    return IntStream.range(0, (lengths.length + 2) / 3 * 3)
+        .map(i -> lengths[i % lengths.length])
+        .toArray();
+  }
+
+  /** Of a word's first three bytes, which even the shortest spelling has. */
+  private static int hash(long word) {
+    return ((int) word << Byte.SIZE) * 0x9E3779B1 >>> (Integer.SIZE - HASH_BITS);
+  }
+
+  /** As {@link dev.weir.core.job.Decoder#expect}. */
+  void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
+    this.buffer = buffer;
+    this.starts = starts;
+    this.lengths = lengths;
+    this.count = count;
+    next = groupTo = 0;
+  }
+
+  /**
+   * Scans an expected event with those that follow it, unless that has been done.
+   *
+   * @return where its members begin among the {@link #valueStarts}, or {@link #NOT_PROVED}
+   */
+  int prove(byte[] in, int start) {
+    while (next < count && starts[next] < start) {
+      next++;
+    }
+    if (next == count || starts[next] != start || in != buffer || (next >= groupTo && !scan())) {
+      return NOT_PROVED;
+    }
+    return group.isAccepted(next - groupFrom) ? (next - groupFrom) * parents.length : NOT_PROVED;
+  }
+
+  /** Where values begin, or ABSENT. */
   int[] valueStarts() {
     return valueStarts;
   }
 
-  /** Vectors must be available. */
-  boolean accepts(byte[] buffer, int start, int endOfValue) {
-    int end = endOfValue;
-    while (end > start && JsonTokens.isSpace(buffer[end - 1])) {
-      end--;
-    }
-    if (buffer[start] != '{' || !BytePlanes.fits(buffer, start, end)) {
+  /** A group costs the same however many lanes are empty, and about as much as four scalar scans. */
+  private boolean scan() {
+    int events = Math.min(Planes.GROUP, count - next);
+    if (events < 4 || (++wasted > MOST_WASTED && wasted % EVENTS_BETWEEN_TRIES != 0)) {
       return false;
+    }
+    groupFrom = next;
+    groupTo = next + events;
+    int bytes = 0;
+    for (int lane = 0; lane < Planes.GROUP; lane++) {
+      bytes += lane < events ? enter(lane, starts[next + lane], lengths[next + lane]) : empty(lane);
     }
     boolean isTimed = watch.begin();
-    boolean hasSpecials = bytes.fill(buffer, start, end, filter);
+    group.check(buffer);
+    Arrays.fill(valueStarts, ABSENT);
+    for (int depth = 0; depth < nameLengths.length; depth++) {
+      findMembers(depth, group.takeNames(depth, nameLengths[depth]));
+    }
     if (isTimed) {
-      watch.end(end - start);
+      watch.end(bytes);
     }
-    if (hasSpecials && !passSpecials(buffer, start, end)) {
-      return false;
+    int accepted = 0;
+    for (int lane = 0; lane < Planes.GROUP; lane++) {
+      accepted += group.isAccepted(lane) ? 1 : 0;
     }
-    tokens.fill(bytes.words, bytes.rows);
-    return passMarks(buffer, start, end) && tokens.areInOrder();
-  }
-
-  /**
-   * Checks escapes and UTF-8, and takes escaped quotes out of their plane. Outside a string either
-   * is part of an atom, which then fails its own check.
-   */
-  private boolean passSpecials(byte[] buffer, int start, int end) {
-    long[] words = bytes.words;
-    int checkedTo = start;
-    for (int row = 0; row < bytes.rows; row++) {
-      long left = words[row * BytePlanes.PLANES + BytePlanes.SPECIAL];
-      for (; left != 0; left &= left - 1) {
-        int at = start + row * Long.SIZE + Long.numberOfTrailingZeros(left);
-        if (at >= checkedTo) {
-          int length =
-              buffer[at] == '\\'
-                  ? passEscape(buffer, start, at, end)
-                  : Utf8.sequenceLength(buffer, at, end);
-          if (length < 0) {
-            return false;
-          }
-          checkedTo = at + length;
-        }
-      }
-    }
+    wasted = 2 * accepted > events ? 0 : wasted;
     return true;
   }
 
-  private int passEscape(byte[] buffer, int start, int at, int end) {
-    int unit = JsonEscapes.unit(buffer, at, end);
-    if (unit < 0 || (unit < isInName.length && isInName[unit])) {
-      return JsonTokens.BAD;
+  private int enter(int lane, int start, int length) {
+    int end = start + length;
+    while (end > start && JsonTokens.isSpace(buffer[end - 1])) {
+      end--;
     }
-    int next = at + 1 - start;
-    bytes.words[next / Long.SIZE * BytePlanes.PLANES + BytePlanes.QUOTE] &= ~(1L << next);
-    return JsonEscapes.length(buffer, at);
+    group.starts[lane] = JsonFields.afterAnyFrame(buffer, start, length);
+    group.ends[lane] = end;
+    return EventGroup.canHold(buffer, group.starts[lane], end) ? length : empty(lane);
   }
 
-  /**
-   * Pairs the brackets, finds the wanted names and checks the unusual atoms. It is one loop over
-   * all rows, so that its branches follow the event's shape and not where a row happens to end.
-   */
-  private boolean passMarks(byte[] buffer, int start, int end) {
-    Arrays.fill(valueStarts, ABSENT);
-    long[] marks = tokens.marks;
-    long open = 1; // After this bit, one for each open bracket: 1 for an array.
-    long wanted = 0;
-    long wantedInValue = atTop;
-    int value = start;
-    int checkedTo = start;
-    long left = marks[0];
-    for (int row = 0; row < tokens.markedRows; ) {
-      int place = tokens.markedPlaces[row] + Long.numberOfTrailingZeros(left);
-      left &= left - 1;
-      long isDone = ((left - 1) & ~left) >> 63;
-      left |= marks[row + 1] & isDone;
-      row -= (int) isDone;
+  private int empty(int lane) {
+    group.starts[lane] = group.ends[lane] = 0;
+    return 0;
+  }
 
-      int at = start + place;
-      int first = buffer[at];
-      int curly = first | ('{' ^ '[');
-      int isArray = (curly ^ first) >> 5;
-      if (first == '"') {
-        int member = memberAt(buffer, at, end, wanted);
-        if (member != ABSENT) {
-          if (valueStarts[member] != ABSENT) {
-            return false;
-          }
-          value = JsonTokens.sign(':', buffer, at + 1 + quotedNames[member].length(), end);
-          valueStarts[member] = value; // Still ABSENT, if the string is a value and no name.
-          wantedInValue = children[member];
-        }
-      } else if (curly == '{') {
-        if (open < 0) {
-          return false;
-        } else if (isArray != (open & 1) && place > 0) {
-          tokens.changeAt(place);
-        }
-        open = open << 1 | isArray;
-        wantedOutside[Long.numberOfLeadingZeros(open)] = wanted;
-        wanted = at == value && isArray == 0 ? wantedInValue : 0;
-      } else if (curly == '}') {
-        if (isArray != (open & 1)) {
-          return false;
-        }
-        wanted = wantedOutside[Long.numberOfLeadingZeros(open)];
-        open >>>= 1;
-        if (open == 1) {
-          return at == end - 1;
-        } else if (isArray != (open & 1)) {
-          tokens.changeAt(place);
-        }
-      } else if (at >= checkedTo && (checkedTo = atomEnd(buffer, at, end)) == JsonTokens.BAD) {
-        return false;
+  private void findMembers(int depth, int marks) {
+    byte[] buffer = this.buffer;
+    byte[] byHash = firstByHash[depth];
+    long[] heads = this.heads;
+    int[] valueStarts = this.valueStarts;
+    int members = parents.length;
+    for (int mark = 0; mark < marks; mark++) {
+      int lane = group.laneOf(mark);
+      int name = group.starts[lane] + group.placeOf(mark);
+      long first = SwarBytes.load(buffer, name);
+      long second = SwarBytes.load(buffer, name + Long.BYTES);
+      int member = byHash[hash(first) & (byHash.length - 1)];
+      int head = member * HEAD;
+      if ((((first ^ heads[head]) & heads[head + 1]) | ((second ^ heads[head + 2]) & heads[head + 3]) | heads[head + 4]) != 0
+          && (member = memberAt(lane, name, depth, member)) == ABSENT) {
+        continue;
       }
+      int slot = lane * members + member;
+      if (valueStarts[slot] != ABSENT) {
+        group.refuse(lane);
+      }
+      int value = name + (int) heads[member * HEAD + 5];
+      valueStarts[slot] = buffer[value] == ' ' ? value + 1 : value;
     }
-    return false;
   }
 
-  private int memberAt(byte[] buffer, int quote, int end, long wanted) {
-    for (long left = wanted & filter.namesAt(buffer, quote); left != 0; left &= left - 1) {
-      int member = Long.numberOfTrailingZeros(left);
-      if (quotedNames[member].isAt(buffer, quote + 1, end)) {
+  /** Tries one member, and those that share its hash. */
+  private int memberAt(int lane, int name, int depth, int first) {
+    for (int member = first; member < parents.length; member = nextOfHash[member]) {
+      if (spellings[member].isAt(buffer, name, buffer.length)
+          && (depth == 0 || isInParent(lane, member, name, depth))) {
         return member;
       }
     }
     return ABSENT;
   }
 
-  /**
-   * Checks an atom from its first mark on. Before that it can have only the digits of a plain
-   * integer, and the last of them stands for all.
-   */
-  private static int atomEnd(byte[] buffer, int mark, int end) {
-    byte before = buffer[mark - 1];
-    int after = JsonTokens.scalar(buffer, before >= '0' && before <= '9' ? mark - 1 : mark, end);
-    int next = after == JsonTokens.BAD ? 0 : buffer[after];
-    return next == ',' || next == '}' || next == ']' || next == ' ' ? after : JsonTokens.BAD;
+  private boolean isInParent(int lane, int member, int name, int depth) {
+    int parent = valueStarts[lane * parents.length + parents[member]];
+    int start = group.starts[lane];
+    return parent != ABSENT
+        && parent < name
+        && !group.reachesDepth(lane, parent - start, name - start, depth - 1);
   }
 }

@@ -15,14 +15,14 @@ import java.util.function.IntSupplier;
  * JDK that only imitates one of its instructions. See journal/peek.md.
  */
 public final class VectorLoop {
-  private static final int RUNS_AT_A_TIME = 32;
-
   /**
-   * A run over the sample is fast if it takes less than this. A compiled one takes 50 to 100 ns,
-   * and any other takes tens of microseconds.
+   * A loop is fast if it takes less than this for each byte. Compiled, it takes 0.1 to 0.5 ns, and
+   * otherwise tens.
    */
-  private static final long FAST_NS = 400;
+  private static final long FAST_NS_A_BYTE = 2;
 
+  // A real run is slow if it takes more than this, and this much for each byte.
+  private static final long SLOW_NS_A_BYTE = 8;
   private static final long SLOW_NS = 10_000;
 
   /** A single slow run may only mean that the thread was descheduled. */
@@ -30,20 +30,15 @@ public final class VectorLoop {
 
   private static final int RUNS_BETWEEN_TIMINGS = 128;
 
-  private static final int SAMPLE_BYTES = 448;
-  private static final byte[] SAMPLE =
-      ("\"key\":12,".repeat(11) + "\"name\"" + "\"a\":[\"text\"],".repeat(8) + "\\u")
-          .concat("\"key\":\"value\",".repeat(30))
-          .getBytes(US_ASCII);
-
-  public static final VectorLoop PEEK = new VectorLoop("Peeks", 17, VectorLoop::peekAtSample);
-  public static final VectorLoop VALIDATION = new VectorLoop("Decodes", 21, new SampleValidation());
-  public static final List<VectorLoop> ALL = List.of(VALIDATION, PEEK);
+  public static final VectorLoop VALIDATION = new VectorLoop("Decodes", 21, VectorPractice::validate);
+  public static final VectorLoop SOLE_SIGN = new VectorLoop("Peeks at blocks", 21, VectorPractice::findSoleSigns);
+  public static final VectorLoop PEEK = new VectorLoop("Peeks", 17, VectorPractice::peek);
+  public static final List<VectorLoop> ALL = List.of(SOLE_SIGN, VALIDATION, PEEK);
 
   private final String users;
   private final int oldestJdk;
 
-  /** Runs the loop some times, and says how many. */
+  /** Runs the loop some times, and says over how many bytes. */
   private final IntSupplier practice;
 
   private volatile boolean fast;
@@ -58,7 +53,7 @@ public final class VectorLoop {
   public static boolean areAvailable() {
     try {
       return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
-          && (VectorOperations.LANES == 32 || VectorOperations.LANES == 64);
+          && (ByteLanes.LANES == 32 || ByteLanes.LANES == 64);
     } catch (LinkageError changed) {
       return false;
     }
@@ -75,41 +70,13 @@ public final class VectorLoop {
   /** Makes a few runs, which take some milliseconds while they are slow. It must be available. */
   public synchronized void practise() {
     long startNs = System.nanoTime();
-    int runs = practice.getAsInt();
-    fast = System.nanoTime() - startNs < FAST_NS * runs;
+    int bytes = practice.getAsInt();
+    fast = System.nanoTime() - startNs < FAST_NS_A_BYTE * bytes;
   }
 
   @Override
   public String toString() {
     return users;
-  }
-
-  /** Leaves the loop in every way that an event can, so that none makes the compiler start again. */
-  private static int peekAtSample() {
-    int calls = 0;
-    for (int scan = 0; scan < RUNS_AT_A_TIME; scan++) {
-      int from = scan == 0 ? SAMPLE_BYTES : Long.BYTES + scan;
-      do {
-        from = VectorScan.next(SAMPLE, from, SAMPLE_BYTES, "name".length(), (byte) 'e') + 1;
-        calls++;
-      } while (from <= SAMPLE_BYTES);
-    }
-    return calls;
-  }
-
-  private static final class SampleValidation implements IntSupplier {
-    private final NameFilter names = new NameFilter(List.of("name"));
-    private final BytePlanes bytes = new BytePlanes();
-    private final TokenPlanes tokens = new TokenPlanes();
-
-    @Override
-    public int getAsInt() {
-      for (int run = 0; run < RUNS_AT_A_TIME; run++) {
-        bytes.fill(SAMPLE, run, run == 0 ? 1 : SAMPLE_BYTES, names);
-        tokens.fill(bytes.words, bytes.rows);
-      }
-      return RUNS_AT_A_TIME;
-    }
   }
 
   /** Times some of one thread's runs, in case the JVM throws the compiled code away. */
@@ -128,10 +95,10 @@ public final class VectorLoop {
     }
 
     void end(int bytes) {
-      long allowedNs = SLOW_NS + Math.max(0, bytes); // An event may be a megabyte long.
+      long allowedNs = SLOW_NS + SLOW_NS_A_BYTE * Math.max(0, bytes);
       slowRuns = System.nanoTime() - startNs > allowedNs ? slowRuns + 1 : 0;
       // The interval varies, so that it does not always time the same kind of call.
-      untilTiming = RUNS_BETWEEN_TIMINGS + (bytes & 1);
+      untilTiming = slowRuns > 0 ? 0 : RUNS_BETWEEN_TIMINGS + (bytes & 1);
       if (slowRuns >= SLOW_RUNS_IN_A_ROW) {
         slowRuns = 0;
         fast = false;

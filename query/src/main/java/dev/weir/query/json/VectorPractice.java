@@ -1,0 +1,62 @@
+package dev.weir.query.json;
+
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Made-up work for each {@link VectorLoop}. Each method says how many bytes it has covered. */
+final class VectorPractice {
+  private static final int RUNS = 32;
+  private static final int START = 16;
+
+  /** It is deep enough to need every step of the grammar. */
+  private static final String EVENT =
+      "{%s\"name\":1,\"deep\":[{\"a\":{\"b\":{}}}],%s\"flag\":true}"
+          .formatted("\"key\":12,".repeat(11), "\"key\":\"a longer text\",".repeat(14));
+
+  private static final int END = START + EVENT.length();
+  private static final byte[] BUFFER = (" ".repeat(START) + EVENT + " ".repeat(2048)).getBytes(US_ASCII);
+
+  private static final byte[] LANES = new byte[Long.SIZE + 1];
+
+  private static final VectorJsonScanner SCANNER =
+      new VectorJsonScanner(List.of(new VectorJsonScanner.Member("name", VectorJsonScanner.TOP, 0)));
+
+  private VectorPractice() {}
+
+  static int validate() {
+    int[] starts = IntStream.generate(() -> START).limit(Planes.GROUP).toArray();
+    int[] lengths = IntStream.generate(EVENT::length).limit(Planes.GROUP).toArray();
+    for (int run = 0; run < RUNS; run++) {
+      SCANNER.expect(BUFFER, starts, lengths, starts.length);
+      if (SCANNER.prove(BUFFER, START) == VectorJsonScanner.NOT_PROVED) {
+        return 0;
+      }
+    }
+    return RUNS * starts.length * EVENT.length() / 2; // It must beat the scalar scanner.
+  }
+
+  /** Events of one span and of several, with one sign and with many. */
+  static int findSoleSigns() {
+    int[] starts = new int[3];
+    int[] lengths = {3 * END, END, END};
+    long[] places = new long[3];
+    for (int run = 0; run < RUNS; run++) {
+      byte letter = (byte) (run % 2 == 0 ? 'm' : 'e');
+      VectorScan.soleSigns(BUFFER, starts, lengths, run % 4, letter, 2, LANES, places);
+    }
+    return 3 * RUNS * END;
+  }
+
+  /** Leaves the loop in every way that an event can, so that none makes the compiler start again. */
+  static int peek() {
+    for (int run = 0; run < RUNS; run++) {
+      int from = run == 0 ? END : START + run;
+      do {
+        from = VectorScan.next(BUFFER, from, END, "name".length(), (byte) 'e') + 1;
+      } while (from <= END);
+    }
+    return RUNS * EVENT.length();
+  }
+}
