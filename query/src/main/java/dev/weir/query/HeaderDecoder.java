@@ -66,6 +66,16 @@ final class HeaderDecoder implements Decoder, FullEventReader {
   }
 
   @Override
+  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+    return values.peekSoleSizes(buffer, starts, lengths, count, sizes);
+  }
+
+  @Override
+  public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
+    values.expect(buffer, starts, lengths, count);
+  }
+
+  @Override
   public boolean peek(byte[] buffer, int start, int length, Event into) {
     return values.peek(buffer, start, length, into);
   }

@@ -88,12 +88,17 @@ public interface EventBatch {
     }
 
     /**
-     * Without moving, finds the keys of the next few events, as far as they are in the buffer.
+     * Without moving, lists the current event and as many of the next as are at hand. None of those
+     * is a tombstone. Their slices are all good until the next step.
      *
-     * @return how many it found
+     * @return how many it listed
      */
-    default int keysAhead(int[] starts, int[] lengths) {
-      return 0;
+    default int takeBlock(EventBlock into) {
+      into.set(0, keyStart(), keyLength(), valueStart(), valueLength());
+      return 1;
     }
+
+    /** Moves to an event of the block that was just taken. The next step must be from its last. */
+    default void moveTo(EventBlock block, int index) {}
   }
 }

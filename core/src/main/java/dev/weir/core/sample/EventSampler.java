@@ -17,6 +17,7 @@ final class EventSampler {
   private final Decoder decoder;
   private final ThresholdCache gates;
   private final StratumTable strata;
+  private final BlockLookAhead ahead;
   private final BreakdownRowSampler rows;
   private final MinMaxRecorder extremes;
   private final CompiledJob.Term[] terms;
@@ -64,6 +65,7 @@ final class EventSampler {
     this.rows = rows;
     compiled = setup.compiled();
     decoder = setup.decoder();
+    ahead = new BlockLookAhead(decoder, gates, strata);
     terms = compiled.terms().toArray(CompiledJob.Term[]::new);
     channelOfTerm = compiled.terms().stream().mapToInt(CompiledJob.Term::channel).toArray();
     fieldOfChannel =
@@ -99,38 +101,63 @@ final class EventSampler {
     rowStream = SamplingStage.MERGE.stream(setup.seed(), partition);
     decodesAll = all;
     range = inRange;
-    if (all) {
-      decodeAll(events);
-    } else {
-      sample(events);
+    while (events.next()) {
+      if (!passOver(events)) {
+        int count = ahead.take(events, all, decodeStream);
+        if (all) {
+          decodeAll(events, count);
+        } else {
+          sample(events, count);
+        }
+        events.moveTo(ahead.block, count - 1);
+      }
     }
+    ahead.finish();
     event.clear(); // Its texts may be huge, and the next batch a long way off.
   }
 
   // The two loops are separate methods so that the compiler profiles each by itself.
 
-  private void decodeAll(EventBatch.Events at) {
-    for (int ready = 0; at.next(); ready--) {
-      ready = ready > 0 ? ready : strata.prefetch(at);
-      if (!passOver(at)) {
-        decodeOne(at, numberOfKey(at));
-      }
+  private void decodeAll(EventBatch.Events at, int count) {
+    for (int i = 0; i < count; i++) {
+      decodeOne(at, moveTo(at, i));
     }
   }
 
-  private void sample(EventBatch.Events at) {
-    for (int ready = 0; at.next(); ready--) {
-      ready = ready > 0 ? ready : strata.prefetch(at);
-      if (passOver(at)) {
-        continue;
-      }
-      int number = numberOfKey(at);
+  private void sample(EventBatch.Events at, int count) {
+    for (int i = 0; (i = ahead.hasPeeked ? shedFrom(i, count) : i) < count; i++) {
+      int number = moveTo(at, i);
       if (gates.decodesNext(strata.gateOf(number)) || strata.isSmall(number)) {
         decodeOne(at, number);
+      } else if (ahead.hasPeeked && ahead.soleSizes[i] >= 0 && ahead.numbers[i] != StratumTable.UNKNOWN) {
+        sizes[1] = (double) ahead.soleSizes[i];
+        draw(at, number, true, ahead.ranks[i]);
       } else {
         sampleOne(at, number);
       }
     }
+  }
+
+  /** Takes the peeked events that their gates shed, and stops at the first that needs more. */
+  private int shedFrom(int first, int count) {
+    int i = first;
+    for (; i < count && ahead.soleSizes[i] >= 0; i++) {
+      int number = ahead.numbers[i];
+      double size = (double) ahead.soleSizes[i];
+      if (!gates.passIfShed(strata.gateOf(number), size, ahead.ranks[i], partition)) {
+        break;
+      } else if (range != null) {
+        sizes[1] = size;
+        noteShed(number, true);
+      }
+    }
+    return i;
+  }
+
+  /** Goes to an event of the block, and gives the number of its key. */
+  private int moveTo(EventBatch.Events at, int index) {
+    at.moveTo(ahead.block, index);
+    return ahead.numbers[index] != StratumTable.UNKNOWN ? ahead.numbers[index] : numberOfKey(at);
   }
 
   /** A tombstone is no event. It counts as decoded, since nothing about it is left unknown. */

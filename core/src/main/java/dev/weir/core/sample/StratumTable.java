@@ -44,7 +44,6 @@ final class StratumTable {
   /** With fewer names than this, the table and the gates fit in the CPU's cache. */
   private static final int MANY = 2048;
 
-  private static final int AHEAD = 64;
 
   final GroupNames names = new GroupNames();
   final PlainSums plain;
@@ -66,10 +65,6 @@ final class StratumTable {
   private int[] cellNumbers = {0};
 
   private BitSet beganWithCell = new BitSet();
-
-  private final int[] startsAhead = new int[AHEAD];
-  private final int[] lengthsAhead = new int[AHEAD];
-  private final int[] numbersAhead = new int[AHEAD];
 
   /** Written only so that the compiler cannot drop the loads of {@link #findKeys}. */
   @SuppressWarnings("unused")
@@ -115,24 +110,16 @@ final class StratumTable {
   }
 
   /**
-   * Brings what the next events' keys will touch into the cache.
-   *
-   * @return how many events to take before calling again
-   */
-  int prefetch(EventBatch.Events at) {
-    if (keys.size() < MANY) {
-      return AHEAD;
-    }
-    int count = at.keysAhead(startsAhead, lengthsAhead);
-    findKeys(at.buffer(), startsAhead, lengthsAhead, count, numbersAhead);
-    return count;
-  }
-
-  /**
    * Does {@link #numberOfKey} for a block of keys, and loads their gates or sums into the cache. A
    * number holds until the partial ends, but an unknown key may come to have one.
    */
   void findKeys(byte[] buffer, int[] starts, int[] lengths, int count, int[] numbers) {
+    if (keys.size() < MANY || lengths[0] == 0) {
+      for (int i = 0; i < count; i++) {
+        numbers[i] = numberOfKey(buffer, starts[i], lengths[i]);
+      }
+      return;
+    }
     keys.findAll(buffer, starts, lengths, count, numbers);
     long sum = 0;
     for (int i = 0; i < count; i++) {

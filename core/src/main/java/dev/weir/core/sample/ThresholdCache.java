@@ -85,17 +85,53 @@ final class ThresholdCache {
     return sheds;
   }
 
+  /** Whether the cell's next event is to be peeked at, and may then be shed. */
+  boolean isShedding(int cell) {
+    return rows[cell * width + THRESHOLD] > 0;
+  }
+
+  /** For a job with one size: about 1 if an event is not shed, and 0 if it is, with no branch. */
+  int keeps(int cell, double size, double rank) {
+    int row = cell * width;
+    long asCount = Double.doubleToRawLongBits(rank * rows[row + THRESHOLD] - 1);
+    long bySize = Double.doubleToRawLongBits(rank * rows[row + PER_CHANNEL + THRESHOLD] - size);
+    return (int) ((asCount | bySize) >>> 63);
+  }
+
+  /** For a job with one size: {@link #sheds} and then {@link #pass}, without their loops. */
+  boolean passIfShed(int cell, double size, double rank, int partition) {
+    int row = cell * width;
+    if (!PpsReservoir.sheds(1, rank, rows[row + THRESHOLD])
+        || !PpsReservoir.sheds(size, rank, rows[row + PER_CHANNEL + THRESHOLD])) {
+      return false;
+    }
+    count(row, partition);
+    add(row + PER_CHANNEL, size);
+    return true;
+  }
+
   /** Counts an event of which {@link #decodesNext} or {@link #sheds} was true. */
   void pass(int cell, double[] sizes, int partition) {
     int row = cell * width;
+    count(row, partition);
+    if (sizes.length == 2) { // A compiled loop takes longer to start than to run once.
+      add(row + PER_CHANNEL, sizes[1]);
+      return;
+    }
+    for (int channel = 1; channel < sizes.length; channel++) {
+      add(row + channel * PER_CHANNEL, sizes[channel]);
+    }
+  }
+
+  private void count(int row, int partition) {
     rows[row + PASSED]++;
     rows[row + atHome] += rows[row + home] == partition ? 1 : 0;
-    for (int channel = 1; channel < sizes.length; channel++) {
-      int at = row + channel * PER_CHANNEL;
-      rows[at + PASSED] += sizes[channel];
-      if (sizes[channel] > rows[at + LARGEST]) {
-        rows[at + LARGEST] = sizes[channel];
-      }
+  }
+
+  private void add(int ofChannel, double size) {
+    rows[ofChannel + PASSED] += size;
+    if (size > rows[ofChannel + LARGEST]) {
+      rows[ofChannel + LARGEST] = size;
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.weir.kafka.log;
 
+import dev.weir.core.sample.EventBlock;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.EventBatch;
 import dev.weir.kafka.ThreadProgress;
@@ -103,6 +104,11 @@ final class RecordIterator implements EventBatch.Events {
   private int position;
   private int limit;
   private int nextRecord;
+
+  // The block that was last taken.
+  private final RecordBlockWalk walk = new RecordBlockWalk();
+  private long blockOffset;
+  private int blockEvents;
 
   private long offset;
   private int timestampStart;
@@ -285,24 +291,30 @@ final class RecordIterator implements EventBatch.Events {
   }
 
   @Override
-  public int keysAhead(int[] starts, int[] lengths) {
-    int found = 0;
-    int most = allowance > 0 ? Math.min(starts.length, recordsLeft) : 0;
-    for (int record = nextRecord; found < most && limit - record >= LONGEST_VARINT; found++) {
-      position = record;
-      int length = varint();
-      if (length <= 0 || limit - position < length) {
-        break;
-      }
-      record = position + length;
-      offsetDelta();
-      lengths[found] = Math.max(0, varint());
-      starts[found] = position;
-      if (lengths[found] > record - position) {
-        break;
-      }
+  public int takeBlock(EventBlock into) {
+    into.set(0, keyStart, keyLength, valueStart, valueLength());
+    blockOffset = offset;
+    long most = Math.min(Math.min(EventBlock.MOST_EVENTS, recordsLeft + 1L), endOffset - offset);
+    boolean isPlain = !isThinned && nextRecord < limit && allowance > limit && valueLength >= 0;
+    blockEvents = isPlain ? walk.follow(buffer, timestampStart, nextRecord, limit, (int) most, into) : 1;
+    if (blockEvents > 1) {
+      allowance -= walk.recordBytes();
+      recordsLeft -= blockEvents - 1;
     }
-    return found;
+    return blockEvents;
+  }
+
+  @Override
+  public void moveTo(EventBlock block, int index) {
+    if (blockEvents > 1) {
+      offset = blockOffset + index;
+      timestampStart = walk.timestampStart(index);
+      nextRecord = walk.end(index);
+      keyStart = block.keyStarts[index];
+      keyLength = block.keyLengths[index];
+      valueStart = block.valueStarts[index];
+      valueLength = block.valueLengths[index];
+    }
   }
 
   /**

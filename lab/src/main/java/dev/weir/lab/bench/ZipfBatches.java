@@ -1,5 +1,6 @@
 package dev.weir.lab.bench;
 
+import dev.weir.core.sample.EventBlock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Decoder;
@@ -85,6 +86,7 @@ final class ZipfBatches implements EventBatch {
   public Events open() {
     return new Events() {
       private int at = -1;
+      private int first;
 
       @Override
       public boolean next() {
@@ -122,13 +124,19 @@ final class ZipfBatches implements EventBatch {
       }
 
       @Override
-      public int keysAhead(int[] keyStarts, int[] lengths) {
-        int count = Math.min(keyStarts.length, events() - at - 1);
-        for (int i = 0; i < count; i++) {
-          keyStarts[i] = starts[2 * (at + 1 + i)];
-          lengths[i] = starts[2 * (at + 1 + i) + 1] - keyStarts[i];
+      public int takeBlock(EventBlock into) {
+        first = at;
+        int count = Math.min(EventBlock.MOST_EVENTS, events() - first);
+        for (at = first + count - 1; at >= first; at--) {
+          into.set(at - first, keyStart(), keyLength(), valueStart(), valueLength());
         }
+        at = first;
         return count;
+      }
+
+      @Override
+      public void moveTo(EventBlock block, int index) {
+        at = first + index;
       }
     };
   }
