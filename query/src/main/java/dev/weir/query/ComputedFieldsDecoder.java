@@ -86,7 +86,8 @@ final class ComputedFieldsDecoder implements Decoder, FullEventReader {
   }
 
   @Override
-  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+  public boolean peekSoleSizes(
+      byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
     return members.peekSoleSizes(buffer, starts, lengths, count, sizes);
   }
 

@@ -92,7 +92,9 @@ public final class Decoders {
   public static boolean hasCheapPeek(Job job) {
     boolean searches =
         JsonEventReader.isFlat(job) || (job.keyGivesStratum() && NestedSizesDecoder.canRead(job));
-    return ((isJson(job) && searches) || computes(job)) && !peekComputes(job) && !peekNeeds(job, Field::isInHeader);
+    return ((isJson(job) && searches) || computes(job))
+        && !peekComputes(job)
+        && !peekNeeds(job, Field::isInHeader);
   }
 
   private static boolean computes(Job job) {

@@ -66,7 +66,8 @@ final class EventTimeDecoder implements Decoder {
   }
 
   @Override
-  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+  public boolean peekSoleSizes(
+      byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
     return fields.peekSoleSizes(buffer, starts, lengths, count, sizes);
   }
 

@@ -66,7 +66,8 @@ final class HeaderDecoder implements Decoder, FullEventReader {
   }
 
   @Override
-  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+  public boolean peekSoleSizes(
+      byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
     return values.peekSoleSizes(buffer, starts, lengths, count, sizes);
   }
 

@@ -1,23 +1,23 @@
 package dev.weir.query;
 
-import dev.weir.query.json.SoleSizeSearch;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.json.FieldReader;
+import dev.weir.query.json.JsonEventReader;
 import dev.weir.query.json.JsonFields;
 import dev.weir.query.json.KeyReader;
 import dev.weir.query.json.MemberNameSearch;
-import dev.weir.query.json.JsonEventReader;
+import dev.weir.query.json.SoleSizeSearch;
 import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Reads events that are JSON objects. A decode checks every byte with a {@link
- * JsonEventReader}; a peek goes straight to the members that it wants with a {@link
- * MemberNameSearch}. Both hand the values that they find to the same {@link FieldReader}s, so they
- * cannot disagree about what a value means. One thread owns an instance.
+ * Reads events that are JSON objects. A decode checks every byte with a {@link JsonEventReader}; a
+ * peek goes straight to the members that it wants with a {@link MemberNameSearch}. Both hand the
+ * values that they find to the same {@link FieldReader}s, so they cannot disagree about what a
+ * value means. One thread owns an instance.
  */
 public final class JsonDecoder implements Decoder {
 
@@ -87,7 +87,8 @@ public final class JsonDecoder implements Decoder {
   }
 
   @Override
-  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+  public boolean peekSoleSizes(
+      byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
     return soleSizes != null && soleSizes.peek(buffer, starts, lengths, count, sizes);
   }
 

@@ -1,6 +1,5 @@
 package dev.weir.query;
 
-import dev.weir.query.json.SoleSizeSearch;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Event;
 import dev.weir.core.job.Job;
@@ -8,6 +7,7 @@ import dev.weir.query.format.FieldPaths;
 import dev.weir.query.json.JsonEventReader;
 import dev.weir.query.json.JsonFields;
 import dev.weir.query.json.MemberNameSearch;
+import dev.weir.query.json.SoleSizeSearch;
 import java.util.List;
 
 /**
@@ -93,7 +93,8 @@ final class NestedSizesDecoder implements Decoder {
   }
 
   @Override
-  public boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+  public boolean peekSoleSizes(
+      byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
     return soleSizes != null && soleSizes.peek(buffer, starts, lengths, count, sizes);
   }
 

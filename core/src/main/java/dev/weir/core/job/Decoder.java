@@ -101,7 +101,8 @@ public interface Decoder {
    * @param sizes gets each one's size, or -1 for one that needs a peek of its own
    * @return false if it did nothing
    */
-  default boolean peekSoleSizes(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+  default boolean peekSoleSizes(
+      byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
     return false;
   }
 

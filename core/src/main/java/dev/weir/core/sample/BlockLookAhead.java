@@ -48,11 +48,13 @@ final class BlockLookAhead {
     hasPeeked =
         !decodesAll
             && mayShed(count)
-            && decoder.peekSoleSizes(buffer, block.valueStarts, block.valueLengths, count, soleSizes);
+            && decoder.peekSoleSizes(
+                buffer, block.valueStarts, block.valueLengths, count, soleSizes);
     if (decodesAll || peeksByDecoding) {
       decoder.expect(buffer, block.valueStarts, block.valueLengths, count);
     } else {
-      int expected = hasPeeked ? listUnshed(count, decodeStream, at.offset()) : listUnsampled(count);
+      int expected =
+          hasPeeked ? listUnshed(count, decodeStream, at.offset()) : listUnsampled(count);
       decoder.expect(buffer, expectedStarts, expectedLengths, expected);
     }
     return count;

@@ -19,7 +19,8 @@ final class RecordBlockWalk {
   private int recordBytes;
 
   /** Adds to a block that has one event, and says how many it then has. */
-  int follow(byte[] buffer, int firstTimestamp, int firstEnd, int limit, int most, EventBlock into) {
+  int follow(
+      byte[] buffer, int firstTimestamp, int firstEnd, int limit, int most, EventBlock into) {
     timestampStarts[0] = firstTimestamp;
     ends[0] = firstEnd;
     int bytes = 0;

@@ -1,8 +1,8 @@
 package dev.weir.kafka.log;
 
-import dev.weir.core.sample.EventBlock;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.EventBlock;
 import dev.weir.kafka.ThreadProgress;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -296,7 +296,8 @@ final class RecordIterator implements EventBatch.Events {
     blockOffset = offset;
     long most = Math.min(Math.min(EventBlock.MOST_EVENTS, recordsLeft + 1L), endOffset - offset);
     boolean isPlain = !isThinned && nextRecord < limit && allowance > limit && valueLength >= 0;
-    blockEvents = isPlain ? walk.follow(buffer, timestampStart, nextRecord, limit, (int) most, into) : 1;
+    blockEvents =
+        isPlain ? walk.follow(buffer, timestampStart, nextRecord, limit, (int) most, into) : 1;
     if (blockEvents > 1) {
       allowance -= walk.recordBytes();
       recordsLeft -= blockEvents - 1;

@@ -61,10 +61,9 @@ public final class ProduceConnection implements Closeable {
     head.putInt(0).flip(); // The size of the records.
   }
 
-  /**
-   * Packs records into one batch, outside the heap so that a socket takes it without a copy.
-   */
-  public static ByteBuffer pack(List<byte[]> keys, List<byte[]> values, long timestampMs, String codec) {
+  /** Packs records into one batch, outside the heap so that a socket takes it without a copy. */
+  public static ByteBuffer pack(
+      List<byte[]> keys, List<byte[]> values, long timestampMs, String codec) {
     SimpleRecord[] records = new SimpleRecord[values.size()];
     Arrays.setAll(records, i -> new SimpleRecord(timestampMs, keys.get(i), values.get(i)));
     ByteBuffer packed = MemoryRecords.withRecords(Compression.of(codec).build(), records).buffer();

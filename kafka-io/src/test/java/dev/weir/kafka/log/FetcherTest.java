@@ -8,12 +8,14 @@ import dev.weir.core.fetch.InputLog.Fetched;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.BatchSlice;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.EventBlock;
 import dev.weir.kafka.ThreadProgress;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -68,6 +70,7 @@ class FetcherTest {
 
   private final Random random = new Random(1);
   private final RecordIterator iterator = new RecordIterator();
+  private int longestBlock;
 
   @ParameterizedTest
   @EnumSource(CompressionType.class)
@@ -281,13 +284,7 @@ class FetcherTest {
       FetchedBatch batch = batchOf(claimed, codec, packed);
 
       List<Seen> seen = walk(batch);
-      int[] starts = new int[8];
-      int[] lengths = new int[8];
-      for (EventBatch.Events at = batch.open(); at.next(); at.timestampMs()) {
-        for (int k = at.keysAhead(starts, lengths) - 1; k >= 0; k--) {
-          copy(at.buffer(), starts[k], lengths[k]);
-        }
-      }
+      assertThat(details(batch.open(), true)).isEqualTo(details(batch.open(), false));
       count(fetch(List.of(transactional(0, 1))).batches().get(0)); // Leaves other bytes behind.
 
       assertThat(seen.stream().map(Seen::offset).toList())
@@ -297,25 +294,54 @@ class FetcherTest {
   }
 
   @Test
-  void lookingAheadShowsTheComingKeysAndLeavesTheWalkWhereItWas() {
+  void aWalkByBlocksGivesWhatAWalkByRecordsDoes() {
     FetchedBatch batch =
         fetch(List.of(MemoryRecords.withRecords(LZ4, awkward(2000)))).batches().get(0);
-    List<Seen> records = walk(batch);
-    int[] starts = new int[8];
-    int[] lengths = new int[8];
-    int shown = 0;
 
-    EventBatch.Events at = batch.open();
-    for (int i = 0; at.next(); i++) {
-      int ahead = at.keysAhead(starts, lengths);
-      for (int k = 0; k < ahead; k++, shown++) {
-        assertThat(copy(at.buffer(), starts[k], lengths[k]))
-            .isEqualTo(records.get(i + 1 + k).key());
-      }
-      assertThat(copy(at.buffer(), at.valueStart(), at.valueLength()))
-          .isEqualTo(records.get(i).value());
+    for (long end : new long[] {1, 77, 1000, 2000}) {
+      assertThat(details(batch.open().until(end), true))
+          .hasSize((int) end)
+          .isEqualTo(details(batch.open().until(end), false));
     }
-    assertThat(shown).isGreaterThan(records.size());
+    assertThat(longestBlock).isGreaterThan(3);
+  }
+
+  @ParameterizedTest
+  @EnumSource(CompressionType.class)
+  void aBatchThatWasLeftAnywhereGivesAllItsRecordsWhenOpenedAgain(CompressionType codec) {
+    for (int count : new int[] {2, 600}) {
+      MemoryRecords log = MemoryRecords.withRecords(Compression.of(codec).build(), awkward(count));
+      List<Seen> whole = walk(fetch(List.of(log)));
+      for (int stop : new int[] {0, 1, 2, 3, 4, 300, count}) {
+        FetchedBatch batch = fetch(List.of(log)).batches().get(0);
+        details(batch.open().until(stop), true);
+
+        assertThat(walk(batch)).isEqualTo(whole);
+      }
+    }
+  }
+
+  private List<List<Object>> details(EventBatch.Events at, boolean byBlocks) {
+    List<List<Object>> all = new ArrayList<>();
+    EventBlock block = new EventBlock();
+    while (at.next()) {
+      int count = byBlocks ? at.takeBlock(block) : 1;
+      longestBlock = Math.max(longestBlock, count);
+      for (int i = 0; i < count; i++) {
+        if (byBlocks) {
+          at.moveTo(block, i);
+        }
+        all.add(
+            List.of(
+                at.offset(),
+                at.timestampMs(),
+                at.isTombstone(),
+                copy(at.buffer(), at.keyStart(), at.keyLength()),
+                copy(at.buffer(), at.valueStart(), at.valueLength()),
+                Arrays.toString(at.header("header".getBytes(StandardCharsets.UTF_8)))));
+      }
+    }
+    return all;
   }
 
   @Test

@@ -146,7 +146,9 @@ final class InputCostCommand implements Callable<Integer> {
       out.println();
       Stream.concat(
               row.own.stream().flatMap(cost -> cost.problems().stream()),
-              row.other.stream().flatMap(cost -> cost.problems().stream()).map("checkout: "::concat))
+              row.other.stream()
+                  .flatMap(cost -> cost.problems().stream())
+                  .map("checkout: "::concat))
           .forEach(problem -> problems.add(row.input + ": " + problem));
     }
     problems.forEach(problem -> out.println("FAIL " + problem));

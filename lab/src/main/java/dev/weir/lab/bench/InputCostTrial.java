@@ -66,7 +66,8 @@ final class InputCostTrial {
       String jvm = CpuTime.KEEP_COMPILERS + " -XX:ActiveProcessorCount=1 " + javaOptions;
       // Each launcher chooses its Java as it would for this user.
       String usersJava = System.getenv().getOrDefault("JAVA_HOME", "");
-      try (ChildProcess pump = ChildProcess.start(forLoad.pin(pumping), folder.resolve("pump.log"));
+      try (ChildProcess pump =
+              ChildProcess.start(forLoad.pin(pumping), folder.resolve("pump.log"));
           ChildProcess node =
               ChildProcess.start(
                   forLoad.pin(node(bootstrap)),
@@ -181,7 +182,8 @@ final class InputCostTrial {
               "ssl.truststore.password=" + PASSWORD);
       command.add("--kafka-config=" + Files.write(folder.resolve("tls.properties"), settings));
     }
-    command.add("--bootstrap=" + (input == InputKind.DEFAULTS ? "127.0.0.1:" + tlsPort : bootstrap));
+    command.add(
+        "--bootstrap=" + (input == InputKind.DEFAULTS ? "127.0.0.1:" + tlsPort : bootstrap));
     return command;
   }
 

@@ -1,7 +1,5 @@
 package dev.weir.lab.bench;
 
-import java.util.Map;
-import java.util.function.Consumer;
 import dev.weir.cli.local.CleanupOnExit;
 import dev.weir.cli.local.LocalKafka;
 import java.io.IOException;
@@ -9,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** A pinned broker that keeps every event while a trial lasts, and none afterwards. */

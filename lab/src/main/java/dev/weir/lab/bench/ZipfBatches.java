@@ -1,10 +1,10 @@
 package dev.weir.lab.bench;
 
-import dev.weir.core.sample.EventBlock;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.weir.core.job.Decoder;
 import dev.weir.core.sample.EventBatch;
+import dev.weir.core.sample.EventBlock;
 import dev.weir.tools.traffic.GeneratedAdEvent;
 import java.util.SplittableRandom;
 

@@ -1,6 +1,5 @@
 package dev.weir.lab.firehose;
 
-import java.util.List;
 import dev.weir.core.job.SetupException;
 import dev.weir.tools.generate.InputTopicSpec;
 import dev.weir.tools.traffic.BaseLoad;
@@ -10,6 +9,7 @@ import dev.weir.tools.traffic.Scenario;
 import dev.weir.tools.traffic.Traffic;
 import java.util.Arrays;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;

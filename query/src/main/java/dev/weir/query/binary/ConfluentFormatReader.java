@@ -1,13 +1,12 @@
 package dev.weir.query.binary;
 
-import java.util.function.Function;
-import dev.weir.query.json.SwarBytes;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.FileDescriptor;
 import dev.weir.core.job.Decoder;
 import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Field;
+import dev.weir.query.json.SwarBytes;
 import dev.weir.query.message.InvalidEventMessages;
 import java.io.IOException;
 import java.util.HashMap;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 
@@ -120,14 +120,18 @@ final class ConfluentFormatReader implements RecordReader {
     try {
       if (kind == Encoding.Kind.AVRO) {
         Schema type = AvroReader.parse(schema.references().values(), schema.text());
-        return always(new AvroReader(type, FieldPathNode.treeOf(AvroAliases.resolve(type, members))));
+        return always(
+            new AvroReader(type, FieldPathNode.treeOf(AvroAliases.resolve(type, members))));
       }
       ProtobufScanner scanner = new ProtobufScanner();
       FileDescriptor file = ProtoSchemaParser.parse(schema.references(), schema.text());
       Map<Descriptor, RecordReader> byType = new HashMap<>();
       return (buffer, start, length) ->
-          chooseMessage(file, CodedInputStream.newInstance(buffer, start, length),
-              type -> byType.computeIfAbsent(type, first -> new ProtobufReader(type, top, scanner)));
+          chooseMessage(
+              file,
+              CodedInputStream.newInstance(buffer, start, length),
+              type ->
+                  byType.computeIfAbsent(type, first -> new ProtobufReader(type, top, scanner)));
     } catch (RuntimeException e) {
       return unreadable(id, InvalidEventMessages.value("" + e.getMessage()));
     }
@@ -149,7 +153,8 @@ final class ConfluentFormatReader implements RecordReader {
    * A list of indexes says which of the file's messages follows. An empty one means the first. Some
    * clients count the types that are made for maps among nested messages, and some do not.
    */
-  private RecordReader chooseMessage(FileDescriptor file, CodedInputStream in, Function<Descriptor, RecordReader> readers) {
+  private RecordReader chooseMessage(
+      FileDescriptor file, CodedInputStream in, Function<Descriptor, RecordReader> readers) {
     List<Descriptor> types;
     try {
       int indexes = in.readSInt32();
@@ -162,12 +167,13 @@ final class ConfluentFormatReader implements RecordReader {
     }
     if (types.size() != 1) {
       passed = Integer.MAX_VALUE; // So that it is not remembered.
-      return refusing(types.isEmpty()
-          ? "no such message in the schema"
-          : "the message"
-              + Decoder.UNREADABLE_SCHEMA
-              + "it is %s or %s, as clients differ on counting maps. Declare maps last"
-                  .formatted(types.get(0).getName(), types.get(1).getName()));
+      return refusing(
+          types.isEmpty()
+              ? "no such message in the schema"
+              : "the message"
+                  + Decoder.UNREADABLE_SCHEMA
+                  + "it is %s or %s, as clients differ on counting maps. Declare maps last"
+                      .formatted(types.get(0).getName(), types.get(1).getName()));
     }
     passed += in.getTotalBytesRead();
     return readers.apply(types.get(0));

@@ -23,8 +23,8 @@ import java.util.Objects;
  * what to keep. It allocates nothing for text, integers and enums.
  *
  * <p>It only accepts. What it declines goes to the {@link ProtobufScanner}, which judges: malformed
- * events, groups, deep nesting, field numbers over 2047, a wanted field or oneof that comes twice, and every event of a job
- * whose path enters a repeated field. One thread owns an instance.
+ * events, groups, deep nesting, field numbers over 2047, a wanted field or oneof that comes twice,
+ * and every event of a job whose path enters a repeated field. One thread owns an instance.
  */
 final class ProtobufTable {
   private static final int DEEPEST = 32;
@@ -87,8 +87,7 @@ final class ProtobufTable {
     }
     declinesAll = bits.size() > Long.SIZE;
     for (FieldDescriptor field : type.getFields()) {
-      Entry entry =
-          entry(field, wanted, bits.getOrDefault(ownerOfBit(field), 0L));
+      Entry entry = entry(field, wanted, bits.getOrDefault(ownerOfBit(field), 0L));
       if (field.getNumber() <= LARGEST_NUMBER) {
         entries[field.getNumber()] = entry;
         largest = Math.max(largest, field.getNumber());
@@ -110,8 +109,7 @@ final class ProtobufTable {
     entry.member = member;
     entry.fields = member.fields();
     entry.bit = bit;
-    entry.isRead =
-        entry.fields.length > 0 || (bit != 0 && entry.type == FieldDescriptor.Type.ENUM);
+    entry.isRead = entry.fields.length > 0 || (bit != 0 && entry.type == FieldDescriptor.Type.ENUM);
     entry.mustBeUtf8 =
         entry.type == FieldDescriptor.Type.STRING && (entry.isRead || field.needsUtf8Check());
     requiredBits |= field.isRequired() ? bit : 0;

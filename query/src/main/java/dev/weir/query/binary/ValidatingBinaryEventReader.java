@@ -53,7 +53,8 @@ public final class ValidatingBinaryEventReader implements FullEventReader {
     String problem = records.read(buffer, start, length, found);
     boolean isWellFormed = problem == null;
     for (int field = 0; isWellFormed && field < values.length; field++) {
-      if (!found.isInEvent(field) && !fields.get(field).isInHeader()
+      if (!found.isInEvent(field)
+          && !fields.get(field).isInHeader()
           && !FieldValues.set(field, fields.get(field), values[field], into)
           && bad.reject(field, into)
           && problem == null) {

@@ -18,6 +18,7 @@ import static dev.weir.query.json.Planes.CLASS_4;
 import static dev.weir.query.json.Planes.CLASS_8;
 import static dev.weir.query.json.Planes.GROUP;
 import static dev.weir.query.json.Planes.wordOf;
+
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
@@ -65,12 +66,13 @@ final class ByteClasses {
     }
     Arrays.fill(table, 0, ' ', (byte) (SPECIALS << SHIFT));
     // Where the last entry stands for all that is not ASCII, DEL is special too.
-    Arrays.fill(table, 2 * HALF - (LANES == HALF ? 1 : 0), table.length, (byte) (SPECIALS << SHIFT));
+    Arrays.fill(
+        table, 2 * HALF - (LANES == HALF ? 1 : 0), table.length, (byte) (SPECIALS << SHIFT));
   }
 
   /**
-   * Fills the rows of a whole group. Past an event's own rows they hold anything. The loop is
-   * kept flat, since the compiler makes a short inner one dear.
+   * Fills the rows of a whole group. Past an event's own rows they hold anything. The loop is kept
+   * flat, since the compiler makes a short inner one dear.
    */
   void classify(byte[] buffer, int[] starts, long[] words, int base, int rows) {
     try {

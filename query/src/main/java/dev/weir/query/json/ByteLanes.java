@@ -43,7 +43,8 @@ final class ByteLanes {
 
   /** Takes a vector and two tables. Bytes beyond 127 get the last entry. It needs JDK 25. */
   static MethodHandle lookUpInTwoTables() {
-    MethodHandle capped = MethodHandles.insertArguments(BYTES.operator("UMIN", byte.class), 1, Byte.MAX_VALUE);
+    MethodHandle capped =
+        MethodHandles.insertArguments(BYTES.operator("UMIN", byte.class), 1, Byte.MAX_VALUE);
     return MethodHandles.filterArguments(BYTES.method("selectFrom", VECTOR, VECTOR), 0, capped);
   }
 }

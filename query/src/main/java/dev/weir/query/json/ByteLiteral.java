@@ -46,7 +46,10 @@ final class ByteLiteral {
 
   /** Whether it is the text of at most 16 bytes that two words begin with. */
   boolean is(long first, long second, int bytes) {
-    return (((first ^ firstWord) & firstMask) | ((second ^ secondWord) & secondMask) | (bytes ^ length)) == 0;
+    return (((first ^ firstWord) & firstMask)
+            | ((second ^ secondWord) & secondMask)
+            | (bytes ^ length))
+        == 0;
   }
 
   boolean contains(int character) {

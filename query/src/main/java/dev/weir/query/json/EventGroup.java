@@ -10,6 +10,7 @@ import static dev.weir.query.json.Planes.MARK;
 import static dev.weir.query.json.Planes.QUOTE;
 import static dev.weir.query.json.Planes.ROW;
 import static dev.weir.query.json.Planes.wordOf;
+
 import java.util.Arrays;
 import java.util.List;
 
@@ -26,6 +27,7 @@ final class EventGroup {
   private static final int FALS = 'f' | 'a' << 8 | 'l' << 16 | 's' << 24;
   private static final int LANE_BITS = Integer.numberOfTrailingZeros(GROUP);
 
+  private final VectorLoop.Watch watch = VectorLoop.VALIDATION.new Watch();
   private final ByteClasses classes;
   private final boolean[] isInName = new boolean[128];
 
@@ -84,7 +86,11 @@ final class EventGroup {
     if (PlaneSteps.markSpecials(words, end)) {
       checkSpecials(buffer, listMarkedWords());
     }
+    boolean isTimed = watch.begin();
     PlaneSteps.check(words, end);
+    if (isTimed) {
+      watch.end(longest);
+    }
     checkAtoms(buffer, takeMarks());
   }
 

@@ -74,7 +74,9 @@ public final class FieldReader {
    * null is left to the caller.
    */
   public boolean readJson(byte[] buffer, int at, int end, Event into) {
-    return (isPlainText ? readShortText(buffer, at, end, into) : isPlainInteger && readShortInteger(buffer, at, end, into))
+    return (isPlainText
+            ? readShortText(buffer, at, end, into)
+            : isPlainInteger && readShortInteger(buffer, at, end, into))
         || readAnyJson(buffer, at, end, into);
   }
 
@@ -85,7 +87,10 @@ public final class FieldReader {
     int length = SwarBytes.first(JsonTokens.firstSpecial(first));
     length += SwarBytes.first(JsonTokens.firstSpecial(second)) & -(length >> 3);
     int stop = quote + 1 + length;
-    if (length == 0 || stop >= end || buffer[stop] != '"' || buffer[quote] != '"'
+    if (length == 0
+        || stop >= end
+        || buffer[stop] != '"'
+        || buffer[quote] != '"'
         || (values.length > 0 && !values[0].is(first, second, length))) {
       return false;
     }
@@ -98,7 +103,9 @@ public final class FieldReader {
     long word = SwarBytes.load(buffer, at);
     int digits = SwarBytes.leadingDigits(word) & (Long.BYTES - 1);
     int next = (byte) (word >>> (Byte.SIZE * digits));
-    return digits > 0 && (next - ',') * (next - '}') == 0 && at + digits < end
+    return digits > 0
+        && (next - ',') * (next - '}') == 0
+        && at + digits < end
         && setNumber(SwarBytes.decimal(word, digits), into);
   }
 

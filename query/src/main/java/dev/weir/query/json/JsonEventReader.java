@@ -161,16 +161,16 @@ public final class JsonEventReader implements FullEventReader {
   @Override
   public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
     // With only four lanes, vectors lose to the scalar scanner for as long as that can predict.
-    boolean gains = VectorLoop.VALIDATION.isFast() && (Planes.GROUP > 4 || top.validator.hasMetManyShapes());
-    expectWithVectors(buffer, starts, lengths, gains ? count : 0);
-  }
-
-  void expectWithVectors(byte[] buffer, int[] starts, int[] lengths, int count) {
-    if (vectors == null && count > 0 && suitsVectors) {
+    VectorLoop loop = VectorLoop.VALIDATION;
+    boolean gains =
+        suitsVectors
+            && loop.isFast()
+            && (Planes.GROUP > 4 || top.validator.hasMetManyShapes() || loop.isForced());
+    if (vectors == null && gains) {
       vectors = new VectorJsonScanner(members);
     }
     if (vectors != null) {
-      vectors.expect(buffer, starts, lengths, count);
+      vectors.expect(buffer, starts, lengths, gains ? count : 0);
     }
   }
 

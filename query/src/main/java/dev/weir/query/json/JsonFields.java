@@ -56,7 +56,9 @@ public final class JsonFields {
     return problem;
   }
 
-  /** Ends a decode, given where each field's value begins from some index on, and gives its reason. */
+  /**
+   * Ends a decode, given where each field's value begins from some index on, and gives its reason.
+   */
   public String read(byte[] buffer, int[] valueStarts, int first, int end, Event into) {
     String problem = null;
     for (int field = 0; field < readers.length; field++) {

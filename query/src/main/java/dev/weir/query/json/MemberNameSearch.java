@@ -16,8 +16,8 @@ import java.util.List;
  * first one's object. If so the first stays, and otherwise it gives way. So a top-level member
  * displaces every earlier one, and only another top-level member can displace it.
  *
- * <p><b>With vectors.</b> If one name is wanted and {@link VectorLoop} says that vectors are
- * fast, they find its usual spelling instead. Any sign of another spelling leaves the event to the
+ * <p><b>With vectors.</b> If one name is wanted and {@link VectorLoop} says that vectors are fast,
+ * they find its usual spelling instead. Any sign of another spelling leaves the event to the
  * probes, so the answer is the same for all bytes, valid or not.
  *
  * <p>For valid JSON, then, the answer is the last top-level member of that name if there is one,
@@ -94,7 +94,9 @@ public final class MemberNameSearch {
   }
 
   public void search(byte[] buffer, int start, int end) {
-    if (valueStarts.length != 1 || !VectorLoop.PEEK.isFast() || !searchByVectors(buffer, start, end)) {
+    if (valueStarts.length != 1
+        || !VectorLoop.PEEK.isFast()
+        || !searchByVectors(buffer, start, end)) {
       searchByProbes(buffer, start, end);
     }
   }

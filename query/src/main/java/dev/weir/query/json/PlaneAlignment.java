@@ -2,6 +2,7 @@ package dev.weir.query.json;
 
 import static dev.weir.query.json.Planes.GROUP;
 import static dev.weir.query.json.Planes.ROW;
+
 /**
  * Finds where in an array the {@link Planes} should begin so that no vector straddles two cache
  * lines, which doubles the cost of a store. Java does not tell an array's address, and the

@@ -25,7 +25,8 @@ record PlaneFormula(MethodHandle handle) {
   private static final MethodHandle SUM =
       new VectorMethods(Integer.class).method("sum", int.class, int.class);
 
-  private static final MethodHandle FIRST_ROW = new VectorMethods(Planes.class).method("firstRow", int.class);
+  private static final MethodHandle FIRST_ROW =
+      new VectorMethods(Planes.class).method("firstRow", int.class);
 
   /** Takes a number, the words and a place, and puts the number in every lane there. */
   static final MethodHandle FILL = collectArguments(STORE, 0, WORDS.broadcast());

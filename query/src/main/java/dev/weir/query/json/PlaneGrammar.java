@@ -1,6 +1,13 @@
 package dev.weir.query.json;
 
-import static dev.weir.query.json.ByteLanes.ADD;
+import static dev.weir.query.json.PlaneFormula.after;
+import static dev.weir.query.json.PlaneFormula.before;
+import static dev.weir.query.json.PlaneFormula.gather;
+import static dev.weir.query.json.PlaneFormula.inFirstRow;
+import static dev.weir.query.json.PlaneFormula.inTurn;
+import static dev.weir.query.json.PlaneFormula.of;
+import static dev.weir.query.json.PlaneFormula.set;
+import static dev.weir.query.json.PlaneFormula.setParity;
 import static dev.weir.query.json.Planes.ANY_MARK;
 import static dev.weir.query.json.Planes.ARRAY;
 import static dev.weir.query.json.Planes.ATOM;
@@ -37,14 +44,7 @@ import static dev.weir.query.json.Planes.SOUGHT_DEPTH;
 import static dev.weir.query.json.Planes.SPACE;
 import static dev.weir.query.json.Planes.STRING;
 import static dev.weir.query.json.Planes.THIRD_LENGTH;
-import static dev.weir.query.json.PlaneFormula.after;
-import static dev.weir.query.json.PlaneFormula.before;
-import static dev.weir.query.json.PlaneFormula.gather;
-import static dev.weir.query.json.PlaneFormula.inFirstRow;
-import static dev.weir.query.json.PlaneFormula.inTurn;
-import static dev.weir.query.json.PlaneFormula.of;
-import static dev.weir.query.json.PlaneFormula.set;
-import static dev.weir.query.json.PlaneFormula.setParity;
+
 import java.lang.invoke.MethodHandle;
 
 /**
@@ -65,7 +65,13 @@ final class PlaneGrammar {
   static final MethodHandle SEPARATE =
       inTurn(
           set(LENGTH, of(LENGTH - ROW).with("SUB", Long.SIZE)),
-          set(LIVE, of(LENGTH).highest().with("LSHL", of(LENGTH - ROW)).or(of(LENGTH - ROW).highest()).not()),
+          set(
+              LIVE,
+              of(LENGTH)
+                  .highest()
+                  .with("LSHL", of(LENGTH - ROW))
+                  .or(of(LENGTH - ROW).highest())
+                  .not()),
           mark(of(CLASS_4).and(CLASS_2).and(CLASS_1).and(LIVE)),
           set(SPACE, of(CLASS_8).and(CLASS_4)),
           set(CLOSE, of(CLASS_8).and(CLASS_1)),
@@ -122,9 +128,15 @@ final class PlaneGrammar {
   /** Adding a name's first bit to the strings carries it to that name's closing quote. */
   static final MethodHandle FIND_NAMES =
       inTurn(
-          set(BEFORE_NAME, of(LIVE).but(after(LIVE)).or(of(OPEN).and(CURLY)).or(of(COMMA_END).but(ARRAY))),
+          set(
+              BEFORE_NAME,
+              of(LIVE).but(after(LIVE)).or(of(OPEN).and(CURLY)).or(of(COMMA_END).but(ARRAY))),
           set(NAME_START, after(BEFORE_NAME).and(STRING)),
-          set(CARRY, of(STRING).with("ADD", of(NAME_START)).with("ADD", of(CARRY - ROW).down(Long.SIZE - 1))),
+          set(
+              CARRY,
+              of(STRING)
+                  .with("ADD", of(NAME_START))
+                  .with("ADD", of(CARRY - ROW).down(Long.SIZE - 1))),
           set(NAME_END, of(CARRY).but(STRING)),
           set(CARRY, of(STRING).but(CARRY)),
           set(INITIAL, of(INITIAL).and(after(NAME_START))));
@@ -136,7 +148,12 @@ final class PlaneGrammar {
   static final MethodHandle CHECK_AFTER_SIGNS =
       inTurn(
           set(CARRY, of(COLON_END).or(of(OPEN).but(CURLY)).or(of(COMMA_END).and(ARRAY))),
-          gather(DECLINED, NO_VALUE.or(after(BEFORE_NAME)).but(QUOTE_OR_EMPTY).or(after(NAME_END).xor(of(COLON)))));
+          gather(
+              DECLINED,
+              NO_VALUE
+                  .or(after(BEFORE_NAME))
+                  .but(QUOTE_OR_EMPTY)
+                  .or(after(NAME_END).xor(of(COLON)))));
 
   private static final PlaneFormula LAST_BRACE = after(LIVE).but(LIVE);
   private static final PlaneFormula AFTER_VALUE = after(CARRY).or(after(ATOM).but(ATOM));
@@ -146,7 +163,9 @@ final class PlaneGrammar {
   static final MethodHandle CHECK_AFTER_VALUES =
       inTurn(
           set(CARRY, of(QUOTE).but(of(STRING).or(NAME_END)).or(CLOSE)),
-          gather(DECLINED, AFTER_VALUE.but(LAST_BRACE.or(COMMA).or(CLOSE)).or(LAST_BRACE.and(UNCLOSED))));
+          gather(
+              DECLINED,
+              AFTER_VALUE.but(LAST_BRACE.or(COMMA).or(CLOSE)).or(LAST_BRACE.and(UNCLOSED))));
 
   /** Among digits, the bit that makes a bracket curly is that of a zero. */
   private static final PlaneFormula LEADING_ZERO = of(CURLY).but(after(ATOM)).and(before(DIGIT));

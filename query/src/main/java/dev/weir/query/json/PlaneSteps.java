@@ -10,6 +10,7 @@ import static dev.weir.query.json.Planes.ROW;
 import static dev.weir.query.json.Planes.SECOND_LENGTH;
 import static dev.weir.query.json.Planes.THIRD_LENGTH;
 import static dev.weir.query.json.Planes.firstRow;
+
 /**
  * Runs the {@link PlaneGrammar} over all rows. Each method takes the {@link Planes} and the place
  * where their rows end.

@@ -55,14 +55,22 @@ public final class SoleSizeSearch {
         && peekWithVectors(buffer, starts, lengths, count, sizes);
   }
 
-  boolean peekWithVectors(byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
+  private boolean peekWithVectors(
+      byte[] buffer, int[] starts, int[] lengths, int count, long[] sizes) {
     int end = starts[count - 1] + lengths[count - 1];
     if (end > buffer.length - VectorScan.SPAN - usual.length()) {
       return false;
     }
     boolean isTimed = watch.begin();
     VectorScan.soleSigns(
-        buffer, starts, lengths, count, usual.byteAt(letter), nameLength + 1 - letter, lanes, sizes);
+        buffer,
+        starts,
+        lengths,
+        count,
+        usual.byteAt(letter),
+        nameLength + 1 - letter,
+        lanes,
+        sizes);
     if (isTimed) {
       watch.end(end - starts[0]);
     }
@@ -78,7 +86,7 @@ public final class SoleSizeSearch {
     for (int i = 0; i < count; i++) {
       int quote = (int) sizes[i] - letter;
       int end = starts[i] + lengths[i];
-      if (quote > starts[i]
+      if (quote > JsonFields.afterAnyFrame(buffer, starts[i], lengths[i])
           && usual.isAt(buffer, quote, end)
           && MemberNameSearch.mayPrecede(buffer[quote - 1])) {
         int at = JsonTokens.skipSpace(buffer, quote + usual.length(), end);

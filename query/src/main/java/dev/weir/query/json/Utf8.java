@@ -38,7 +38,8 @@ public final class Utf8 {
     int ascii = SwarBytes.first(SwarBytes.load(buffer, at) & SwarBytes.HIGHS);
     int more = SwarBytes.first(SwarBytes.load(buffer, at + Long.BYTES) & SwarBytes.HIGHS);
     ascii += more & -(ascii / Long.BYTES);
-    return ((bytes & SwarBytes.HIGHS) == 0 && at + ascii >= end) || hasValidSequences(buffer, start, end);
+    return ((bytes & SwarBytes.HIGHS) == 0 && at + ascii >= end)
+        || hasValidSequences(buffer, start, end);
   }
 
   private static boolean hasValidSequences(byte[] buffer, int start, int end) {

@@ -31,7 +31,6 @@ final class VectorJsonScanner {
   /** A wanted member of the event, or of the object that is the value of an earlier one. */
   record Member(String name, int parent, int depth) {}
 
-  private final VectorLoop.Watch watch = VectorLoop.VALIDATION.new Watch();
   private final EventGroup group;
 
   // By member.
@@ -66,7 +65,9 @@ final class VectorJsonScanner {
   VectorJsonScanner(List<Member> members) {
     group = new EventGroup(members.stream().map(Member::name).toList());
     spellings =
-        members.stream().map(each -> new ByteLiteral(each.name + "\":")).toArray(ByteLiteral[]::new);
+        members.stream()
+            .map(each -> new ByteLiteral(each.name + "\":"))
+            .toArray(ByteLiteral[]::new);
     parents = members.stream().mapToInt(Member::parent).toArray();
     valueStarts = new int[Planes.GROUP * members.size()];
     nameLengths = new int[members.stream().mapToInt(Member::depth).max().orElse(-1) + 1][];
@@ -91,7 +92,8 @@ final class VectorJsonScanner {
   static boolean canFind(List<Member> members) {
     return members.size() <= Long.SIZE
         && members.stream()
-            .allMatch(each -> each.depth <= PlaneSteps.DEEPEST && each.name.matches("[\\w.@$-]{1,63}"));
+            .allMatch(
+                each -> each.depth <= PlaneSteps.DEEPEST && each.name.matches("[\\w.@$-]{1,63}"));
   }
 
   private static int[] lengthsInThrees(List<Member> members, int depth) {
@@ -140,7 +142,9 @@ final class VectorJsonScanner {
     return valueStarts;
   }
 
-  /** A group costs the same however many lanes are empty, and about as much as four scalar scans. */
+  /**
+   * A group costs the same however many lanes are empty, and about as much as four scalar scans.
+   */
   private boolean scan() {
     int events = Math.min(Planes.GROUP, count - next);
     if (events < 4 || (++wasted > MOST_WASTED && wasted % EVENTS_BETWEEN_TRIES != 0)) {
@@ -148,18 +152,14 @@ final class VectorJsonScanner {
     }
     groupFrom = next;
     groupTo = next + events;
-    int bytes = 0;
     for (int lane = 0; lane < Planes.GROUP; lane++) {
-      bytes += lane < events ? enter(lane, starts[next + lane], lengths[next + lane]) : empty(lane);
+      enter(
+          lane, lane < events ? starts[next + lane] : 0, lane < events ? lengths[next + lane] : 0);
     }
-    boolean isTimed = watch.begin();
     group.check(buffer);
     Arrays.fill(valueStarts, ABSENT);
     for (int depth = 0; depth < nameLengths.length; depth++) {
       findMembers(depth, group.takeNames(depth, nameLengths[depth]));
-    }
-    if (isTimed) {
-      watch.end(bytes);
     }
     int accepted = 0;
     for (int lane = 0; lane < Planes.GROUP; lane++) {
@@ -169,19 +169,14 @@ final class VectorJsonScanner {
     return true;
   }
 
-  private int enter(int lane, int start, int length) {
+  private void enter(int lane, int start, int length) {
+    int first = JsonFields.afterAnyFrame(buffer, start, length);
     int end = start + length;
     while (end > start && JsonTokens.isSpace(buffer[end - 1])) {
       end--;
     }
-    group.starts[lane] = JsonFields.afterAnyFrame(buffer, start, length);
-    group.ends[lane] = end;
-    return EventGroup.canHold(buffer, group.starts[lane], end) ? length : empty(lane);
-  }
-
-  private int empty(int lane) {
-    group.starts[lane] = group.ends[lane] = 0;
-    return 0;
+    group.starts[lane] = first;
+    group.ends[lane] = EventGroup.canHold(buffer, first, end) ? end : first;
   }
 
   private void findMembers(int depth, int marks) {
@@ -197,7 +192,10 @@ final class VectorJsonScanner {
       long second = SwarBytes.load(buffer, name + Long.BYTES);
       int member = byHash[hash(first) & (byHash.length - 1)];
       int head = member * HEAD;
-      if ((((first ^ heads[head]) & heads[head + 1]) | ((second ^ heads[head + 2]) & heads[head + 3]) | heads[head + 4]) != 0
+      if ((((first ^ heads[head]) & heads[head + 1])
+                  | ((second ^ heads[head + 2]) & heads[head + 3])
+                  | heads[head + 4])
+              != 0
           && (member = memberAt(lane, name, depth, member)) == ABSENT) {
         continue;
       }

@@ -1,7 +1,5 @@
 package dev.weir.query.json;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import java.util.List;
 import java.util.function.IntSupplier;
 
@@ -30,8 +28,10 @@ public final class VectorLoop {
 
   private static final int RUNS_BETWEEN_TIMINGS = 128;
 
-  public static final VectorLoop VALIDATION = new VectorLoop("Decodes", 21, VectorPractice::validate);
-  public static final VectorLoop SOLE_SIGN = new VectorLoop("Peeks at blocks", 21, VectorPractice::findSoleSigns);
+  public static final VectorLoop VALIDATION =
+      new VectorLoop("Decodes", 21, VectorPractice::validate);
+  public static final VectorLoop SOLE_SIGN =
+      new VectorLoop("Peeks at blocks", 21, VectorPractice::findSoleSigns);
   public static final VectorLoop PEEK = new VectorLoop("Peeks", 17, VectorPractice::peek);
   public static final List<VectorLoop> ALL = List.of(SOLE_SIGN, VALIDATION, PEEK);
 
@@ -42,6 +42,7 @@ public final class VectorLoop {
   private final IntSupplier practice;
 
   private volatile boolean fast;
+  private volatile boolean isForced;
 
   private VectorLoop(String users, int oldestJdk, IntSupplier practice) {
     this.users = users;
@@ -65,6 +66,15 @@ public final class VectorLoop {
 
   public boolean isFast() {
     return fast;
+  }
+
+  /** Tests use this to run a loop however slow it is. */
+  void setFast(boolean fast) {
+    this.fast = isForced = fast;
+  }
+
+  boolean isForced() {
+    return isForced;
   }
 
   /** Makes a few runs, which take some milliseconds while they are slow. It must be available. */

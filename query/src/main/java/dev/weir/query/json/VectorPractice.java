@@ -16,12 +16,14 @@ final class VectorPractice {
           .formatted("\"key\":12,".repeat(11), "\"key\":\"a longer text\",".repeat(14));
 
   private static final int END = START + EVENT.length();
-  private static final byte[] BUFFER = (" ".repeat(START) + EVENT + " ".repeat(2048)).getBytes(US_ASCII);
+  private static final byte[] BUFFER =
+      (" ".repeat(START) + EVENT + " ".repeat(2048)).getBytes(US_ASCII);
 
   private static final byte[] LANES = new byte[Long.SIZE + 1];
 
   private static final VectorJsonScanner SCANNER =
-      new VectorJsonScanner(List.of(new VectorJsonScanner.Member("name", VectorJsonScanner.TOP, 0)));
+      new VectorJsonScanner(
+          List.of(new VectorJsonScanner.Member("name", VectorJsonScanner.TOP, 0)));
 
   private VectorPractice() {}
 
@@ -49,7 +51,9 @@ final class VectorPractice {
     return 3 * RUNS * END;
   }
 
-  /** Leaves the loop in every way that an event can, so that none makes the compiler start again. */
+  /**
+   * Leaves the loop in every way that an event can, so that none makes the compiler start again.
+   */
   static int peek() {
     for (int run = 0; run < RUNS; run++) {
       int from = run == 0 ? END : START + run;

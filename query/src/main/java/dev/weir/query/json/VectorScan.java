@@ -39,7 +39,15 @@ final class VectorScan {
    * @param lanes room for a vector and one byte more
    * @param places gets a negative number for an event that has no such place, or several
    */
-  static void soleSigns(byte[] buffer, int[] starts, int[] lengths, int count, byte letter, int distance, byte[] lanes, long[] places) {
+  static void soleSigns(
+      byte[] buffer,
+      int[] starts,
+      int[] lengths,
+      int count,
+      byte letter,
+      int distance,
+      byte[] lanes,
+      long[] places) {
     for (int i = 0; i < count; i++) {
       int end = starts[i] + lengths[i];
       long found = signsInSpan(buffer, starts[i], end, letter, distance, lanes);
@@ -51,7 +59,8 @@ final class VectorScan {
   }
 
   /** For each sign, it gives {@link #ONE_SIGN} plus the place of one of them. It has no branch. */
-  private static long signsInSpan(byte[] buffer, int from, int end, byte letter, int distance, byte[] lanes) {
+  private static long signsInSpan(
+      byte[] buffer, int from, int end, byte letter, int distance, byte[] lanes) {
     long marked;
     try {
       Object seen = (Object) LOAD.invokeExact(IN_EVENT, SPAN);
@@ -59,15 +68,19 @@ final class VectorScan {
         Object here = (Object) LOAD.invokeExact(buffer, from + at);
         Object there = (Object) LOAD.invokeExact(buffer, from + distance + at);
         there = (Object) FLIP_BITS.invokeExact(there, (byte) '"');
-        Object differs = (Object) ANY_BITS.invokeExact((Object) FLIP_BITS.invokeExact(here, letter), there);
+        Object differs =
+            (Object) ANY_BITS.invokeExact((Object) FLIP_BITS.invokeExact(here, letter), there);
         Object names = (Object) EQUAL.invokeExact(differs, (byte) 0);
-        Object signs = (Object) OR.invokeExact(names, (Object) EQUAL.invokeExact(here, (byte) '\\'));
-        seen = (Object) ADD_WHERE.invokeExact((Object) ADD.invokeExact(seen, seen), (byte) 1, signs);
+        Object signs =
+            (Object) OR.invokeExact(names, (Object) EQUAL.invokeExact(here, (byte) '\\'));
+        seen =
+            (Object) ADD_WHERE.invokeExact((Object) ADD.invokeExact(seen, seen), (byte) 1, signs);
       }
       Object inEvent = (Object) LOAD.invokeExact(IN_EVENT, Math.max(0, SPAN - (end - from)));
       seen = (Object) COMMON_BITS.invokeExact(seen, inEvent);
       STORE.invokeExact(seen, lanes, 0);
-      marked = (long) BITS.invokeExact((Object) EQUAL.invokeExact(seen, (byte) 0)) ^ (-1L >>> -LANES);
+      marked =
+          (long) BITS.invokeExact((Object) EQUAL.invokeExact(seen, (byte) 0)) ^ (-1L >>> -LANES);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }
