@@ -75,7 +75,7 @@ final class EventGroup {
     }
     if (--untilAligning < 0) {
       untilAligning = GROUPS_BETWEEN_ALIGNING;
-      base = PlaneAlignment.bestStart(words);
+      base = PlaneAlignment.bestStart(words, rows);
     }
     end = base + (1 + rows) * ROW;
     classes.classify(buffer, starts, words, base, rows);

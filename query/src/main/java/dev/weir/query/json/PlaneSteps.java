@@ -86,14 +86,6 @@ final class PlaneSteps {
     return ~unmarked;
   }
 
-  static void clearFirstRow(long[] words, int first, int times) {
-    for (int time = 0; time < times; time++) {
-      for (int at = first; at < first + ROW; at += GROUP) {
-        fill(words, at, 0);
-      }
-    }
-  }
-
   /** Whether any step has, since this was last asked. */
   private static boolean hasLeftMarks(long[] words, int first) {
     long any = 0;
