@@ -129,7 +129,9 @@ final class EventSampler {
       int number = moveTo(at, i);
       if (gates.decodesNext(strata.gateOf(number)) || strata.isSmall(number)) {
         decodeOne(at, number);
-      } else if (ahead.hasPeeked && ahead.soleSizes[i] >= 0 && ahead.numbers[i] != StratumTable.UNKNOWN) {
+      } else if (ahead.hasPeeked
+          && ahead.soleSizes[i] >= 0
+          && ahead.numbers[i] != StratumTable.UNKNOWN) {
         sizes[1] = (double) ahead.soleSizes[i];
         draw(at, number, true, ahead.ranks[i]);
       } else {

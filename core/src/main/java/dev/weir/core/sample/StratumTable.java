@@ -44,7 +44,6 @@ final class StratumTable {
   /** With fewer names than this, the table and the gates fit in the CPU's cache. */
   private static final int MANY = 2048;
 
-
   final GroupNames names = new GroupNames();
   final PlainSums plain;
   final StratumCells cells;

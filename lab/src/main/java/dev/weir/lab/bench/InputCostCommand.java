@@ -35,6 +35,9 @@ final class InputCostCommand implements Callable<Integer> {
   /** One for a node, and the rest for its pump and broker. */
   private static final int CORES_FOR_A_TRIAL = 3;
 
+  /** A trial has its full load for under half of its time, so lanes start one after another. */
+  private static final long STAGGER_MS = 8000;
+
   private record Row(InputKind input, List<Cost> own, List<Cost> other) {}
 
   @Spec private CommandSpec spec;
@@ -94,14 +97,16 @@ final class InputCostCommand implements Callable<Integer> {
     out.println("Output of every process is in " + folder);
     int lanes = Math.min(inputs.size(), cores.count() / CORES_FOR_A_TRIAL);
     BlockingQueue<CoreSet> free = new LinkedBlockingQueue<>();
-    for (int lane = 0; lane < lanes; lane++) {
-      free.add(cores.skip(lane).first(1));
+    List<Integer> others = new ArrayList<>(cores.ids());
+    for (int lane = 0; lane < lanes; lane++) { // Neighbours may be two threads of one core.
+      free.add(cores.skip(2 * lane).first(1));
+      others.remove(cores.ids().get(2 * lane));
     }
     ExecutorService threads = Executors.newFixedThreadPool(lanes);
     List<Row> rows = new ArrayList<>();
     try {
       List<Callable<Row>> work = new ArrayList<>();
-      inputs.forEach(input -> work.add(() -> measure(input, free, cores.skip(lanes), folder)));
+      inputs.forEach(input -> work.add(() -> measure(input, free, new CoreSet(others), folder)));
       for (Future<Row> row : threads.invokeAll(work)) {
         rows.add(row.get());
       }
@@ -116,6 +121,7 @@ final class InputCostCommand implements Callable<Integer> {
     Row row = new Row(input, new ArrayList<>(), new ArrayList<>());
     CoreSet core = free.take();
     try {
+      Thread.sleep(STAGGER_MS * CoreSet.allowed().ids().indexOf(core.ids().get(0)) / 2);
       for (int run = 1; run <= runs; run++) {
         if (checkout != null) {
           Path files = folder.resolve(input + "-checkout-" + run);

@@ -81,9 +81,9 @@ final class InputCostTrial {
         sleepUntil(fromMs - WINDOW_MS);
         forNode.confine(node.pid());
         CpuTime.Meter meter = new CpuTime.Meter(node.pid());
-        sleepUntil(fromMs + TrialSchedule.DEADLINE_MS);
+        sleepUntil(fromMs);
         CpuTime before = meter.read();
-        sleepUntil(fromMs + windows * WINDOW_MS + TrialSchedule.DEADLINE_MS);
+        sleepUntil(fromMs + windows * WINDOW_MS);
         double seconds = meter.read().minus(before).seconds();
         if (pump.awaitExit(PATIENCE) != 0) {
           throw new SetupException("The pump failed:\n" + pump.lastLines(10));
@@ -148,7 +148,7 @@ final class InputCostTrial {
                 "--pool=1000",
                 "--rate=" + rate / 5,
                 "--calm=" + CALM,
-                "--burst=" + (SETTLING + windows * WINDOW_MS / 1000 + 3),
+                "--burst=" + (SETTLING + windows * WINDOW_MS / 1000),
                 "--tail=0",
                 "--seed=" + Math.floorMod(folder.hashCode(), 1_000_000)));
     command.addAll(input.load());
