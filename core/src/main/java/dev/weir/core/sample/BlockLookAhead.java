@@ -79,11 +79,11 @@ final class BlockLookAhead {
   private int listUnshed(int count, long decodeStream, long firstOffset) {
     int listed = 0;
     for (int i = 0; i < count; i++) {
-      double rank = ranks[i] = SamplingStage.rank(decodeStream, firstOffset + i);
+      ranks[i] = SamplingStage.rank(decodeStream, firstOffset + i);
       int gate = strata.gateOf(numbers[i]);
       expectedStarts[listed] = block.valueStarts[i];
       expectedLengths[listed] = block.valueLengths[i];
-      listed += gates.keeps(gate, (double) soleSizes[i], rank);
+      listed += gates.keeps(gate, (double) soleSizes[i], ranks[i]);
     }
     return listed;
   }

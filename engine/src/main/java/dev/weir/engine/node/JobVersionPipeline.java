@@ -69,14 +69,14 @@ final class JobVersionPipeline implements LivePipelineState, AutoCloseable {
       closers.push(context.start("vectors", new VectorWarmUp(cpu))::close);
     }
     if (!context.exact()) {
-      startRescue(offer.reads(), cpu);
+      startRescue(offer.reads());
     }
     capacity =
         new DecodeCapacityProbe(context, cpu, readerThreads::partitions, warmUp::isQuietMoment);
     closers.push(context.start("capacity", capacity)::abandon);
   }
 
-  private void startRescue(boolean reads, ReaderCpuBudget cpu) {
+  private void startRescue(boolean reads) {
     closers.push(
         context.start("rescue-planner", new RescuePlannerTask(context, replicas, plans))::close);
     if (reads) {

@@ -160,17 +160,18 @@ final class EventGroup {
 
   private static boolean isInScalar(byte[] buffer, int inside, int end) {
     int start = inside;
-    while (buffer[start - 1] != ':' && !isSpaceCommaOr('[', buffer[start - 1])) {
+    while (buffer[start - 1] != ':' && buffer[start - 1] != ' ' && !isCommaOr('[', buffer[start - 1])) {
       if (inside - --start > Long.SIZE) {
         return false; // Or junk with many marks would take quadratic time.
       }
     }
     int after = JsonTokens.scalar(buffer, start, end);
-    return after > inside && isSpaceCommaOr(']', buffer[after]);
+    // A space after it would be part of the same atom, and so hide whatever came next.
+    return after > inside && isCommaOr(']', buffer[after]);
   }
 
-  private static boolean isSpaceCommaOr(char squareOrCurly, byte next) {
-    return next == ',' || (next & ~' ') == squareOrCurly || next == ' ';
+  private static boolean isCommaOr(char squareOrCurly, byte next) {
+    return next == ',' || (next & ~' ') == squareOrCurly;
   }
 
   /** Takes the first letters of the names at a depth that may be wanted. Lengths come in threes. */
@@ -192,7 +193,8 @@ final class EventGroup {
       int lane = number & (GROUP - 1);
       int word = base + ROW + MARK + (number - lane) * (ROW / GROUP) + lane;
       long bits = words[word];
-      long rest = words[word] = bits & (bits - 1);
+      long rest = bits & (bits - 1);
+      words[word] = rest;
       marks[mark] = (number - lane) * Long.SIZE + Long.numberOfTrailingZeros(bits) * GROUP + lane;
       marks[count] = number;
       count += (int) ((rest | -rest) >>> 63);

@@ -31,23 +31,23 @@ record PlaneFormula(MethodHandle handle) {
   /** Takes a number, the words and a place, and puts the number in every lane there. */
   static final MethodHandle FILL = collectArguments(STORE, 0, WORDS.broadcast());
 
-  static PlaneFormula of(int plane) {
+  static PlaneFormula plane(int plane) {
     return new PlaneFormula(filterArguments(LOAD, 1, insertArguments(SUM, 1, plane)));
   }
 
   /** The same word in every row: that of the first. */
   static PlaneFormula inFirstRow(int plane) {
-    return new PlaneFormula(filterArguments(of(plane).handle, 1, FIRST_ROW));
+    return new PlaneFormula(filterArguments(plane(plane).handle, 1, FIRST_ROW));
   }
 
   /** The bytes that follow those of a plane. */
   static PlaneFormula after(int plane) {
-    return of(plane).up(1).or(of(plane - Planes.ROW).down(Long.SIZE - 1));
+    return plane(plane).up(1).or(plane(plane - Planes.ROW).down(Long.SIZE - 1));
   }
 
   /** The bytes that come before those of a plane. */
   static PlaneFormula before(int plane) {
-    return of(plane).down(1).or(of(plane + Planes.ROW).up(Long.SIZE - 1));
+    return plane(plane).down(1).or(plane(plane + Planes.ROW).up(Long.SIZE - 1));
   }
 
   PlaneFormula and(PlaneFormula other) {
@@ -55,7 +55,7 @@ record PlaneFormula(MethodHandle handle) {
   }
 
   PlaneFormula and(int plane) {
-    return and(of(plane));
+    return and(plane(plane));
   }
 
   PlaneFormula or(PlaneFormula other) {
@@ -63,7 +63,7 @@ record PlaneFormula(MethodHandle handle) {
   }
 
   PlaneFormula or(int plane) {
-    return or(of(plane));
+    return or(plane(plane));
   }
 
   PlaneFormula but(PlaneFormula other) {
@@ -71,7 +71,7 @@ record PlaneFormula(MethodHandle handle) {
   }
 
   PlaneFormula but(int plane) {
-    return but(of(plane));
+    return but(plane(plane));
   }
 
   PlaneFormula xor(PlaneFormula other) {
@@ -134,7 +134,7 @@ record PlaneFormula(MethodHandle handle) {
     for (int distance = 1; distance < Long.SIZE; distance *= 2) {
       odd = odd.then(foldArguments(WORDS.operator("XOR", VECTOR), withNumber("LSHL", distance)));
     }
-    return set(plane, odd.xor(of(plane - Planes.ROW).highest()));
+    return set(plane, odd.xor(plane(plane - Planes.ROW).highest()));
   }
 
   /** Gathers the bits of every row in a word of the first. */

@@ -110,7 +110,7 @@ final class VectorJsonScanner {
 
   /** Of a word's first three bytes, which even the shortest spelling has. */
   private static int hash(long word) {
-    return ((int) word << Byte.SIZE) * 0x9E3779B1 >>> (Integer.SIZE - HASH_BITS);
+    return (((int) word << Byte.SIZE) * 0x9E3779B1) >>> (Integer.SIZE - HASH_BITS);
   }
 
   /** As {@link dev.weir.core.job.Decoder#expect}. */

@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -121,6 +122,39 @@ class VectorJsonFuzzTest {
     }
     assertThat(wellFormed).isBetween(BLOCKS * EVENTS / 2, BLOCKS * EVENTS * 4 / 5);
     assertThat(proved).isGreaterThan(wellFormed * 2 / 3);
+  }
+
+  /** Random damage seldom makes such neighbours as {@code true 7}, which was once accepted. */
+  @Test
+  void vectorsProveNoShortRunOfTokensThatIsMalformed() {
+    List<String> tokens = List.of("", "true", "7", "0", ".", " ", ",", ":", "\"\"", "[", "]", "{", "}");
+    int places = Integer.getInteger("weir.fuzz.tokens", 4);
+    ValidatingJsonScanner judge = new ValidatingJsonScanner(List.of());
+    EventGroup group = new EventGroup(List.of());
+    byte[] bytes = new byte[128 * (Planes.GROUP + 1)];
+    int proved = 0;
+    for (int first = 0; first < Math.pow(tokens.size(), places); first += Planes.GROUP) {
+      for (int lane = 0; lane < Planes.GROUP; lane++) {
+        StringBuilder text = new StringBuilder("{\"" + "x".repeat(random.nextInt(50, 61)) + "\":");
+        for (int place = 0, rest = first + lane; place < places; place++, rest /= tokens.size()) {
+          text.append(tokens.get(rest % tokens.size()));
+        }
+        byte[] event = (text + "}").getBytes(ISO_8859_1);
+        group.starts[lane] = 128 * lane;
+        group.ends[lane] = 128 * lane + event.length;
+        System.arraycopy(event, 0, bytes, 128 * lane, event.length);
+      }
+      group.check(bytes);
+      for (int lane = 0; lane < Planes.GROUP; lane++) {
+        if (group.isAccepted(lane)) {
+          int start = group.starts[lane];
+          String text = new String(bytes, start, group.ends[lane] - start, ISO_8859_1);
+          assertThat(judge.check(bytes, start, group.ends[lane])).as(() -> text).isNull();
+          proved++;
+        }
+      }
+    }
+    assertThat(proved).isGreaterThan(100);
   }
 
   /** Between events lie pieces of others, which most resemble a continuation. */
