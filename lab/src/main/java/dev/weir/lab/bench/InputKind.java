@@ -22,7 +22,8 @@ enum InputKind {
   LARGE(200_000, 100_000, ValueFormat.LARGE, "--keys=none --campaigns=41 --batch=100"),
   SMALL_BATCHES(100_000, 100_000, JSON, "--keys=hashed --campaigns=41 --batch=5");
 
-  // Events a second that nearly fill one core with AVX2: of this version, and of the release before it.
+  // Events a second that nearly fill one core with AVX2: of this version, and of the release before
+  // it.
   final int rate;
   final int olderRate;
   final ValueFormat values;

@@ -160,7 +160,9 @@ final class EventGroup {
 
   private static boolean isInScalar(byte[] buffer, int inside, int end) {
     int start = inside;
-    while (buffer[start - 1] != ':' && buffer[start - 1] != ' ' && !isCommaOr('[', buffer[start - 1])) {
+    while (buffer[start - 1] != ':'
+        && buffer[start - 1] != ' '
+        && !isCommaOr('[', buffer[start - 1])) {
       if (inside - --start > Long.SIZE) {
         return false; // Or junk with many marks would take quadratic time.
       }

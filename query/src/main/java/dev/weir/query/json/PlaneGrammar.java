@@ -130,7 +130,10 @@ final class PlaneGrammar {
       inTurn(
           set(
               BEFORE_NAME,
-              plane(LIVE).but(after(LIVE)).or(plane(OPEN).and(CURLY)).or(plane(COMMA_END).but(ARRAY))),
+              plane(LIVE)
+                  .but(after(LIVE))
+                  .or(plane(OPEN).and(CURLY))
+                  .or(plane(COMMA_END).but(ARRAY))),
           set(NAME_START, after(BEFORE_NAME).and(STRING)),
           set(
               CARRY,

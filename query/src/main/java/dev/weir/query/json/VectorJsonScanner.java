@@ -23,8 +23,8 @@ final class VectorJsonScanner {
   private static final int HEAD = 6;
   private static final int HASH_BITS = 9;
 
-  /** If most of a group is declined, it was wasted. After some in a row, only a few are tried. */
-  private static final int MOST_WASTED = 4;
+  /** If most of a group is declined, it was wasted. After so many events, few are tried. */
+  private static final int MOST_WASTED = 32;
 
   private static final int EVENTS_BETWEEN_TRIES = 1024;
 
@@ -147,7 +147,8 @@ final class VectorJsonScanner {
    */
   private boolean scan() {
     int events = Math.min(Planes.GROUP, count - next);
-    if (events < 4 || (++wasted > MOST_WASTED && wasted % EVENTS_BETWEEN_TRIES != 0)) {
+    if (events < 4
+        || (++wasted * Planes.GROUP > MOST_WASTED && wasted % EVENTS_BETWEEN_TRIES != 0)) {
       return false;
     }
     groupFrom = next;

@@ -94,8 +94,8 @@ final class VectorScan {
    * Finds the next backslash that is followed by a {@code u}, or the last letter of the next string
    * with a given length and last letter, whichever comes first.
    *
-   * <p>It reads from {@code length} bytes before {@code from} to {@link ByteLanes#LANES} bytes after {@code
-   * end}.
+   * <p>It reads from {@code length} bytes before {@code from} to {@link ByteLanes#LANES} bytes
+   * after {@code end}.
    *
    * @return a position at or after {@code end} if there is neither
    */

@@ -127,7 +127,8 @@ class VectorJsonFuzzTest {
   /** Random damage seldom makes such neighbours as {@code true 7}, which was once accepted. */
   @Test
   void vectorsProveNoShortRunOfTokensThatIsMalformed() {
-    List<String> tokens = List.of("", "true", "7", "0", ".", " ", ",", ":", "\"\"", "[", "]", "{", "}");
+    List<String> tokens =
+        List.of("", "true", "7", "0", ".", " ", ",", ":", "\"\"", "[", "]", "{", "}");
     int places = Integer.getInteger("weir.fuzz.tokens", 4);
     ValidatingJsonScanner judge = new ValidatingJsonScanner(List.of());
     EventGroup group = new EventGroup(List.of());
