@@ -67,6 +67,7 @@ arrays, and works out bounds for the ten.
 
 `weir bill` fills the same store from the same rollups, and hands each group's sums to the class that `weir recount` adds events into. So ratios,
 nulls, computed columns and refusals are worked out once. Rollups have only the sums that a query selects, so `MIN`, `MAX` and a bare `AVG` still need the input.
+It first read results only up to the end of its range, and so missed late events that later windows had counted and no rollup had yet. In event time it now reads to the present.
 
 ## Measured
 

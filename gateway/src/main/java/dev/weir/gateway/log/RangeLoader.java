@@ -58,7 +58,17 @@ public final class RangeLoader {
     rollups = new RollupTopics(kafka, topics, history.first().id());
     fromMs = range.fromMs();
     // Only the next window tells whether the last one lacks stragglers.
-    toMs = range.toMs() + store.scheduleAt(query, range.toMs()).slideMs();
+    long nextEndMs = range.toMs() + store.scheduleAt(query, range.toMs()).slideMs();
+    toMs = query.isInEventTime() ? Math.max(nextEndMs, endOfNextToClose()) : nextEndMs;
+  }
+
+  /** A late event is counted by the window that closes after it came, which may be any since. */
+  private long endOfNextToClose() {
+    try (Admin admin = kafka.admin()) {
+      long newestMs =
+          new OffsetsByTime(admin, readers.nameOf(ResultTopic.RESULTS), store.shards()).newestMs();
+      return roundUp(newestMs - store.scheduleAt(query, newestMs).latenessMs());
+    }
   }
 
   public void load() {
