@@ -20,7 +20,7 @@ The last four changes were timed together. Alone, alignment is worth about 27 ns
 
 ## What lost, and wrong guesses
 
-- **One event at a time** (in the commit "Add fast paths for Protobuf, Avro, gzip and nested prices"). Vectors made nine planes, `Long.compress` cut them down to tokens, and a loop walked brackets and names.
+- **One event at a time** (commit `8509e0e2`). Vectors made nine planes, `Long.compress` cut them down to tokens, and a loop walked brackets and names.
   It needed no group, so it would have served every caller. A count of operations promised 160 ns. The walk alone took 175: scalar Java here runs at about two operations a cycle, not four.
   A test in C ruled out a ban on speculative loads as the cause.
 - **Small helper methods**, even with a directive to inline them. The compiler stopped inlining part of the way through each step, and vectors became objects.
@@ -39,7 +39,8 @@ It now begins as a node starts and does not wait for idle CPU. A node under load
 
 - A block's peek took a name that came straight after a registry's frame whose last byte is a brace.
 - `{"a":true 7}` was accepted. A space after a literal belongs to the same atom, and hid what followed. The suite's 36,000 events missed it, as did a run of 550,000; a second such run found it.
-  So the suite now also tries every run of four tokens.
+  So the suite now also tries every run of four tokens. Every run of seven, 63 million, passed at both widths.
+- With AVX2 the scanner gave up on input that was mostly well formed, because it counted wasted groups and not events.
 
 ## Left
 
