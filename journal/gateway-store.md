@@ -85,3 +85,7 @@ four cores that the gateway shared with the broker, the clients and other work, 
 Loading beats both embedded stores by far: 5.2 s for 96 million rows. The wrong guess was the merge. It was thought to cost 60 ns a row, and took
 400 to 650. So three long ranges took 150 CPU-seconds to merge, and until then the gateway gave under 2,000 totals a second, which is the first round. Its profile
 is flat, in the loads of each table's next row. Merging a page of one column at a time, instead of a row of 32 tables, is what to try next.
+
+In that run 5,034 of the 900,000 answers did not have the true total. The tool did not yet tell a refusal from a wrong figure, so which they were is not known.
+A gateway that falls five seconds behind answers 503, and that many is half a second of requests. A second run, over 11 hours of history, told them apart,
+and had neither in 600,000. Its median was under 1 ms, and its p99 1.3 to 1.4 s.
