@@ -71,6 +71,14 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
     sizeLimit = new PartialSizeLimit(bytes);
   }
 
+  /** Takes over the tables of a finished scan of the same window, which have grown to fit it. */
+  public void follow(ExactPartitionScan earlier) {
+    if (earlier.setup.equals(setup) && earlier.range.fromMs() == range.fromMs()) {
+      scanner = earlier.scanner;
+      sizeLimit = earlier.sizeLimit;
+    }
+  }
+
   public CompletenessCheckedRead.Range range() {
     return range;
   }
@@ -108,7 +116,9 @@ public final class ExactPartitionScan implements CompletenessCheckedRead.Receive
   private void beginSpan() {
     started = true;
     spanFrom = position;
-    scanner = new BatchScanner(setup); // The last would keep its names, up to all the room.
+    if (scanner == null || !setup.compiled().hasPlainSums()) {
+      scanner = new BatchScanner(setup); // Without plain sums the last keeps a cell for each name.
+    }
     scanner.begin(range.fromMs(), ROOM, allocation);
   }
 

@@ -401,6 +401,11 @@ public final class ExactTotals {
     return Optional.ofNullable(unreadableSchema);
   }
 
+  /** How many totals it holds: one for each group and class. */
+  public int size() {
+    return keys.size();
+  }
+
   public long invalid() {
     return invalid;
   }

@@ -7,9 +7,11 @@ import dev.weir.core.merge.PastStratumRates;
 import dev.weir.core.merge.PriorWindowEvidence;
 import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultBuilder;
+import dev.weir.core.merge.ResultRows;
 import dev.weir.core.merge.WindowSums;
 import dev.weir.core.sample.Partial;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** A job as recounts run it: by the mergers' own code, but with no breakdown ever sampled. */
 public final class RecountResultBuilder {
@@ -47,8 +49,13 @@ public final class RecountResultBuilder {
 
   /** False if something did not fit: a group, a name or a sum. */
   public static boolean isExact(Result.Answer answer) {
+    List<Result.Row> rows = answer.rows();
     return answer.reasons().stream().allMatch(reason -> reason == Result.Reason.INVALID_INPUT)
-        && answer.rows().stream().allMatch(row -> row.basis() == Result.Basis.EXACT)
+        && IntStream.range(0, rows.size()).allMatch(row -> basisOf(rows, row) == Result.Basis.EXACT)
         && answer.unlisted().values().stream().allMatch(most -> most.together() == 0);
+  }
+
+  private static Result.Basis basisOf(List<Result.Row> rows, int row) {
+    return rows instanceof ResultRows columns ? columns.flags(row).basis() : rows.get(row).basis();
   }
 }

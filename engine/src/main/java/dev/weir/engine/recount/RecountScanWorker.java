@@ -63,6 +63,7 @@ final class RecountScanWorker implements WorkerThread.Task {
   private RangeScanner input;
   private Producer<byte[], byte[]> producer;
   private long schemasCheckedMs;
+  private Optional<ExactPartitionScan> lastScan = Optional.empty();
 
   // The task in hand; null if there is none.
   private NodeRecountQueue.Task task;
@@ -119,6 +120,7 @@ final class RecountScanWorker implements WorkerThread.Task {
         input.step();
       } else {
         report();
+        lastScan = Optional.of(scan).filter(any -> pass.obstacle().isEmpty());
         endTask();
       }
     } catch (KafkaException e) {
@@ -167,6 +169,8 @@ final class RecountScanWorker implements WorkerThread.Task {
     spanId = random.nextLong();
     scan = new ExactPartitionScan(scanning, task, spanId, scanBytes, this::send);
     scan.limitPartialsTo(context.largestPartialBytes());
+    lastScan.ifPresent(scan::follow);
+    lastScan = Optional.empty();
     pass = RangeScan.of(List.of(scan.range()));
     input.begin(pass, range -> scan);
   }
@@ -223,6 +227,7 @@ final class RecountScanWorker implements WorkerThread.Task {
 
   @Override
   public void finish() {
+    lastScan = Optional.empty();
     if (producer != null) {
       producer.close(Duration.ZERO);
       producer = null;

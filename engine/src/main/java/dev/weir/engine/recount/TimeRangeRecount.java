@@ -84,6 +84,9 @@ public final class TimeRangeRecount {
   /** Each has a connection and a few buffers of some megabytes. */
   private static final int MOST_THREADS = 16;
 
+  /** With more, a thread hands its totals over, so that only one table has every group. */
+  private static final int MOST_GROUPS_OF_A_THREAD = 1 << 17;
+
   /**
    * A long range is read in runs of windows, so that what is known of their offsets, from decisions
    * and from cuts, takes about a quarter of the heap.
@@ -295,23 +298,51 @@ public final class TimeRangeRecount {
 
   private ExactTotals read(Run run, PublishedOffsetRanges known, InputSource source) {
     var scan = RangeScan.ofAllPartitions(known, run.fromMs(), run.toMs(), job.windowLengthMs());
+    ExactTotals all = newTotals();
+    var progress =
+        new RecountProgress(
+            fromMs,
+            run.fromMs(),
+            toMs,
+            known.input().partitions(),
+            System::nanoTime,
+            System.err::println);
     List<Adder> adders =
         scan.runInParallel(
-            MOST_THREADS, () -> new RangeScanner(source, job, PATIENCE_MS), Adder::new);
+            MOST_THREADS,
+            () -> new RangeScanner(source, job, PATIENCE_MS),
+            () -> new Adder(all, progress));
     scan.obstacle().ifPresent(found -> refuse(List.of(found.windowMs()), found.reason()));
-    return adders.stream().map(adder -> adder.totals).reduce(ExactTotals::absorb).orElseThrow();
+    adders.forEach(Adder::handOver);
+    return all;
   }
 
   /** One thread's totals. In each partition, a pane begins with the first stamp that reaches it. */
   private final class Adder implements RangeScan.Sink, CompletenessCheckedRead.Receiver {
 
-    private final ExactTotals totals = newTotals();
-    private int partition;
+    private final ExactTotals all;
+    private final RecountProgress progress;
+    private ExactTotals totals = newTotals();
+    private CompletenessCheckedRead.Range inHand;
     private long reachedMs;
+    private long doneToMs;
+
+    Adder(ExactTotals all, RecountProgress progress) {
+      this.all = all;
+      this.progress = progress;
+    }
+
+    void handOver() {
+      synchronized (all) {
+        all.absorb(totals);
+      }
+      totals = newTotals();
+    }
 
     @Override
     public CompletenessCheckedRead.Receiver receiverOf(CompletenessCheckedRead.Range range) {
-      partition = range.partition();
+      inHand = range;
+      doneToMs = range.fromMs();
       reachedMs = 0;
       return this;
     }
@@ -324,11 +355,17 @@ public final class TimeRangeRecount {
           batch);
       unfound.computeIfPresent(
           windowMs, (w, left) -> left - batch.nextOffset() + batch.baseOffset());
+      progress.add(batch.events(), windowMs - doneToMs);
+      doneToMs = windowMs;
+      if (totals.size() > MOST_GROUPS_OF_A_THREAD) {
+        handOver();
+      }
     }
 
     @Override
     public void finish(long from, long to) {
-      readTo.put(partition, to);
+      readTo.put(inHand.partition(), to);
+      progress.add(0, inHand.toMs() - doneToMs);
     }
   }
 
