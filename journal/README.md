@@ -18,6 +18,8 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [Heavy tails, aborted offsets and averages](heavy-tails.md)
 - [A breakdown's rows](merger-rows.md)
 - [One aggregate function, over columns](aggregate-function.md)
+- [Composing a quarter of a million groups](composed-columns.md)
+- [Recounts and bills with many groups](recounts-many-groups.md)
 - [Results as blocks of columns](blocks-of-columns.md)
 - [Raising shards, and totals across them](raising-shards.md)
 - [A million groups, from reader to merged rows](million-groups.md)

@@ -17,6 +17,8 @@ coordinator's CPU. So the guess was wrong, and a recount stays one transaction, 
 | One partial for several partitions | Not built. It is used whole or not at all, so a node that helps with one partition would void another's work |
 | Seeking past the JSON rows that a block covers | Not built. A seek discards the consumer's buffer, and then waits behind its long poll of the ledger |
 
+With that, a reader and a merger at 200,000 events/s recounted five windows in a row, each within 22 s of its end and with every row right (one run).
+
 What is left: the coordinator follows results with Kafka's consumer, which unpacks every JSON row. That took 0.45 s a window with nothing
 to recount, or 1.8 µs a row. It should read batches as the gateway does.
 

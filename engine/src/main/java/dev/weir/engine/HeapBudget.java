@@ -10,9 +10,9 @@ import java.util.stream.LongStream;
 /**
  * Divides a node's heap so that all its tables can be full at once.
  *
- * <p>Composers come first, since their limits must be the same on every node. The other uses that
- * the node's roles and the job have are cut in proportion until they fit. The gateway and the cuts
- * outlive any change of the job, so their shares follow the roles alone.
+ * <p>Composers come first, since they keep their groups for longest. The other uses that the node's
+ * roles and the job have are cut in proportion until they fit. The gateway and the cuts outlive any
+ * change of the job, so their shares follow the roles alone.
  *
  * @param historyBytes what the operator has given the gateway's results, if anything
  */
@@ -54,13 +54,27 @@ public record HeapBudget(
     return totalBytes(job) <= usableBytes();
   }
 
-  private static long composersBytes(Job job) {
-    return job.composes() ? composersBytes(job.recounts() != Job.Recounts.OFF) : 0;
+  /** A composer's room for slices: a sixteenth of the heap beyond its first gibibyte. */
+  public long composerRoomBytes() {
+    long bytes = (heapBytes - SHARED_FIRST_BYTES) / 16;
+    // In steps, so that nodes of nearly the same size keep the same groups.
+    bytes -= bytes % (Composer.LEAST_ROOM_BYTES / 6);
+    return Math.max(Composer.LEAST_ROOM_BYTES, Math.min(Composer.MOST_ROOM_BYTES, bytes));
   }
 
-  /** The most heap for a composer of results, and perhaps one of recounts. */
+  private long composersBytes(Job job) {
+    return job.composes()
+        ? composersBytes(job.recounts() != Job.Recounts.OFF, composerRoomBytes())
+        : 0;
+  }
+
+  /** The most heap for a composer of results, and perhaps one of recounts, on a small node. */
   public static long composersBytes(boolean recounts) {
-    return (recounts ? 2 : 1) * (Composer.PEAK_BYTES + COMPOSERS_BUFFER_BYTES);
+    return composersBytes(recounts, Composer.LEAST_ROOM_BYTES);
+  }
+
+  private static long composersBytes(boolean recounts, long roomBytes) {
+    return (recounts ? 2 : 1) * (Composer.PEAK_OVER_ROOM * roomBytes + COMPOSERS_BUFFER_BYTES);
   }
 
   /** What the gateway's results may take. Its totals take no more than that. */

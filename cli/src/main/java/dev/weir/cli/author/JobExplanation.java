@@ -90,10 +90,13 @@ public final class JobExplanation {
       CompositionExplanation.of(job, composition).forEach(line -> lines.add("  " + line));
       if (!stated.groupBy().isEmpty()) {
         lines.add(
-            "  About %d groups can have events in any %s. With more, windows are flagged and never exact."
+            "  About %d groups can have events in any %s, or %d in a heap of 16 GiB. With more, windows are flagged and never exact."
                 .formatted(
                     new Composer(compiled, 1, 0).roomInGroups(query.name()),
-                    duration(composition.windows().sliceMs())));
+                    duration(composition.windows().sliceMs()),
+                    new Composer(compiled, 1, 0)
+                        .withRoom(Composer.MOST_ROOM_BYTES)
+                        .roomInGroups(query.name())));
       }
     }
     if (output.breakdown()) {

@@ -110,8 +110,9 @@ final class BilledColumns {
           candidates.add(new HavingAndTopNSelector.Candidate(row, true));
         });
     Map<List<String>, List<BigDecimal>> rows = new GroupMap<>();
-    for (var selected :
-        new HavingAndTopNSelector(composition).select(candidates, Optional.empty())) {
+    List<HavingAndTopNSelector.Selected> passing = new ArrayList<>();
+    new HavingAndTopNSelector(composition).select(candidates, Optional.empty(), passing::add);
+    for (var selected : passing) {
       rows.put(
           selected.row().group(),
           columns.stream()

@@ -2,19 +2,14 @@ package dev.weir.core.compose;
 
 import dev.weir.core.edge.WindowEdges;
 import dev.weir.core.estimate.Bound;
-import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.LateAge;
-import dev.weir.core.job.Measure;
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.RationalFactor;
 import dev.weir.core.merge.Result;
-import dev.weir.core.merge.Result.Reason;
 import dev.weir.core.signed.SignedSumAnswer;
-import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.EnumSet;
+import java.util.AbstractList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,41 +20,18 @@ import java.util.Set;
 /** Turns the groups' totals for a window into one query's rows, bounds and flags. */
 final class ComposedWindowBuilder {
 
-  /**
-   * The indexes, among a pane's measures, of a stated measure's numerator, its denominator and
-   * their ratio. They apply once the two parts of each signed sum have been put together.
-   *
-   * @param bottom -1 if the measure is not a ratio, and then so is {@code ratio}
-   * @param isNullable whether a group can have events and yet no value for it
-   */
-  private record Source(
-      int top, int bottom, int ratio, boolean isNullable, RationalFactor factor) {}
-
   private final PaneColumns columns;
   private final ComposedQuery composition;
   private final Query stated;
-  private final List<Source> sources;
+  private final StatedMeasures measures;
   private final HavingAndTopNSelector selector;
 
   ComposedWindowBuilder(PaneColumns columns) {
     this.columns = columns;
     composition = columns.composition;
     stated = composition.stated();
-    sources = stated.measures().stream().map(this::sourceOf).toList();
+    measures = new StatedMeasures(columns);
     selector = new HavingAndTopNSelector(composition);
-  }
-
-  private Source sourceOf(Measure measure) {
-    Aggregate top = measure.numerator();
-
-    return new Source(
-        composition.paneMeasureOf(top, Optional.empty()),
-        measure.denominator().map(d -> composition.paneMeasureOf(d, Optional.empty())).orElse(-1),
-        measure.denominator().isEmpty()
-            ? -1
-            : composition.paneMeasureOf(top, measure.denominator()),
-        columns.compiled.valuesIn(top).isPresent(),
-        measure.factor());
   }
 
   /**
@@ -77,23 +49,17 @@ final class ComposedWindowBuilder {
       PaneInputCounts during,
       PaneInputCounts sinceLast) {
     List<Bound> unseen = mostOfAny(totals.others(), drawnOn.missing);
-    SignedSumAnswer whole = SignedSumAnswer.of(columns.job, paneAnswer(totals, unseen, drawnOn));
-    List<HavingAndTopNSelector.Candidate> candidates = new ArrayList<>();
-    for (Result.Row row : whole.answer().rows()) {
-      candidates.add(
-          new HavingAndTopNSelector.Candidate(evaluator(row), row.measures().get(0).low() > 0));
-    }
-    PostAggregateEvaluator ofUnseen = candidates.remove(candidates.size() - 1).row();
-    List<HavingAndTopNSelector.Selected> selected =
-        selector.select(candidates, Optional.of(ofUnseen).filter(row -> unseen.get(0).high() > 0));
-
-    Set<Reason> offTarget = EnumSet.of(Reason.ACCURACY);
-    offTarget.addAll(drawnOn.reasons);
-    BitSet uncertain = new BitSet();
-    List<Result.Row> rows = new ArrayList<>();
-    for (HavingAndTopNSelector.Selected each : selected) {
-      uncertain.set(rows.size(), each.uncertain());
-      rows.add(row(each, drawnOn, offTarget));
+    SignedSumAnswer whole = SignedSumAnswer.of(columns.job, unlistedOf(totals, unseen, drawnOn));
+    List<HavingAndTopNSelector.Candidate> candidates = candidates(totals.groups(), drawnOn.missing);
+    PostAggregateEvaluator ofUnseen = measures.evaluator(null, unseen);
+    var rows =
+        new ComposedRows(
+            composition, candidates.size(), drawnOn, columns.keepsLargest && totals.hasDropped());
+    if (selector.selects() || drawnOn.missing > 0) {
+      selector.select(
+          candidates, Optional.of(ofUnseen).filter(row -> unseen.get(0).high() > 0), rows::add);
+    } else {
+      addAll(totals.groups(), candidates, rows);
     }
     Map<String, Result.Unlisted> most = new LinkedHashMap<>();
     Map<String, Double> least = new LinkedHashMap<>();
@@ -104,16 +70,13 @@ final class ComposedWindowBuilder {
                 || columns.others.length > 0
                 || ((selector.selects() || most.isEmpty() || drawnOn.unopened > 0)
                     && selector.mayQualify(ofUnseen, candidates)));
-    boolean isOffTarget =
-        rows.stream().anyMatch(row -> row.reasons().contains(Reason.ACCURACY))
-            || totals.hasDropped()
-            || mayLackARow;
-    var answer = new Result.Answer(stated, rows, most, isOffTarget ? offTarget : drawnOn.reasons);
+    boolean isOffTarget = rows.hasOneOffTarget() || totals.hasDropped() || mayLackARow;
+    var answer = new Result.Answer(stated, rows.rows(), most, rows.reasons(true, isOffTarget));
     return new ComposedWindow(
         composition,
         endMs,
         result(endMs, answer, drawnOn, during),
-        uncertain,
+        rows.uncertain(),
         least,
         Math.round(sinceLast.late),
         Math.round(sinceLast.wild),
@@ -155,17 +118,9 @@ final class ComposedWindowBuilder {
     return any.bounds(eventsMissing);
   }
 
-  /**
-   * The window as a merger would give it if it were one pane. An extra last row bounds any group
-   * that was never seen.
-   */
-  private Result.Answer paneAnswer(
+  /** The window as a merger would give it if it were one pane, but without its rows. */
+  private Result.Answer unlistedOf(
       SliceTotals totals, List<Bound> unseen, PaneInputCounts drawnOn) {
-    List<Result.Row> rows = new ArrayList<>();
-    totals
-        .groups()
-        .forEach((group, total) -> rows.add(unjudged(group, total.bounds(drawnOn.missing))));
-    rows.add(unjudged(null, unseen));
     Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
     for (int measure : columns.sums) {
       double together = drawnOn.unlisted[measure] + totals.dropped(measure);
@@ -173,57 +128,39 @@ final class ComposedWindowBuilder {
       double likely = isLearned ? Math.min(together, unseen.get(measure).high()) : together;
       unlisted.put(columns.nameOf(measure), new Result.Unlisted(together, together, likely));
     }
-    return new Result.Answer(columns.query, rows, unlisted, Set.of());
+    return new Result.Answer(columns.query, List.of(), unlisted, Set.of());
   }
 
-  private static Result.Row unjudged(List<String> group, List<Bound> bounds) {
-    return new Result.Row(group, bounds, Result.Basis.SAMPLED, Set.of());
+  /** Each is made when it is asked for, since all of them together would be too large. */
+  private List<HavingAndTopNSelector.Candidate> candidates(
+      PaneTotals groups, double eventsMissing) {
+    return new AbstractList<>() {
+      @Override
+      public HavingAndTopNSelector.Candidate get(int number) {
+        List<Bound> bounds = groups.get(number).bounds(eventsMissing);
+        return new HavingAndTopNSelector.Candidate(
+            measures.evaluator(groups.key(number), bounds), bounds.get(0).low() > 0);
+      }
+
+      @Override
+      public int size() {
+        return groups.size();
+      }
+    };
   }
 
-  private PostAggregateEvaluator evaluator(Result.Row row) {
-    List<ExactOrIntervalNumber> values = new ArrayList<>(sources.size());
-    sources.forEach(source -> values.add(value(source, row.measures())));
-    return new PostAggregateEvaluator(columns.job, stated.groupBy(), row.group(), values);
-  }
-
-  private static ExactOrIntervalNumber value(Source source, List<Bound> bounds) {
-    Bound top = bounds.get(source.top());
-    boolean mayBeNull =
-        Double.isNaN(top.estimate()) || (source.isNullable() && top.low() <= 0 && top.high() >= 0);
-    ExactOrIntervalNumber value = ExactOrIntervalNumber.of(top, mayBeNull);
-    if (source.bottom() >= 0) {
-      Bound bottom = bounds.get(source.bottom());
-      Bound ratio = bounds.get(source.ratio());
-      value =
-          top.isExact() || bottom.isExact() || ratio.isExact()
-              ? value.times(ExactOrIntervalNumber.of(bottom, false).reciprocal())
-              : ExactOrIntervalNumber.of(ratio, mayBeNull || bottom.low() == 0);
+  /** For a window that has a row for every group, and misses no input. */
+  private void addAll(
+      PaneTotals groups, List<HavingAndTopNSelector.Candidate> candidates, ComposedRows rows) {
+    double[] values = new double[composition.columns().size()];
+    for (int number = 0; number < groups.size(); number++) {
+      if (measures.findExactColumns(groups.get(number), values)) {
+        rows.addExact(groups.names(), number, values);
+      } else {
+        PostAggregateEvaluator row = candidates.get(number).row();
+        rows.add(new HavingAndTopNSelector.Selected(row, ExactOrIntervalNumber.NULL, false));
+      }
     }
-    return value.times(source.factor());
-  }
-
-  private Result.Row row(
-      HavingAndTopNSelector.Selected selected, PaneInputCounts drawnOn, Set<Reason> offTarget) {
-    List<Bound> bounds = new ArrayList<>();
-    boolean onTarget = true;
-    for (ComposedQuery.Column column : composition.columns()) {
-      Bound bound = selected.value(column).toBound();
-      bounds.add(bound);
-      onTarget &=
-          column.value() instanceof PostAggregateExpression.Rank || isOnTarget(bound, column);
-    }
-    Result.Basis basis = Result.Basis.SAMPLED;
-    if (drawnOn.unopened > 0 || drawnOn.missing > 0) {
-      basis = Result.Basis.EXTRAPOLATED;
-    } else if (!selected.uncertain() && bounds.stream().allMatch(Bound::isExact)) {
-      basis = Result.Basis.EXACT;
-    }
-    return new Result.Row(
-        selected.row().group(), bounds, basis, onTarget ? drawnOn.reasons : offTarget);
-  }
-
-  private boolean isOnTarget(Bound bound, ComposedQuery.Column column) {
-    return bound.isWithin(stated.target()) || bound.arm() <= column.absoluteTarget();
   }
 
   /**
@@ -236,7 +173,7 @@ final class ComposedWindowBuilder {
       if (column.value() instanceof PostAggregateExpression.MeasureValue value
           && stated.measures().get(value.index()).isAdditive()) {
         String name =
-            whole.answer().query().measures().get(sources.get(value.index()).top()).name();
+            whole.answer().query().measures().get(measures.numeratorOf(value.index())).name();
         Result.Unlisted units = whole.answer().unlisted().get(name);
         RationalFactor factor = stated.measures().get(value.index()).factor();
         double together = factor.apply(units.together(), 1);

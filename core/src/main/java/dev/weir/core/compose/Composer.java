@@ -22,16 +22,19 @@ import java.util.Optional;
 public final class Composer {
 
   /**
-   * The memory for all queries' slices. It is fixed, since heaps differ and every node must keep
-   * the same groups.
+   * The least memory that a node has for all queries' slices, and all that is used before format 4.
    */
-  private static final long MOST_BYTES = 96 << 20;
+  public static final long LEAST_ROOM_BYTES = 96 << 20;
+
+  /** A snapshot is one array, and may have a lead-in's slices too. */
+  public static final long MOST_ROOM_BYTES = 960 << 20;
 
   /**
-   * The most heap that a composer takes. Beside its slices it holds either their sums and those
-   * windows' rows, or two copies of a snapshot, and none of those is larger than the slices are.
+   * The most heap that a composer takes, as a multiple of its room. Beside its slices it holds
+   * either their sums and those windows' rows, or two copies of a snapshot, and none of those is
+   * larger than the slices are.
    */
-  public static final long PEAK_BYTES = 3 * MOST_BYTES;
+  public static final int PEAK_OVER_ROOM = 3;
 
   /** Says which windows are worth building. */
   public interface Demand {
@@ -60,10 +63,10 @@ public final class Composer {
   }
 
   public Composer(JobVersions versions, int shards) {
-    this(versions, shards, MOST_BYTES);
+    this(versions, shards, LEAST_ROOM_BYTES);
   }
 
-  /** With other room for its slices than a node has. */
+  /** With so much room for its slices. */
   public Composer(JobVersions versions, int shards, long mostBytes) {
     this.versions = versions;
     this.shards = shards;
@@ -76,8 +79,8 @@ public final class Composer {
    * One that needs exact panes. Where recounts are turned on, it drops the estimates that its open
    * windows hold, and asks for a {@link LeadIn} in their place.
    */
-  static Composer ofRecounts(JobVersions versions, int shards) {
-    Composer composer = new Composer(versions, shards);
+  static Composer ofRecounts(JobVersions versions, int shards, long mostBytes) {
+    Composer composer = new Composer(versions, shards, mostBytes);
     composer.ofRecounts = true;
     return composer;
   }
@@ -93,9 +96,10 @@ public final class Composer {
             .toList();
     for (CompiledJob.Output output : composed) {
       PaneColumns columns = new PaneColumns(next.compiled(), output);
+      long bytes = columns.keepsLargest ? mostBytes : Math.min(mostBytes, LEAST_ROOM_BYTES);
       queries.put(
           output.query().name(),
-          new QueryComposer(columns, shards, mostBytes / composed.size(), nextPaneMs, startedMs));
+          new QueryComposer(columns, shards, bytes / composed.size(), nextPaneMs, startedMs));
     }
   }
 
@@ -214,6 +218,16 @@ public final class Composer {
   /** False between a lead-in and the next pane, if it holds windows that a snapshot would lose. */
   boolean canBeSaved() {
     return queries.values().stream().noneMatch(QueryComposer::hasOverdueWindows);
+  }
+
+  /** One that goes on with other room, as a node of another size would from its snapshot. */
+  public Composer withRoom(long bytes) {
+    if (bytes == mostBytes || !canBeSaved()) {
+      return this;
+    }
+    WireWriter state = new WireWriter();
+    write(state);
+    return new Composer(versions, shards, bytes).read(new WireReader(state.toBytes()));
   }
 
   void write(WireWriter out) {

@@ -1,7 +1,7 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.estimate.Bound;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.List;
@@ -16,9 +16,10 @@ import java.util.stream.Stream;
  *
  * @param closedMs every window that closes by this time is published
  * @param notes for replay, on the windows that closed at that time: the name of each query whose
- *     window was marked late, each window that was flagged for late input, a fingerprint of each
- *     window that may have lacked a pane, and one of each window's bounds. They share a list
- *     because older builds refuse a longer record, and pass over what names no query.
+ *     window was marked late, each window that was flagged for late input or too many groups, a
+ *     fingerprint of each window that may have lacked a pane, one of each window's bounds, and the
+ *     composer's room. They share a list because older builds refuse a longer record, and pass over
+ *     what names no query.
  */
 public record ComposerLedger(long closedMs, List<String> notes) {
 
@@ -26,6 +27,8 @@ public record ComposerLedger(long closedMs, List<String> notes) {
 
   /** No query's name has it. */
   private static final String FINGERPRINT = "#";
+
+  private static final String ROOM = "##room ";
 
   public static ComposerLedger of(
       long closedMs, List<ComposedWindow> windows, Predicate<ComposedWindow> isLate) {
@@ -39,8 +42,28 @@ public record ComposerLedger(long closedMs, List<String> notes) {
         windows.stream()
             .filter(window -> window.answer().reasons().contains(Result.Reason.LATE_INPUT))
             .map(ComposerLedger::lateInputOf);
+    Stream<String> crowded =
+        windows.stream().filter(ComposerLedger::isCrowded).map(ComposerLedger::crowdingOf);
     return new ComposerLedger(
-        closedMs, Stream.of(late, fingerprints, bounds, lateInput).flatMap(some -> some).toList());
+        closedMs,
+        Stream.of(late, fingerprints, bounds, lateInput, crowded).flatMap(some -> some).toList());
+  }
+
+  /** The same, from a composer that had so much room for its slices. */
+  ComposerLedger withRoom(long bytes) {
+    return bytes == Composer.LEAST_ROOM_BYTES
+        ? this
+        : new ComposerLedger(
+            closedMs, Stream.concat(notes.stream(), Stream.of(ROOM + bytes)).toList());
+  }
+
+  /** The room with which a replay keeps the same groups. */
+  public long roomBytes() {
+    return notes.stream()
+        .filter(note -> note.startsWith(ROOM))
+        .mapToLong(note -> Long.parseLong(note.substring(ROOM.length())))
+        .findFirst()
+        .orElse(Composer.LEAST_ROOM_BYTES);
   }
 
   public boolean marksLate(ComposedWindow window) {
@@ -54,6 +77,19 @@ public record ComposerLedger(long closedMs, List<String> notes) {
 
   private static String lateInputOf(ComposedWindow window) {
     return FINGERPRINT + nameOf(window) + "late_input";
+  }
+
+  /** Whether a window, composed again, differs because it or the published one dropped groups. */
+  public boolean keptOtherGroupsThan(ComposedWindow window) {
+    return (isCrowded(window) || notes.contains(crowdingOf(window))) && !hasTheBoundsOf(window);
+  }
+
+  private static boolean isCrowded(ComposedWindow window) {
+    return window.answer().reasons().contains(Result.Reason.TOO_MANY_GROUPS);
+  }
+
+  private static String crowdingOf(ComposedWindow window) {
+    return FINGERPRINT + nameOf(window) + "too_many_groups";
   }
 
   /** False if the published window lacked a pane that this one, composed again, has. */
@@ -74,9 +110,10 @@ public record ComposerLedger(long closedMs, List<String> notes) {
   /** It must not begin with {@link #nameOf}, by which every build finds the other fingerprint. */
   private static String boundsOf(ComposedWindow window) {
     long hash = 0;
-    for (Result.Row row : window.answer().rows()) {
-      for (Bound bound : row.measures()) {
-        hash = plus(plus(hash, bound.low()), bound.high());
+    ResultRows rows = PaneRowsCodec.columnsOf(window.answer().rows());
+    for (int row = 0; row < rows.size(); row++) {
+      for (int measure = 0; measure < rows.measures(); measure++) {
+        hash = plus(plus(hash, rows.low(row, measure)), rows.high(row, measure));
       }
     }
     for (Result.Unlisted most : new TreeMap<>(window.answer().unlisted()).values()) {

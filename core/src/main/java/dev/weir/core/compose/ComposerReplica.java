@@ -64,8 +64,10 @@ public final class ComposerReplica {
    * @param ofRecounts whether it waits for each pane to be exact, and publishes only the windows
    *     whose result was not
    * @param bufferBytes the memory for panes that arrive before their turn
+   * @param roomBytes the memory for slices
    */
-  public record Setup(JobVersions versions, int shards, boolean ofRecounts, long bufferBytes) {
+  public record Setup(
+      JobVersions versions, int shards, boolean ofRecounts, long bufferBytes, long roomBytes) {
 
     public int feeds() {
       return ofRecounts ? 2 * shards : shards;
@@ -225,8 +227,8 @@ public final class ComposerReplica {
 
   private Composer newComposer() {
     return setup.ofRecounts()
-        ? Composer.ofRecounts(setup.versions(), setup.shards())
-        : new Composer(setup.versions(), setup.shards());
+        ? Composer.ofRecounts(setup.versions(), setup.shards(), setup.roomBytes())
+        : new Composer(setup.versions(), setup.shards(), setup.roomBytes());
   }
 
   private void begin(Composer restored, List<Long> offsets) {
@@ -418,7 +420,8 @@ public final class ComposerReplica {
 
   private ComposerLedger ledgerAt(long commitMs) {
     return ComposerLedger.of(
-        inHandClosedMs, inHand, window -> !setup.ofRecounts() && window.isLate(commitMs));
+            inHandClosedMs, inHand, window -> !setup.ofRecounts() && window.isLate(commitMs))
+        .withRoom(setup.roomBytes());
   }
 
   private void resign() {

@@ -8,11 +8,12 @@ import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.function.IntToDoubleFunction;
 
 /**
  * One group's measures over some panes. Sums follow the rule of {@link BoundAccumulator}.
@@ -78,18 +79,42 @@ final class GroupTotalOverPanes {
    */
   GroupTotalOverPanes roundedUp() {
     GroupTotalOverPanes rounded = copy();
-    rounded.table.sums.clear();
+    rounded.table.sums = new PaneSums(columns.keepsLargest);
+    rounded.table.sums.reserve(columns.measures());
+    double[] all = table.sums.copyOf(first, columns.measures());
     for (int measure : columns.sums) {
-      double ceiling = table.sums.bound(first + measure).high();
+      double ceiling = BoundAccumulator.bound(all, measure, EXACT_BELOW).high();
       rounded.table.sums.allowForUnseen(measure, PowerOfTen.aboveUnlessZero(ceiling));
-      rounded.table.allowances[measure] = PowerOfTen.aboveUnlessZero(allowance(measure));
+      rounded.table.sums.allowByChance(measure, PowerOfTen.aboveUnlessZero(allowance(measure)));
     }
     return rounded;
   }
 
   /** Adds one of an answer's rows. */
-  void addRow(ShardPaneAnswer answer, Result.Row ofPane) {
+  void addRow(ShardPaneAnswer answer, int number) {
     moveTo(answer.shard());
+    ResultRows rows = answer.rows();
+    for (int measure = 0; measure < rows.measures(); measure++) {
+      if (!PaneRowsCodec.isPoint(rows, number, measure)) {
+        addInexact(answer, rows.get(number));
+        return;
+      }
+    }
+    for (int i = 0; i < table.others.length; i++) {
+      Bound exact = Bound.exact(rows.estimate(number, columns.others[i]));
+      table.others[i].add(row, exact, Kind.WORST_CASE, Double.NaN);
+    }
+    for (int measure : columns.sums) {
+      table.sums.addExact(first + measure, rows.estimate(number, measure));
+    }
+    for (int i = 0; i < columns.ratios.size(); i++) {
+      PaneColumns.Ratio ratio = columns.ratios.get(i);
+      double top = rows.estimate(number, ratio.top());
+      table.sums.addExact(first + ratio.measure(), Double.isNaN(top) ? 0 : top);
+    }
+  }
+
+  private void addInexact(ShardPaneAnswer answer, Result.Row ofPane) {
     List<Bound> bounds = ofPane.measures();
     for (int i = 0; i < table.others.length; i++) {
       table.others[i].add(row, bounds.get(columns.others[i]), Kind.WORST_CASE, Double.NaN);
@@ -114,7 +139,7 @@ final class GroupTotalOverPanes {
   }
 
   private double allowance(int measure) {
-    return table.allowances[first + measure];
+    return table.sums.allowance(first + measure);
   }
 
   /** Where a ratio's moments begin in the table. */
@@ -152,7 +177,7 @@ final class GroupTotalOverPanes {
     }
     for (int measure : columns.sums) {
       if (absence.isByChance()) {
-        table.allowances[first + measure] = Math.max(allowance(measure), absence.most(measure));
+        table.sums.allowByChance(first + measure, absence.most(measure));
       } else {
         table.sums.allowForUnseen(first + measure, absence.most(measure));
       }
@@ -163,6 +188,38 @@ final class GroupTotalOverPanes {
     }
   }
 
+  /**
+   * Allows for what the group may have had while a table did not hold it. That is kept apart from
+   * its sums, since it is rounded up in a bound, and must not be again if it is dropped again.
+   */
+  void mayHaveLost(IntToDoubleFunction mostOfSum) {
+    table.reserveLost();
+    for (int measure : columns.sums) {
+      table.lost[first + measure] += mostOfSum.applyAsDouble(measure);
+    }
+  }
+
+  double lost(int measure) {
+    return table.lost.length == 0 ? 0 : table.lost[first + measure];
+  }
+
+  /** Whether each of its sums is exactly a whole number that a double holds, or null. */
+  boolean isPlain() {
+    for (int measure : columns.sums) {
+      double value = value(measure);
+      boolean isWhole = value >= 0 && value < EXACT_BELOW && value == Math.rint(value);
+      if (!table.sums.isPlain(first + measure) || !(isWhole || Double.isNaN(value))) {
+        return false;
+      }
+    }
+    return lost(0) == 0;
+  }
+
+  /** A sum of a {@linkplain #isPlain plain} total; NaN if it is null. */
+  double value(int measure) {
+    return table.sums.value(first + measure);
+  }
+
   /** Adds the same group's total over other panes. */
   void add(GroupTotalOverPanes other) {
     for (int i = 0; i < table.others.length; i++) {
@@ -170,7 +227,9 @@ final class GroupTotalOverPanes {
     }
     for (int measure = 0; measure < columns.measures(); measure++) {
       table.sums.merge(first + measure, other.table.sums, other.first + measure);
-      table.allowances[first + measure] = Math.max(allowance(measure), other.allowance(measure));
+    }
+    if (other.lost(0) > 0) {
+      mayHaveLost(other::lost);
     }
     for (int i = 0; i < PaneTotals.MOMENTS * columns.ratios.size(); i++) {
       table.moments[momentsOf(0) + i] += other.table.moments[other.momentsOf(0) + i];
@@ -183,9 +242,25 @@ final class GroupTotalOverPanes {
    * @param eventsMissing of the panes; infinite if even their number is unknown
    */
   List<Bound> bounds(double eventsMissing) {
-    double[] all = table.sums.copyOf(first, columns.measures());
+    if (lost(0) == 0) {
+      return boundsOfHeld(eventsMissing);
+    }
+    GroupTotalOverPanes wider = copy();
+    wider.allowFor(
+        new AbsentGroupAllowance(columns, m -> columns.disclosable(lost(0), m, lost(m)), false));
+    return wider.boundsOfHeld(eventsMissing);
+  }
+
+  /** The same without what it {@linkplain #mayHaveLost may have lost}. */
+  List<Bound> boundsOfHeld(double eventsMissing) {
+    boolean isExact = eventsMissing == 0 && isPlain();
+    double[] all = table.sums.copyOf(first, isExact ? 0 : columns.measures());
     Bound[] bounds = new Bound[columns.measures()];
     for (int measure : columns.sums) {
+      if (isExact) {
+        bounds[measure] = Bound.exact(value(measure));
+        continue;
+      }
       BoundAccumulator.addAllowance(all, measure, allowance(measure));
       if (Double.isInfinite(eventsMissing)) {
         BoundAccumulator.addCeiling(all, measure, eventsMissing);
@@ -249,20 +324,40 @@ final class GroupTotalOverPanes {
 
   void write(WireWriter out) {
     out.number(shard());
-    Arrays.stream(table.others).forEach(other -> other.write(row, out));
-    IntStream.range(0, columns.measures()).forEach(m -> table.sums.write(first + m, out));
-    Arrays.stream(table.allowances, first, first + columns.measures()).forEach(out::sparseReal);
-    Arrays.stream(table.moments, momentsOf(0), momentsOf(columns.ratios.size()))
-        .forEach(out::sparseReal);
+    for (TotalColumn other : table.others) {
+      other.write(row, out);
+    }
+    if (columns.keepsLargest) {
+      for (int measure = 0; measure < columns.measures(); measure++) {
+        table.sums.write(first + measure, out);
+      }
+      out.flag(lost(0) > 0);
+      for (int i = 0; i < columns.sums.length && lost(0) > 0; i++) {
+        out.sparseReal(lost(columns.sums[i]));
+      }
+    } else {
+      table.sums.writeInFull(first, columns.measures(), out);
+    }
+    for (int at = momentsOf(0); at < momentsOf(columns.ratios.size()); at++) {
+      out.sparseReal(table.moments[at]);
+    }
   }
 
   /** Becomes what {@link #write} wrote. */
-  void read(WireReader in) {
+  void read(WireReader in, boolean isCompact) {
     moveTo(in.integer());
-    Arrays.stream(table.others).forEach(other -> other.read(row, in));
-    IntStream.range(0, columns.measures()).forEach(m -> table.sums.read(first + m, in));
-    for (int at = first; at < first + columns.measures(); at++) {
-      table.allowances[at] = in.sparseReal();
+    for (TotalColumn other : table.others) {
+      other.read(row, in);
+    }
+    if (isCompact) {
+      for (int measure = 0; measure < columns.measures(); measure++) {
+        table.sums.read(first + measure, in);
+      }
+      if (in.flag()) {
+        mayHaveLost(measure -> in.sparseReal());
+      }
+    } else {
+      table.sums.readInFull(first, columns.measures(), in);
     }
     for (int at = momentsOf(0); at < momentsOf(columns.ratios.size()); at++) {
       table.moments[at] = in.sparseReal();

@@ -2,18 +2,16 @@ package dev.weir.core.compose;
 
 import dev.weir.core.compose.TopNSortPosition.End;
 import dev.weir.core.job.ComposedQuery;
+import dev.weir.core.job.GroupKey;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.PostAggregateCondition;
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.TopN;
-import java.math.BigDecimal;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,57 +36,83 @@ final class HavingAndTopNSelector {
     }
   }
 
-  private record Ranked(
-      Selected selected,
-      TopNSortPosition first,
-      TopNSortPosition estimated,
-      TopNSortPosition last) {}
-
   private final ComposedQuery composition;
+  private final boolean hasHaving;
 
   HavingAndTopNSelector(ComposedQuery composition) {
     this.composition = composition;
+    hasHaving = !composition.having().equals(PostAggregateCondition.ALWAYS);
   }
 
   /**
-   * The rows of a window. With a top-N they come by partition, and in the order of their estimates.
+   * Hands over the rows of a window, and holds only those that may be in a top N. With a top-N they
+   * come by partition, and in the order of their estimates.
    *
    * @param unseen bounds any group that is not among the candidates; empty if there can be none
    */
-  List<Selected> select(List<Candidate> candidates, Optional<PostAggregateEvaluator> unseen) {
-    List<Selected> passing = new ArrayList<>();
-    for (Candidate candidate : candidates) {
-      PostAggregateEvaluator.Verdict verdict =
-          candidate.row().test(composition.having(), ExactOrIntervalNumber.NULL);
-      if (verdict.possibly()) {
-        boolean uncertain = !verdict.surely() || (selects() && !candidate.exists());
-        passing.add(new Selected(candidate.row(), ExactOrIntervalNumber.NULL, uncertain));
-      }
-    }
+  void select(
+      List<Candidate> candidates,
+      Optional<PostAggregateEvaluator> unseen,
+      Consumer<Selected> receiver) {
     if (composition.top().isEmpty()) {
-      return passing;
+      candidates.forEach(candidate -> passing(candidate).ifPresent(receiver));
+      return;
     }
-    boolean isExact =
-        unseen.isEmpty()
-            && candidates.stream()
-                .allMatch(
-                    c ->
-                        c.exists()
-                            && rankingMeasures()
-                                .allMatch(m -> c.row().measures().get(m).isExact()));
+    List<TopN.SortKey> keys = sortKeys();
+    int limit = composition.top().get().limit();
+    int[] ranking = rankingMeasures().toArray();
+    Map<List<String>, TopNContenders> partitions = new GroupMap<>();
+    boolean isExact = unseen.isEmpty();
+    for (Candidate candidate : candidates) {
+      isExact &= candidate.exists();
+      for (int measure : ranking) {
+        isExact = isExact && candidate.row().measures().get(measure).isExact();
+      }
+      passing(candidate)
+          .ifPresent(
+              row ->
+                  partitions
+                      .computeIfAbsent(partitionOf(row), key -> new TopNContenders(keys, limit))
+                      .offer(row));
+    }
+    boolean needsAllRivals = false;
+    for (TopNContenders partition : partitions.values()) {
+      needsAllRivals |= partition.close();
+    }
+    for (Candidate candidate : needsAllRivals ? candidates : List.<Candidate>of()) {
+      passing(candidate).ifPresent(row -> partitions.get(partitionOf(row)).countRival(row));
+    }
     Optional<TopNSortPosition> firstUnseen =
         unseen
             .filter(row -> row.test(composition.having(), ExactOrIntervalNumber.NULL).possibly())
-            .map(row -> TopNSortPosition.of(row, sortKeys(), End.FIRST));
-    List<Selected> top = new ArrayList<>();
-    partitions(passing).forEach(rows -> top.addAll(first(rows, firstUnseen, isExact)));
-    return top;
+            .map(row -> TopNSortPosition.of(row, keys, End.FIRST));
+    for (TopNContenders partition : partitions.values()) {
+      partition.ranked(firstUnseen, isExact).forEach(receiver);
+    }
+  }
+
+  /** Empty if it surely fails {@code HAVING}. */
+  private Optional<Selected> passing(Candidate candidate) {
+    PostAggregateEvaluator.Verdict verdict =
+        hasHaving
+            ? candidate.row().test(composition.having(), ExactOrIntervalNumber.NULL)
+            : PostAggregateEvaluator.Verdict.of(true);
+    boolean uncertain = !verdict.surely() || (selects() && !candidate.exists());
+    return verdict.possibly()
+        ? Optional.of(new Selected(candidate.row(), ExactOrIntervalNumber.NULL, uncertain))
+        : Optional.empty();
+  }
+
+  private List<String> partitionOf(Selected selected) {
+    List<Integer> fields = composition.top().orElseThrow().partitionBy();
+    String[] values = new String[fields.size()];
+    Arrays.setAll(values, i -> selected.row().held(fields.get(i)));
+    return new GroupKey(values);
   }
 
   /** Whether the query has a {@code HAVING} or a top-N. */
   boolean selects() {
-    return composition.top().isPresent()
-        || !composition.having().equals(PostAggregateCondition.ALWAYS);
+    return composition.top().isPresent() || hasHaving;
   }
 
   /**
@@ -132,68 +156,5 @@ final class HavingAndTopNSelector {
                 field ->
                     new TopN.SortKey(new PostAggregateExpression.GroupValue(field), false, true));
     return Stream.concat(composition.top().orElseThrow().orderBy().stream(), tieBreakers).toList();
-  }
-
-  private Iterable<List<Ranked>> partitions(List<Selected> rows) {
-    List<Integer> fields = composition.top().orElseThrow().partitionBy();
-    List<TopN.SortKey> keys = sortKeys();
-    Map<List<String>, List<Ranked>> partitions = new GroupMap<>();
-    for (Selected each : rows) {
-      PostAggregateEvaluator row = each.row();
-      partitions
-          .computeIfAbsent(fields.stream().map(row::held).toList(), key -> new ArrayList<>())
-          .add(
-              new Ranked(
-                  each,
-                  TopNSortPosition.of(row, keys, End.FIRST),
-                  TopNSortPosition.of(row, keys, End.ESTIMATED),
-                  TopNSortPosition.of(row, keys, End.LAST)));
-    }
-    return partitions.values();
-  }
-
-  /**
-   * The rows of one partition that may be in the top N. A row's best rank counts the rows that
-   * surely precede it, and its worst rank those that may.
-   */
-  private List<Selected> first(
-      List<Ranked> rows, Optional<TopNSortPosition> firstUnseen, boolean isExact) {
-    int limit = composition.top().orElseThrow().limit();
-    List<TopNSortPosition> firsts = sorted(rows.stream(), Ranked::first);
-    List<TopNSortPosition> sureLasts =
-        sorted(rows.stream().filter(row -> !row.selected().uncertain()), Ranked::last);
-    rows.sort(Comparator.comparing(Ranked::estimated));
-    List<Selected> kept = new ArrayList<>();
-    for (Ranked row : rows) {
-      int best = 1 + countBefore(sureLasts, row.first());
-      if (best > limit) {
-        continue;
-      }
-      int itself = row.first().compareTo(row.last()) < 0 ? 1 : 0;
-      double worst =
-          firstUnseen.filter(unseen -> unseen.compareTo(row.last()) <= 0).isPresent()
-              ? Double.POSITIVE_INFINITY
-              : 1 + countBefore(firsts, row.last()) - itself;
-      ExactOrIntervalNumber rank =
-          isExact
-              ? ExactOrIntervalNumber.of(BigDecimal.valueOf(best))
-              : new ExactOrIntervalNumber(null, kept.size() + 1, best, worst, false);
-      kept.add(
-          new Selected(row.selected().row(), rank, row.selected().uncertain() || worst > limit));
-    }
-    return kept;
-  }
-
-  private static List<TopNSortPosition> sorted(
-      Stream<Ranked> rows, Function<Ranked, TopNSortPosition> end) {
-    return rows.map(end).sorted().toList();
-  }
-
-  /**
-   * How many positions precede one. No two rows share a position, so there are no ties to count.
-   */
-  private static int countBefore(List<TopNSortPosition> sorted, TopNSortPosition position) {
-    int found = Collections.binarySearch(sorted, position);
-    return found >= 0 ? found : -found - 1;
   }
 }

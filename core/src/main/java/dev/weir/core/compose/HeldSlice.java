@@ -10,26 +10,18 @@ import dev.weir.core.wire.WireWriter;
  */
 final class HeldSlice {
 
-  /**
-   * How much memory a slice gets.
-   *
-   * @param heldBytes while it waits
-   * @param filledBytes while a pane is added; if that is no more, it is never packed
-   */
-  record Room(long heldBytes, long filledBytes) {}
-
   /** Groups differ in size, so it aims a little lower than it must. */
   private static final double SHRINK_MARGIN = 0.95;
 
   private final PaneColumns columns;
   private final int shards;
-  private final Room room;
+  private final SliceRoom room;
 
   // One of these is null.
   private SliceTotals totals;
   private byte[] packed;
 
-  HeldSlice(PaneColumns columns, int shards, Room room) {
+  HeldSlice(PaneColumns columns, int shards, SliceRoom room) {
     this.columns = columns;
     this.shards = shards;
     this.room = room;
@@ -37,7 +29,7 @@ final class HeldSlice {
   }
 
   private SliceTotals empty() {
-    return new SliceTotals(columns, shards, room.filledBytes());
+    return new SliceTotals(columns, shards, room);
   }
 
   /** Its totals, which the caller must not change. */
@@ -60,15 +52,17 @@ final class HeldSlice {
 
   /** Brings it within its share, and drops groups if packing is not enough. */
   void pack() {
+    if (!isPacked()) {
+      totals.fit();
+    }
     while (!isPacked() && room.filledBytes() > room.heldBytes() && bytes() > room.heldBytes()) {
       WireWriter out = new WireWriter();
       totals.write(out);
       long fittingBytes =
           (long) (SHRINK_MARGIN * (double) bytes() * (double) room.heldBytes() / out.size());
-      SliceTotals fewer = out.size() <= room.heldBytes() ? totals : totals.within(fittingBytes);
-      if (fewer.bytes() < totals.bytes()) {
-        totals = fewer;
-      } else {
+      long bytesBefore = bytes();
+      totals = out.size() <= room.heldBytes() ? totals : totals.within(fittingBytes);
+      if (bytes() >= bytesBefore) {
         packed = out.toBytes();
         totals = null;
       }

@@ -1,6 +1,8 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.ConfidenceConstants;
+import dev.weir.core.estimate.PowerOfTen;
 import dev.weir.core.job.Aggregate;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.ComposedQuery;
@@ -8,6 +10,7 @@ import dev.weir.core.job.Job;
 import dev.weir.core.job.Measure;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.QueryMeaning;
+import dev.weir.core.job.WindowSpec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -32,6 +35,12 @@ final class PaneColumns {
    */
   final boolean spansShards;
 
+  /**
+   * Whether a full table drops its smallest groups, and is charged what it really takes. Before
+   * format 4 it refuses new groups, as the nodes of that format must all do alike.
+   */
+  final boolean keepsLargest;
+
   final ConfidenceConstants confidence;
 
   /** The measures that are sums or counts. */
@@ -49,6 +58,7 @@ final class PaneColumns {
     composition = query.composition().orElseThrow();
     breakdown = output.breakdown();
     spansShards = compiled.spansShards(query);
+    keepsLargest = !job.rules().isBeforeFormat4();
     confidence = ConfidenceConstants.stated(query.confidence());
     List<Measure> measures = query.measures();
     sums = IntStream.range(0, measures.size()).filter(m -> measures.get(m).isAdditive()).toArray();
@@ -94,6 +104,23 @@ final class PaneColumns {
     return query.ranking().filter(top -> top.partitionBy().isEmpty()).isEmpty();
   }
 
+  /** What other groups had of a sum in so many events, or a larger figure that hides it. */
+  double disclosable(double events, int measure, double amount) {
+    return events > 0 && isReadByGroup() ? PowerOfTen.above(events) * cap(measure) : amount;
+  }
+
+  /** The length of the name of a pane's row, without its slot. */
+  int groupLength(GroupNames names, int row) {
+    int length = names.length(row);
+    if (query.groupBy().size() > composition.stated().groupBy().size()) {
+      do {
+        length--;
+      } while (length > 0
+          && !PaneRowsCodec.endsValue(names.buffer()[names.start(row) + length - 1]));
+    }
+    return length;
+  }
+
   String nameOf(int measure) {
     return query.measures().get(measure).name();
   }
@@ -131,6 +158,13 @@ final class PaneColumns {
   boolean hasSeveralSlotsInAWindow() {
     return composition.eventTime().isPresent()
         && composition.windows().sliceMs() < composition.windows().sizeMs();
+  }
+
+  /** Whether a pane gives a slice at most one row for each group. */
+  boolean hasOneRowInASlice() {
+    return !spansShards
+        && (composition.eventTime().isEmpty()
+            || composition.windows().kind() != WindowSpec.Kind.CUMULATE);
   }
 
   boolean hasSlotInStratum() {

@@ -1,7 +1,6 @@
 package dev.weir.core.compose;
 
 import dev.weir.core.edge.WindowEdges;
-import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Query;
 import dev.weir.core.merge.Result;
@@ -36,12 +35,6 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
           Result.Reason.MISSING_INPUT,
           Result.Reason.INVALID_INPUT,
           Result.Reason.TOO_MANY_GROUPS);
-  private static final List<Result.Basis> BASES =
-      List.of(Result.Basis.EXACT, Result.Basis.SAMPLED, Result.Basis.EXTRAPOLATED);
-
-  // The ways in which a bound is written.
-  private static final int WHOLE_NUMBER = 0;
-  private static final int IN_FULL = 1;
 
   public static PaneResult of(Result result) {
     return new PaneResult(composedPart(result), false, obstacleIn(result));
@@ -87,7 +80,7 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
   }
 
   private static void write(Result.Answer answer, WireWriter out) {
-    out.text(answer.query().name()).list(answer.rows(), PaneResult::write);
+    PaneRowsCodec.write(answer.rows(), out.text(answer.query().name()));
     out.number(answer.unlisted().size());
     answer
         .unlisted()
@@ -95,23 +88,7 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
             (name, most) ->
                 out.text(name).real(most.together()).real(most.each()).real(most.likely()));
     out.number(bitsOf(answer.reasons()));
-    out.list(answer.absentParts(), PaneResult::write);
-  }
-
-  private static void write(Result.Row row, WireWriter out) {
-    out.list(row.group(), (value, to) -> to.text(value)).list(row.measures(), PaneResult::write);
-    out.number(BASES.indexOf(row.basis()));
-    out.number(bitsOf(row.reasons()));
-  }
-
-  private static void write(Bound bound, WireWriter out) {
-    long whole = (long) bound.estimate();
-    if (bound.equals(Bound.exact((double) whole))) {
-      out.number(WHOLE_NUMBER).number(whole);
-    } else {
-      out.number(IN_FULL).real(bound.estimate()).real(bound.low()).real(bound.high());
-      out.real(bound.standardError());
-    }
+    PaneRowsCodec.write(answer.absentParts(), out);
   }
 
   static int bitsOf(Set<Result.Reason> reasons) {
@@ -158,27 +135,13 @@ public record PaneResult(Result result, boolean recounted, Optional<Unrecountabl
             .filter(each -> each.name().equals(name))
             .findFirst()
             .orElseThrow();
-    List<Result.Row> rows = in.list(PaneResult::readRow);
+    List<Result.Row> rows = PaneRowsCodec.read(in);
     Map<String, Result.Unlisted> unlisted = new LinkedHashMap<>();
     for (int left = in.count(); left > 0; left--) {
       unlisted.put(in.text(), new Result.Unlisted(in.real(), in.real(), in.real()));
     }
     return new Result.Answer(
-        query, rows, unlisted, reasonsIn(in.integer()), in.list(PaneResult::readRow));
-  }
-
-  private static Result.Row readRow(WireReader in) {
-    return new Result.Row(
-        in.list(WireReader::text),
-        in.list(PaneResult::readBound),
-        BASES.get(in.integer()),
-        reasonsIn(in.integer()));
-  }
-
-  private static Bound readBound(WireReader in) {
-    return in.number() == WHOLE_NUMBER
-        ? Bound.exact((double) in.number())
-        : new Bound(in.real(), in.real(), in.real(), in.real());
+        query, rows, unlisted, reasonsIn(in.integer()), PaneRowsCodec.read(in));
   }
 
   static Set<Result.Reason> reasonsIn(int bits) {

@@ -4,7 +4,6 @@ import dev.weir.core.aggregate.AggregateFunction;
 import dev.weir.core.aggregate.FlatArrays;
 import dev.weir.core.aggregate.GroupDictionary;
 import dev.weir.core.aggregate.GroupNames;
-import dev.weir.core.aggregate.SumTotals;
 import dev.weir.core.aggregate.TotalColumn;
 import dev.weir.core.estimate.BoundAccumulator;
 import dev.weir.core.wire.WireReader;
@@ -12,7 +11,9 @@ import dev.weir.core.wire.WireWriter;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,50 +24,171 @@ import java.util.stream.Stream;
 final class PaneTotals {
   static final int MOMENTS = 3;
 
+  /** A group's shard, and its places in the dictionary. */
+  private static final int BYTES_PER_GROUP = 20;
+
+  // What a group is charged before format 4.
+  private static final int CHARGE_PER_VALUE = 48;
+  private static final int CHARGE_PER_CHAR = 3;
+  private static final int CHARGE_PER_COLUMN = 28;
+
   final PaneColumns columns;
 
   /** By group and measure. A ratio's place has the terms of its numerator. */
-  final SumTotals sums = new SumTotals();
+  PaneSums sums;
 
   /** A column for each of {@link PaneColumns#others}. */
   final TotalColumn[] others;
 
-  /** By group and measure, the largest {@linkplain AbsentGroupAllowance allowance}. */
-  double[] allowances = {};
+  /** By group and measure, the most that it had while it was not held. Empty until one has any. */
+  double[] lost = {};
 
   /** By group and ratio: Σa, Σar and Σar². */
   double[] moments = {};
 
   int[] shards = {};
 
-  private final GroupDictionary groups = new GroupDictionary();
+  private GroupDictionary groups = new GroupDictionary();
 
   PaneTotals(PaneColumns columns) {
     this.columns = columns;
-    others = new TotalColumn[columns.others.length];
+    sums = new PaneSums(columns.keepsLargest);
+    others = newOthers(columns);
+  }
+
+  private static TotalColumn[] newOthers(PaneColumns columns) {
+    TotalColumn[] others = new TotalColumn[columns.others.length];
     for (int i = 0; i < others.length; i++) {
       var measure = columns.query.measures().get(columns.others[i]);
       others[i] = AggregateFunction.of(measure.numerator()).newTotals(columns.job, measure);
     }
+    return others;
   }
 
-  /** What a group is charged, apart from its name. Replay must drop the same groups. */
-  static int bytesCharged(PaneColumns columns) {
-    int values =
+  /** What a group is charged before format 4. Replay must drop the same groups. */
+  static long bytesCharged(PaneColumns columns, List<String> group) {
+    int figures =
         BoundAccumulator.zero(columns.measures()).length
             + columns.measures()
             + MOMENTS * columns.ratios.size();
-    return 180 + 52 * columns.others.length + Double.BYTES * values;
+    long bytes =
+        Math.max(
+            180 + 52 * columns.others.length + Double.BYTES * figures,
+            CHARGE_PER_COLUMN * columns.composition.columns().size());
+    for (String value : group) {
+      bytes += CHARGE_PER_VALUE + (value == null ? 0 : (long) CHARGE_PER_CHAR * value.length());
+    }
+    return bytes;
   }
 
-  void reserve(int rows) {
-    sums.reserve(rows * columns.measures());
-    for (TotalColumn other : others) {
-      other.reserve(rows);
+  /**
+   * The heap that some groups take, with the quarter by which arrays are too long on average. It
+   * does not depend on how a table grew, so one that is restored keeps the same groups.
+   */
+  static long bytesOf(PaneColumns columns, long groups, long nameBytes, long wideSums) {
+    int figures = MOMENTS * (columns.ratios.size() + columns.others.length);
+    int each = BYTES_PER_GROUP + PaneSums.PLAIN_BYTES * columns.measures() + Double.BYTES * figures;
+    return (5 * (groups * each + nameBytes + wideSums * PaneSums.WIDE_BYTES) + 3) / 4;
+  }
+
+  long bytes() {
+    return bytesOf(columns, size(), names().start(size()), sums.wideSums());
+  }
+
+  /** What it would take if every sum were wide. */
+  long widestBytes() {
+    return bytesOf(columns, size(), names().start(size()), (long) size() * columns.measures());
+  }
+
+  private long bytesOfGroup(int number) {
+    int wideSums = 0;
+    for (int measure = 0; measure < columns.measures(); measure++) {
+      wideSums += sums.isPlain(number * columns.measures() + measure) ? 0 : 1;
     }
-    allowances = FlatArrays.reserve(allowances, rows * columns.measures());
-    moments = FlatArrays.reserve(moments, rows * MOMENTS * columns.ratios.size());
-    shards = FlatArrays.reserve(shards, rows);
+    return bytesOf(columns, 1, names().length(number), wideSums);
+  }
+
+  /** Keeps as many of the groups with the most events as fit. Of equal ones, it keeps the first. */
+  void keepLargest(long mostBytes, int mostGroups, Consumer<GroupTotalOverPanes> evicted) {
+    long[] order = new long[size()];
+    for (int number = 0; number < order.length; number++) {
+      float events = (float) sums.estimate(number * columns.measures());
+      order[number] = (long) -Float.floatToIntBits(events) << Integer.SIZE | number;
+    }
+    Arrays.sort(order);
+    BitSet wanted = new BitSet();
+    long leftBytes = mostBytes;
+    for (int rank = 0; rank < Math.min(order.length, mostGroups) && leftBytes >= 0; rank++) {
+      // From now on it needs the column of what was lost, too.
+      leftBytes -= bytesOfGroup((int) order[rank]) + (long) Double.BYTES * columns.measures();
+      wanted.set((int) order[rank], leftBytes >= 0);
+    }
+    for (int n = wanted.nextClearBit(0); n < size(); n = wanted.nextClearBit(n + 1)) {
+      evicted.accept(get(n));
+    }
+    retain(wanted.stream().toArray());
+  }
+
+  /** It gives back the memory of the others. */
+  private void retain(int[] kept) {
+    GroupNames before = names();
+    groups = new GroupDictionary();
+    for (int number : kept) {
+      groups.add(before, number);
+    }
+    sums = sums.only(kept, columns.measures());
+    TotalColumn[] fewer = newOthers(columns);
+    for (int i = 0; i < others.length; i++) {
+      fewer[i].reserve(kept.length);
+      for (int number = 0; number < kept.length; number++) {
+        fewer[i].merge(number, others[i], kept[number]);
+      }
+      others[i] = fewer[i];
+    }
+    lost = lost.length == 0 ? lost : only(lost, columns.measures(), kept);
+    moments = only(moments, MOMENTS * columns.ratios.size(), kept);
+    shards = Arrays.stream(kept).map(number -> shards[number]).toArray();
+  }
+
+  private static double[] only(double[] rows, int width, int[] kept) {
+    FlatArrays.retain(rows, width, kept);
+    return Arrays.copyOf(rows, kept.length * width);
+  }
+
+  /** Gives every group a place in {@link #lost}. */
+  void reserveLost() {
+    lost = FlatArrays.reserve(lost, shards.length * columns.measures());
+  }
+
+  void reserve(int groupsInAll) {
+    if (groupsInAll <= shards.length) {
+      return;
+    }
+    shards = FlatArrays.reserve(shards, groupsInAll);
+    sums.reserve(shards.length * columns.measures());
+    for (TotalColumn other : others) {
+      other.reserve(shards.length);
+    }
+    moments = FlatArrays.reserve(moments, shards.length * MOMENTS * columns.ratios.size());
+    if (lost.length > 0) {
+      reserveLost();
+    }
+  }
+
+  GroupNames names() {
+    return groups.names();
+  }
+
+  /** A group's number, or {@link GroupDictionary#ABSENT}. */
+  int find(byte[] name, int start, int length) {
+    return groups.find(name, start, length);
+  }
+
+  /** A group's number. A new one is given the next, and an empty total. */
+  int enter(byte[] name, int start, int length) {
+    int number = groups.add(name, start, length);
+    reserve(size());
+    return number;
   }
 
   int size() {
@@ -78,17 +200,13 @@ final class PaneTotals {
   }
 
   GroupTotalOverPanes get(int number) {
-    return number == GroupDictionary.ABSENT ? null : new GroupTotalOverPanes(this, number);
+    return new GroupTotalOverPanes(this, number);
   }
 
   /** Null if it does not hold the group. */
   GroupTotalOverPanes get(List<String> key) {
-    return get(numberOf(key));
-  }
-
-  /** The same for a group of another table. */
-  GroupTotalOverPanes get(PaneTotals other, int itsNumber) {
-    return get(groups.find(other.groups.names(), itsNumber));
+    int number = numberOf(key);
+    return number == GroupDictionary.ABSENT ? null : get(number);
   }
 
   boolean containsKey(List<String> key) {
@@ -97,13 +215,6 @@ final class PaneTotals {
 
   private int numberOf(List<String> key) {
     return size() == 0 ? GroupDictionary.ABSENT : groups.find(GroupNames.spell(key));
-  }
-
-  /** Those of some groups that it holds. */
-  BitSet numbersOf(Stream<List<String>> keys) {
-    BitSet numbers = new BitSet();
-    keys.mapToInt(this::numberOf).filter(n -> n != GroupDictionary.ABSENT).forEach(numbers::set);
-    return numbers;
   }
 
   /** Takes a new group, whose total starts as a copy of another. */
@@ -115,9 +226,8 @@ final class PaneTotals {
   }
 
   private GroupTotalOverPanes add(List<String> key) {
-    int number = groups.add(GroupNames.spell(key));
-    reserve(size());
-    return get(number);
+    byte[] name = GroupNames.spell(key);
+    return get(enter(name, 0, name.length));
   }
 
   Stream<GroupTotalOverPanes> values() {
@@ -133,19 +243,28 @@ final class PaneTotals {
   /** Lengthens every arm by a factor. */
   void widen(double factor) {
     sums.widen(factor);
-    Arrays.setAll(allowances, i -> factor * allowances[i]);
+    Arrays.setAll(lost, i -> factor * lost[i]);
     Arrays.setAll(moments, i -> factor * moments[i]);
   }
 
   void write(WireWriter out) {
     out.number(size());
-    forEach((key, total) -> total.write(out.list(key, (value, to) -> to.text(value))));
+    for (int n = 0; n < size(); n++) {
+      if (columns.keepsLargest) {
+        out.bytes(names().buffer(), names().start(n), names().length(n));
+      } else {
+        out.list(key(n), (value, to) -> to.text(value));
+      }
+      get(n).write(out);
+    }
   }
 
-  /** Fills an empty table with what {@link #write} wrote. */
-  void read(WireReader in) {
-    for (int left = in.count(); left > 0; left--) {
-      add(in.list(WireReader::text)).read(in);
+  /** Fills an empty table with what {@link #write} wrote after its count of groups. */
+  void read(int count, WireReader in, boolean isCompact) {
+    reserve(Objects.checkIndex(count, in.remaining() + 1));
+    for (int left = count; left > 0; left--) {
+      byte[] name = isCompact ? in.bytes() : GroupNames.spell(in.list(WireReader::text));
+      get(enter(name, 0, name.length)).read(in, isCompact);
     }
   }
 }

@@ -1,18 +1,23 @@
 package dev.weir.core.compose;
 
+import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.estimate.Bound;
 import dev.weir.core.job.ComposedQuery;
 import dev.weir.core.job.EventTime;
 import dev.weir.core.job.LateAge;
 import dev.weir.core.job.WindowSpec;
-import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -23,24 +28,18 @@ import java.util.function.Predicate;
  */
 final class QueryComposer {
 
-  /** A window of fewer slices has room enough for each. */
-  private static final int FEWEST_SLICES_PACKED = 8;
-
-  /** Exact totals with usual names pack about so many times smaller. */
-  private static final int MOST_STRETCH = 7;
-
-  /** A slice is unpacked beside all the others, and at each pane. */
-  private static final long MOST_UNPACKED_BYTES = 16 << 20;
-
   private final PaneColumns columns;
   private final ComposedQuery composition;
   private final WindowSpec windows;
   private final int shards;
   private final long mostBytes;
-  private final HeldSlice.Room room;
+  private final SliceRoom room;
   private final ComposedWindowBuilder builder;
   private final NavigableMap<Long, HeldSlice> slices = new TreeMap<>();
   private final PaneInputHistory history;
+
+  /** The slices that the pane in hand has added to. */
+  private final Set<Long> filling = new LinkedHashSet<>();
 
   /** The start of the first pane that it was given. */
   private long sinceMs;
@@ -73,34 +72,15 @@ final class QueryComposer {
     this.sinceMs = sinceMs;
     composition = columns.composition;
     windows = composition.windows();
-    long endMs = windows.endAfter(0);
-    long beyondMs = composition.closeMs(0) + windows.startOf(endMs) - composition.openMs(endMs);
-    long heldMs =
-        windows.kind() == WindowSpec.Kind.CUMULATE ? 2 * windows.sliceMs() : windows.sizeMs();
-    room = roomOfEach((heldMs + beyondMs - 1) / windows.sliceMs() + 1);
+    room = SliceRoom.ofSlice(columns, mostBytes);
     builder = new ComposedWindowBuilder(columns);
     history = new PaneInputHistory(columns);
     nextEndMs = windows.endAfter(sinceMs - composition.closeMs(0));
   }
 
-  /**
-   * Each close adds up all of a hopping window's slices, so a short slide leaves time for fewer
-   * groups. In event time any pane may change every slice, and so none is packed.
-   */
-  private HeldSlice.Room roomOfEach(long slicesHeld) {
-    long shareBytes = mostBytes / slicesHeld;
-    boolean packs =
-        windows.kind() == WindowSpec.Kind.HOP
-            && composition.eventTime().isEmpty()
-            && slicesHeld >= FEWEST_SLICES_PACKED;
-    long stretch = packs ? Math.min(MOST_STRETCH, 4 + windows.slideMs() / 1000) : 1;
-    return new HeldSlice.Room(
-        shareBytes, Math.max(shareBytes, Math.min(MOST_UNPACKED_BYTES, stretch * shareBytes)));
-  }
-
   /** About how many groups can have events in one slice. */
   long roomInGroups() {
-    return new SliceTotals(columns, shards, room.filledBytes()).roomInGroups();
+    return new SliceTotals(columns, shards, room).roomInGroups();
   }
 
   /**
@@ -200,16 +180,19 @@ final class QueryComposer {
             .toList();
     PaneInputCounts counts = PaneInputCounts.of(columns, panes);
     ShardPaneAnswer.of(columns, panes).forEach(answer -> add(paneMs, answer, counts));
-    Optional.ofNullable(slices.get(windows.sliceOf(paneMs))).ifPresent(HeldSlice::pack);
+    filling.forEach(sliceMs -> slices.get(sliceMs).pack());
+    filling.clear();
     history.add(paneMs, counts);
   }
 
   private void add(long paneMs, ShardPaneAnswer answer, PaneInputCounts counts) {
-    Map<Long, List<Result.Row>> bySlice =
+    BitSet all = new BitSet();
+    all.set(0, answer.rows().size());
+    Map<Long, BitSet> bySlice =
         composition.eventTime().isEmpty()
-            ? Map.of(windows.sliceOf(paneMs), answer.rows())
+            ? Map.of(windows.sliceOf(paneMs), all)
             : placeByEventTime(paneMs, answer, counts);
-    bySlice.forEach((sliceMs, rows) -> slice(sliceMs).addRows(answer, rows));
+    bySlice.forEach((sliceMs, rows) -> toFill(sliceMs).addRows(answer, rows));
     if (answer.listsEveryGroup()) {
       return;
     }
@@ -217,19 +200,36 @@ final class QueryComposer {
     // that has a row in one slot may have been missed in another.
     boolean rowsSettle = !columns.hasSeveralSlotsInAWindow();
     for (long sliceMs : oneSliceOfEachWindow(paneMs)) {
-      List<Result.Row> settled = rowsSettle ? bySlice.getOrDefault(sliceMs, List.of()) : List.of();
-      slice(sliceMs).allowForAbsent(answer, settled);
+      BitSet settled = rowsSettle ? bySlice.getOrDefault(sliceMs, new BitSet()) : new BitSet();
+      toFill(sliceMs).allowForAbsent(answer, settled);
     }
   }
 
-  private Map<Long, List<Result.Row>> placeByEventTime(
+  private SliceTotals toFill(long sliceMs) {
+    SliceTotals slice = slice(sliceMs);
+    if (filling.add(sliceMs)) {
+      slice.beginPane();
+    }
+    return slice;
+  }
+
+  /** A row's last value, which is in decimal. */
+  private long slotOf(GroupNames names, int row) {
+    int start = names.start(row) + columns.groupLength(names, row);
+    int length = names.start(row + 1) - 1 - start;
+    return length == 0
+        ? EventTime.WILD
+        : Long.parseLong(new String(names.buffer(), start, length, StandardCharsets.ISO_8859_1));
+  }
+
+  private Map<Long, BitSet> placeByEventTime(
       long paneMs, ShardPaneAnswer answer, PaneInputCounts counts) {
-    Map<Long, List<Result.Row>> bySlice = new TreeMap<>();
+    Map<Long, BitSet> bySlice = new TreeMap<>();
     counts.doubtLateCounts(answer.mostEventsWithoutARow());
-    for (Result.Row row : answer.rows()) {
-      String value = row.group().get(row.group().size() - 1);
-      long slot = value == null ? EventTime.WILD : Long.parseLong(value);
-      Bound events = row.measures().get(0);
+    ResultRows rows = answer.rows();
+    for (int row = 0; row < rows.size(); row++) {
+      long slot = slotOf(rows.names(), row);
+      Bound events = new Bound(rows.estimate(row, 0), rows.low(row, 0), rows.high(row, 0));
       if (slot == EventTime.WILD) {
         counts.wild += events.estimate();
         counts.doubtLateCounts(events.arm());
@@ -242,7 +242,7 @@ final class QueryComposer {
         counts.doubtLateCounts(events.arm());
       }
       if (!LateAge.isLate(slot) && !isClosed(windows.lastEndHolding(sliceMs), paneMs)) {
-        bySlice.computeIfAbsent(holderOf(sliceMs, paneMs), ms -> new ArrayList<>()).add(row);
+        bySlice.computeIfAbsent(holderOf(sliceMs, paneMs), ms -> new BitSet()).set(row);
       }
     }
     return bySlice;
@@ -292,7 +292,9 @@ final class QueryComposer {
   void prepare() {
     if (olderPart == null && windows.kind() == WindowSpec.Kind.HOP) {
       var older = slices.subMap(windows.startOf(nextEndMs), nextEndMs - windows.slideMs());
-      olderPart = SliceTotals.sum(columns, shards, List.copyOf(older.values()));
+      olderPart =
+          SliceTotals.sum(
+              columns, shards, SliceRoom.ofWindow(columns, mostBytes), List.copyOf(older.values()));
     }
   }
 

@@ -5,9 +5,11 @@ import dev.weir.core.estimate.BoundAccumulator.Kind;
 import dev.weir.core.job.GroupMap;
 import dev.weir.core.job.Job;
 import dev.weir.core.merge.Result;
+import dev.weir.core.merge.ResultRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /** One shard's answer for one pane, and what it says of its errors and of groups without a row. */
@@ -15,6 +17,7 @@ final class ShardPaneAnswer {
 
   private final PaneColumns columns;
   private final Result.Answer answer;
+  private final ResultRows rows;
   private final int shard;
   private final boolean skipped;
 
@@ -53,6 +56,7 @@ final class ShardPaneAnswer {
     this.spreads = spreads;
     this.columns = columns;
     this.answer = answer;
+    rows = PaneRowsCodec.columnsOf(answer.rows());
     shard = columns.spansShards ? 0 : result.shard();
     skipped = result.eventsUnopened() > 0;
     hasWorstCase =
@@ -167,8 +171,8 @@ final class ShardPaneAnswer {
     return shard;
   }
 
-  List<Result.Row> rows() {
-    return answer.rows();
+  ResultRows rows() {
+    return rows;
   }
 
   Result.Unlisted unlisted(int measure) {
@@ -193,7 +197,7 @@ final class ShardPaneAnswer {
   }
 
   /** The wholes for which it has a specific allowance for absent parts. */
-  Iterable<List<String>> wholes() {
+  Set<List<String>> wholes() {
     return ofParts.keySet();
   }
 

@@ -1,13 +1,13 @@
 package dev.weir.core.compose;
 
-import dev.weir.core.estimate.Bound;
-import dev.weir.core.estimate.PowerOfTen;
-import dev.weir.core.merge.Result;
+import dev.weir.core.aggregate.GroupDictionary;
+import dev.weir.core.aggregate.GroupNames;
 import dev.weir.core.wire.WireReader;
 import dev.weir.core.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -19,95 +19,132 @@ import java.util.List;
  * PaneColumns#wholeOf whole}. A group that turns up later starts from a copy of the one that stood
  * for it.
  *
- * <p>Its size is limited by a count of bytes that is the same on every node, so that replay drops
- * the same groups. What it drops becomes a worst case for every group that it does not hold.
+ * <p>When it is full it drops the groups with the fewest events. What it drops becomes a worst case
+ * for every group that it does not hold, or takes in later. The others stay as exact as they were.
  */
 final class SliceTotals {
 
-  /**
-   * The limit on any one instance, since a window's rows take as much again while they are
-   * published.
-   */
-  private static final long LARGEST_BYTES = 64 << 20;
+  /** From format 4 on, a saved slice begins with this, where older ones have a count. */
+  private static final long COMPACT = 1L << Integer.SIZE;
 
-  private static final int BYTES_PER_VALUE = 48;
-  private static final int BYTES_PER_BOUND = 56;
-
-  /** The most that a character takes, which is in a snapshot's UTF-8. */
-  private static final int BYTES_PER_CHAR = 3;
-
-  private static final long USUAL_CHARS = 12;
+  private static final String USUAL_VALUE = "twelve chars";
 
   private final PaneColumns columns;
-  private final long mostBytes;
-  private final int bytesPerTotal;
+  private final SliceRoom room;
+
   private final PaneTotals groups;
   private PaneTotals otherParts;
   private final GroupTotalOverPanes[] otherGroups;
   private final int anyShard;
 
-  /** By measure, the most that the dropped groups add up to. */
-  private final double[] dropped;
+  private final DroppedGroups dropped;
 
-  private long bytes;
+  /** What its groups were charged, before format 4. */
+  private long chargedBytes;
 
-  SliceTotals(PaneColumns columns, int shards, long mostBytes) {
+  /** Whether the pane in hand can have no further row of any group that has been dropped. */
+  private boolean meetsOnlyNewGroups;
+
+  SliceTotals(PaneColumns columns, int shards, SliceRoom room) {
     this.columns = columns;
-    this.mostBytes = Math.min(mostBytes, LARGEST_BYTES);
-    // Many columns may be computed from few sums. Rows then get twice the room of their totals.
-    int halfARow = BYTES_PER_BOUND * columns.composition.columns().size() / 2;
-    bytesPerTotal = Math.max(PaneTotals.bytesCharged(columns), halfARow);
+    this.room = room;
     groups = new PaneTotals(columns);
     otherParts = new PaneTotals(columns);
     anyShard = shards;
     otherGroups = new GroupTotalOverPanes[shards + 1];
     Arrays.setAll(otherGroups, shard -> new GroupTotalOverPanes(columns, shard));
-    dropped = new double[columns.measures()];
+    dropped = new DroppedGroups(columns);
   }
 
   /** About how many groups it has room for, if their values are as long as a usual id. */
   long roomInGroups() {
     int values = columns.composition.stated().groupBy().size();
-    return mostBytes / (bytesPerTotal + values * (BYTES_PER_VALUE + BYTES_PER_CHAR * USUAL_CHARS));
+    List<String> usual = Collections.nCopies(values, USUAL_VALUE);
+    if (!columns.keepsLargest) {
+      return room.filledBytes() / PaneTotals.bytesCharged(columns, usual);
+    }
+    long bytesEach = PaneTotals.bytesOf(columns, 1, GroupNames.spell(usual).length, 0);
+    return Math.min(room.groups(), room.filledBytes() / bytesEach);
   }
 
-  /** Adds some of an answer's rows. */
-  void addRows(ShardPaneAnswer answer, List<Result.Row> rows) {
-    for (Result.Row row : rows) {
-      List<String> group = columns.groupOf(row.group());
-      GroupTotalOverPanes total = admit(group, answer.shard());
-      if (total == null) {
-        drop(row.measures());
+  /** Call before a pane's first rows, and {@link #fit} after its last. */
+  void beginPane() {
+    meetsOnlyNewGroups =
+        columns.keepsLargest && columns.hasOneRowInASlice() && groups.size() == 0 && !hasDropped();
+  }
+
+  /** Adds some of an answer's rows, by their numbers. */
+  void addRows(ShardPaneAnswer answer, BitSet rows) {
+    GroupNames names = answer.rows().names();
+    for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+      int number =
+          admit(names, row, columns.groupLength(names, row), answer.shard(), !hasDropped());
+      if (number == GroupDictionary.ABSENT) {
+        dropped.refuse(answer.rows().get(row).measures());
       } else {
-        total.addRow(answer, row);
+        groups.get(number).addRow(answer, row);
+      }
+      if (isOver(2 * room.filledBytes(), 2L * room.groups())) {
+        shrinkTo(room.filledBytes());
       }
     }
   }
 
-  /** Null if the group is new and there is no room for it. */
-  private GroupTotalOverPanes admit(List<String> group, int shard) {
-    GroupTotalOverPanes total = groups.get(group);
-    if (total == null && !hasDropped() && makeRoom(group)) {
-      total = groups.put(group, withDropped(unmet(wholeOf(group), shard)));
+  /**
+   * The number of the group that has the first bytes of a name. Before format 4, a new group gets
+   * none unless it may be charged and there is room.
+   */
+  private int admit(GroupNames names, int name, int length, int shard, boolean mayCharge) {
+    byte[] buffer = names.buffer();
+    int start = names.start(name);
+    if (!columns.keepsLargest
+        && groups.find(buffer, start, length) == GroupDictionary.ABSENT
+        && !(mayCharge && charge(GroupNames.values(buffer, start, length)))) {
+      return GroupDictionary.ABSENT;
     }
-    return total;
+    int next = groups.size();
+    int number = groups.enter(buffer, start, length);
+    if (number == next) {
+      GroupTotalOverPanes standIn = unmet(groups, number, shard);
+      GroupTotalOverPanes total = groups.get(number);
+      total.moveTo(standIn.shard());
+      if (meetsOnlyNewGroups) {
+        total.add(standIn);
+      } else {
+        dropped.addStandIn(standIn, total);
+      }
+    }
+    return number;
   }
 
-  /** Once it has refused one group it takes no other, so no group is both held and dropped. */
-  private boolean makeRoom(List<String> key) {
-    if (bytes >= mostBytes) {
-      return false;
-    }
-    bytes += bytesPerTotal;
-    for (String value : key) {
-      bytes += BYTES_PER_VALUE + (value == null ? 0 : BYTES_PER_CHAR * value.length());
-    }
-    return true;
+  private boolean charge(List<String> key) {
+    boolean hasRoom = chargedBytes < room.filledBytes();
+    chargedBytes += hasRoom ? PaneTotals.bytesCharged(columns, key) : 0;
+    return hasRoom;
   }
 
-  private void drop(List<Bound> row) {
-    AbsentGroupAllowance most = AbsentGroupAllowance.upTo(columns, row, false);
-    Arrays.setAll(dropped, measure -> dropped[measure] + most.most(measure));
+  /** Wholes leave half of the room to groups. */
+  private boolean makeRoom(List<String> whole) {
+    return columns.keepsLargest ? otherParts.widestBytes() < room.filledBytes() / 2 : charge(whole);
+  }
+
+  /** Brings it within its room. */
+  void fit() {
+    meetsOnlyNewGroups = false;
+    shrinkTo(room.filledBytes());
+  }
+
+  private boolean isOver(long mostBytes, long mostGroups) {
+    return columns.keepsLargest && (groups.size() > mostGroups || bytes() > mostBytes);
+  }
+
+  private void shrinkTo(long mostBytes) {
+    if (isOver(mostBytes, room.groups())) {
+      if (otherParts.widestBytes() > mostBytes) {
+        forgetWholes();
+      }
+      groups.keepLargest(mostBytes - otherParts.widestBytes(), room.groups(), dropped::evict);
+    }
   }
 
   private List<String> wholeOf(List<String> group) {
@@ -122,13 +159,18 @@ final class SliceTotals {
     return ofWhole != null ? ofWhole : otherGroups[shard];
   }
 
+  /** The same for a group of some table. */
+  private GroupTotalOverPanes unmet(PaneTotals table, int number, int shard) {
+    return otherParts.size() == 0 ? otherGroups[shard] : unmet(wholeOf(table.key(number)), shard);
+  }
+
   /** A total that also allows for dropped rows. The one given is not changed. */
   private GroupTotalOverPanes withDropped(GroupTotalOverPanes total) {
     if (!hasDropped()) {
       return total;
     }
-    GroupTotalOverPanes wider = total.copy();
-    wider.allowFor(new AbsentGroupAllowance(columns, this::dropped, false));
+    GroupTotalOverPanes wider = new GroupTotalOverPanes(columns, total.shard());
+    dropped.addStandIn(total, wider);
     return wider;
   }
 
@@ -137,7 +179,7 @@ final class SliceTotals {
    *
    * @param settled the rows whose bounds leave their groups nothing more to allow for
    */
-  void allowForAbsent(ShardPaneAnswer answer, List<Result.Row> settled) {
+  void allowForAbsent(ShardPaneAnswer answer, BitSet settled) {
     int shard = answer.shard();
     for (List<String> whole : answer.wholes()) {
       if (otherParts.containsKey(whole)) {
@@ -151,11 +193,17 @@ final class SliceTotals {
         chargeToAllWholes(parts);
       }
     }
-    BitSet present = groups.numbersOf(settled.stream().map(row -> columns.groupOf(row.group())));
+    GroupNames names = answer.rows().names();
+    BitSet present = new BitSet();
+    settled.stream()
+        .map(row -> groups.find(names.buffer(), names.start(row), columns.groupLength(names, row)))
+        .filter(number -> number != GroupDictionary.ABSENT)
+        .forEach(present::set);
+    boolean hasWholes = !answer.wholes().isEmpty();
     for (int n = present.nextClearBit(0); n < groups.size(); n = present.nextClearBit(n + 1)) {
       GroupTotalOverPanes total = groups.get(n);
       if (total.shard() == shard || total.shard() == anyShard) {
-        answer.allowForAbsent(wholeOf(groups.key(n)), total);
+        answer.allowForAbsent(hasWholes ? wholeOf(groups.key(n)) : null, total);
       }
     }
     otherParts.forEach(
@@ -201,43 +249,46 @@ final class SliceTotals {
     groups.widen(factor);
     otherParts.widen(factor);
     Arrays.stream(otherGroups).forEach(total -> total.table().widen(factor));
-    Arrays.setAll(dropped, measure -> factor * dropped[measure]);
+    dropped.widen(factor);
   }
 
-  /** This slice, or a copy with as many groups as fit in so many bytes. */
+  /** It, or a copy, with as many groups as fit in so many bytes. */
   SliceTotals within(long limitBytes) {
-    if (bytes <= limitBytes) {
+    shrinkTo(limitBytes);
+    if (columns.keepsLargest || chargedBytes <= limitBytes) {
       return this;
     }
-    SliceTotals smaller = new SliceTotals(columns, anyShard, limitBytes);
+    var smaller =
+        new SliceTotals(columns, anyShard, new SliceRoom(limitBytes, limitBytes, room.groups()));
     smaller.add(this);
     return smaller;
   }
 
   long bytes() {
-    return bytes;
+    long ofLostBytes = hasDropped() ? (long) Double.BYTES * columns.measures() * groups.size() : 0;
+    return columns.keepsLargest
+        ? groups.bytes() + ofLostBytes + otherParts.widestBytes()
+        : chargedBytes;
   }
 
   /** Adds the totals of another stretch of time, which it leaves as they are. */
   void add(SliceTotals other) {
-    for (int n = 0; n < other.groups.size(); n++) {
-      if (groups.get(other.groups, n) == null) {
-        List<String> group = other.groups.key(n);
-        GroupTotalOverPanes theirs = other.groups.get(n);
-        if (makeRoom(group)) {
-          groups.put(group, withDropped(unmet(wholeOf(group), theirs.shard())));
-        } else {
-          drop(theirs.bounds(0));
-        }
+    GroupNames names = other.groups.names();
+    BitSet shared = new BitSet();
+    groups.reserve(names.size());
+    for (int n = 0; n < names.size(); n++) {
+      GroupTotalOverPanes theirs = other.groups.get(n);
+      int number = admit(names, n, names.length(n), theirs.shard(), true);
+      if (number == GroupDictionary.ABSENT) {
+        dropped.refuse(theirs.bounds(0));
+      } else {
+        groups.get(number).add(theirs);
+        shared.set(number);
       }
     }
-    for (int n = 0; n < groups.size(); n++) {
+    for (int n = shared.nextClearBit(0); n < groups.size(); n = shared.nextClearBit(n + 1)) {
       GroupTotalOverPanes total = groups.get(n);
-      GroupTotalOverPanes theirs = other.groups.get(groups, n);
-      total.add(
-          theirs != null
-              ? theirs
-              : other.withDropped(other.unmet(wholeOf(groups.key(n)), total.shard())));
+      other.dropped.addStandIn(other.unmet(groups, n, total.shard()), total);
     }
     other.otherParts.forEach(
         (whole, theirs) -> {
@@ -254,21 +305,22 @@ final class SliceTotals {
     for (GroupTotalOverPanes total : otherGroups) {
       total.add(other.otherGroups[total.shard()]);
     }
-    Arrays.setAll(dropped, measure -> dropped[measure] + other.dropped[measure]);
+    dropped.add(other.dropped);
+    fit();
   }
 
   /**
    * The totals of some slices, which it leaves as they are. It sums each half and then adds the
    * two, which is quicker because every addition visits all the groups of both sides.
    */
-  static SliceTotals sum(PaneColumns columns, int shards, List<HeldSlice> slices) {
+  static SliceTotals sum(PaneColumns columns, int shards, SliceRoom room, List<HeldSlice> slices) {
     if (slices.size() <= 8) {
-      SliceTotals sum = new SliceTotals(columns, shards, LARGEST_BYTES);
+      SliceTotals sum = new SliceTotals(columns, shards, room);
       slices.forEach(slice -> sum.add(slice.view()));
       return sum;
     }
-    SliceTotals sum = sum(columns, shards, slices.subList(0, slices.size() / 2));
-    sum.add(sum(columns, shards, slices.subList(slices.size() / 2, slices.size())));
+    SliceTotals sum = sum(columns, shards, room, slices.subList(0, slices.size() / 2));
+    sum.add(sum(columns, shards, room, slices.subList(slices.size() / 2, slices.size())));
     return sum;
   }
 
@@ -286,22 +338,23 @@ final class SliceTotals {
   }
 
   boolean hasDropped() {
-    return dropped[0] > 0;
+    return !dropped.isEmpty();
   }
 
   /** A limit on what the dropped groups add up to, which may go into the bounds of other groups. */
   double dropped(int measure) {
-    return hasDropped() && columns.isReadByGroup()
-        ? PowerOfTen.above(dropped[0]) * columns.cap(measure)
-        : dropped[measure];
+    return dropped.together(measure);
   }
 
   void write(WireWriter out) {
+    if (columns.keepsLargest) {
+      out.number(COMPACT);
+    }
     groups.write(out);
     otherParts.write(out);
     Arrays.stream(otherGroups).forEach(total -> total.write(out));
-    Arrays.stream(dropped).forEach(out::real);
-    out.number(bytes);
+    dropped.write(out);
+    out.number(chargedBytes);
   }
 
   /** Fills an empty slice with what {@link #write} wrote. */
@@ -311,17 +364,19 @@ final class SliceTotals {
 
   /** The same for what was written under another number of shards, which it then forgets. */
   SliceTotals read(WireReader in, int savedShards) {
-    groups.read(in);
-    otherParts.read(in);
+    long first = in.number();
+    boolean isCompact = first == COMPACT;
+    groups.read(isCompact ? in.count() : Math.toIntExact(first), in, isCompact);
+    otherParts.read(in.count(), in, isCompact);
     for (int shard = 0; shard <= savedShards; shard++) {
-      otherGroups[savedShards == anyShard ? shard : anyShard].read(in);
+      otherGroups[savedShards == anyShard ? shard : anyShard].read(in, isCompact);
     }
     if (savedShards != anyShard) {
       otherGroups[anyShard].moveTo(anyShard);
       forgetShards();
     }
-    Arrays.setAll(dropped, measure -> in.real());
-    bytes = in.number();
+    dropped.read(in, isCompact);
+    chargedBytes = in.number();
     return this;
   }
 }

@@ -2,6 +2,7 @@ package dev.weir.core.compose;
 
 import dev.weir.core.job.PostAggregateExpression;
 import dev.weir.core.job.TopN;
+import java.util.Arrays;
 import java.util.List;
 import org.apache.commons.math3.fraction.BigFraction;
 
@@ -53,7 +54,9 @@ record TopNSortPosition(List<Point> points) implements Comparable<TopNSortPositi
   }
 
   static TopNSortPosition of(PostAggregateEvaluator row, List<TopN.SortKey> keys, End end) {
-    return new TopNSortPosition(keys.stream().map(key -> point(row, key, end)).toList());
+    Point[] points = new Point[keys.size()];
+    Arrays.setAll(points, i -> point(row, keys.get(i), end));
+    return new TopNSortPosition(Arrays.asList(points));
   }
 
   private static Point point(PostAggregateEvaluator row, TopN.SortKey key, End end) {

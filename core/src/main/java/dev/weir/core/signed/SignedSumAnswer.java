@@ -60,7 +60,8 @@ public record SignedSumAnswer(Result.Answer answer, Map<String, Double> leastUnl
         .orElse(query);
   }
 
-  private static Result.Row joined(Job job, Query query, Result.Row row) {
+  /** The same for one row, given the {@linkplain #stated stated} query. */
+  public static Result.Row joined(Job job, Query query, Result.Row row) {
     Iterator<Bound> parts = row.measures().iterator();
     List<Bound> bounds = new ArrayList<>();
     boolean offTarget = false;

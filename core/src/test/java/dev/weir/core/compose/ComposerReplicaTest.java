@@ -57,7 +57,9 @@ class ComposerReplicaTest {
               timeMs < changedMs
                   ? new JobVersions.Version(FIRST_PANE_MS, changedMs, job.compiled)
                   : new JobVersions.Version(changedMs, Long.MAX_VALUE, nextJob.compiled);
-      var setup = new ComposerReplica.Setup(versions, SHARDS, ofRecounts, bufferBytes);
+      var setup =
+          new ComposerReplica.Setup(
+              versions, SHARDS, ofRecounts, bufferBytes, Composer.LEAST_ROOM_BYTES);
       replica = new ComposerReplica(setup, new FaultyComposerLog(topics), this);
     }
 

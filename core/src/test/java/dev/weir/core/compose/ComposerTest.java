@@ -20,7 +20,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ComposerTest {
 
@@ -130,7 +129,7 @@ class ComposerTest {
   @Test
   void groupsThatDoNotFitAreFlaggedAndAllowedForInEveryBound() {
     CountingJob job = new CountingJob(WindowSpec.hop(1000, 4000));
-    Composer composer = new Composer(JobVersions.of(job.compiled, FIRST_PANE_MS), 1, 4 * 3000);
+    Composer composer = new Composer(JobVersions.of(job.compiled, FIRST_PANE_MS), 1, 4 * 500);
     List<ComposedWindow> closed = new ArrayList<>();
 
     for (int pane = 0; pane < 8; pane++) {
@@ -148,7 +147,8 @@ class ComposerTest {
         .allMatch(count -> count.low() <= 4 && count.high() >= 4);
     assertThat(answer.unlisted().get("n").together())
         .isGreaterThanOrEqualTo(4.0 * (20 - answer.rows().size()));
-    assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
+    assertThat(answer.reasons())
+        .containsExactly(Result.Reason.ACCURACY, Result.Reason.TOO_MANY_GROUPS);
   }
 
   @Test
@@ -165,9 +165,6 @@ class ComposerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: COMPOSE-13, a long hopping window holds few groups",
-      withExceptions = AssertionError.class)
   void aHoppingWindowOfThreeHundredSlidesHoldsAsManyGroupsAsThePacingJobHas() {
     CountingJob job = new CountingJob(WindowSpec.hop(1000, 300_000));
 
@@ -175,6 +172,12 @@ class ComposerTest {
             new Composer(job.compiled, 1, FIRST_PANE_MS)
                 .roomInGroups(job.compiled.job().queries().get(0).name()))
         .isGreaterThan(6560);
+    Composer composer = new Composer(job.compiled, 1, FIRST_PANE_MS);
+    for (int pane = 0; pane < 299; pane++) {
+      add(job, composer, List.of());
+    }
+    List<String> names = IntStream.range(0, 6560).mapToObj(i -> "campaign" + i).toList();
+    assertThat(add(job, composer, names).get(0).answer().rows().size()).isEqualTo(6560);
   }
 
   /** The longer names pack so little that some groups are dropped all the same. */
@@ -184,7 +187,7 @@ class ComposerTest {
     CountingJob job = new CountingJob(WindowSpec.hop(1000, 10_000));
     JobVersions versions = JobVersions.of(job.compiled, FIRST_PANE_MS);
     Composer composer = new Composer(versions, 1, 100_000);
-    List<String> names = IntStream.range(0, 50).mapToObj(i -> "€".repeat(letters) + i).toList();
+    List<String> names = IntStream.range(0, 300).mapToObj(i -> "€".repeat(letters) + i).toList();
     for (int pane = 0; pane < 12; pane++) {
       add(job, composer, names);
     }
@@ -227,7 +230,7 @@ class ComposerTest {
     before.add(
         FIRST_PANE_MS, List.of(PaneResult.of(job.result(FIRST_PANE_MS, 0, names, Bound.exact(1)))));
     long changedMs = FIRST_PANE_MS + 1000;
-    QueryComposer after = new QueryComposer(shape, 1, 10_000, changedMs, changedMs);
+    QueryComposer after = new QueryComposer(shape, 1, 4000, changedMs, changedMs);
 
     after.succeed(before);
 
@@ -235,7 +238,8 @@ class ComposerTest {
     assertThat(answer.rows()).hasSizeBetween(10, 50);
     assertThat(answer.unlisted().get("n").together())
         .isEqualTo(100.0); // What has no row, rounded up to a power of ten.
-    assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
+    assertThat(answer.reasons())
+        .containsExactly(Result.Reason.ACCURACY, Result.Reason.TOO_MANY_GROUPS);
   }
 
   @Test

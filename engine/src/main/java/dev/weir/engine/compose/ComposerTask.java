@@ -120,7 +120,8 @@ final class ComposerTask implements WorkerThread.Task, ComposerReplica.Observer 
             new CompiledJobVersions(context.history()),
             topics.shards(),
             topics.ofRecounts(),
-            HeapBudget.COMPOSERS_BUFFER_BYTES);
+            HeapBudget.COMPOSERS_BUFFER_BYTES,
+            context.heap().composerRoomBytes());
     log = new KafkaComposerLog(context, topics, recounting);
     replica = new ComposerReplica(setup, log, this);
   }

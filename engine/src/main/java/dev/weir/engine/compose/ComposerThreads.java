@@ -94,8 +94,8 @@ public final class ComposerThreads implements AutoCloseable {
   }
 
   /**
-   * Refuses a merger's heap that is too small for a job. Keeping fewer groups is not an option,
-   * since every node and every replay must keep the same ones.
+   * Refuses a merger's heap that is too small for a job. Every composer must have the least room,
+   * since nodes in format 3 must keep the same groups.
    */
   public static void requireHeap(Job job, String node, long heapBytes, boolean serves) {
     long neededBytes = HeapBudget.leastOfMerger(job, serves);

@@ -29,7 +29,7 @@ final class ComposedReplay {
   private final long toMs;
   private final Replay.Listener listener;
   private final List<ComposedQuery> compositions;
-  private final Composer composer;
+  private Composer composer;
 
   /** They say which windows were published, and which of those were marked late. */
   private final NavigableMap<Long, ComposerLedger> ledgers = new TreeMap<>();
@@ -122,6 +122,8 @@ final class ComposedReplay {
 
   private void add(List<PaneResult> panes) {
     var job = composer.version().compiled().job();
+    var nextClose = ledgers.higherEntry(composer.nextPaneMs());
+    composer = nextClose == null ? composer : composer.withRoom(nextClose.getValue().roomBytes());
     ComposerLedger ledger = ledgers.get(composer.nextPaneMs() + job.windowLengthMs());
     for (ComposedWindow window : composer.add(panes, (paneEndMs, wasInexact) -> ledger != null)) {
       long startMs = window.result().windowMs();
@@ -134,6 +136,10 @@ final class ComposedReplay {
       } else if (!ledger.agreesWith(window)) {
         listener.impossible(
             startMs, "query '" + window.query() + "' was published without one of its panes");
+      } else if (ledger.keptOtherGroupsThan(window)) {
+        listener.impossible(
+            startMs,
+            "query '" + window.query() + "' had too many groups while its composer's heap changed");
       } else if (dependsOnTheBuild(window) && !ledger.hasTheBoundsOf(window)) {
         listener.impossible(
             startMs,

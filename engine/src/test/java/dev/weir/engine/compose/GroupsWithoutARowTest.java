@@ -74,7 +74,7 @@ class GroupsWithoutARowTest {
   }
 
   @Test
-  void theRowsOfAQueryWithManyColumnsTakeNoMoreThanTwiceTheRoomOfItsTable() {
+  void theRowsOfAQueryWithManyColumnsTakeNoMoreThanTheRoomOfItsTable() {
     String columns =
         IntStream.range(0, 60).mapToObj(i -> "COUNT(*) + " + i).collect(Collectors.joining(", "));
     String sql = "SELECT shop, %s FROM orders GROUP BY shop, HOP(log_time, %s, %s)";
@@ -85,9 +85,10 @@ class GroupsWithoutARowTest {
 
     Result.Answer answer = stream.run(1, pane -> Reading.EXACT).get(0).answer();
 
-    int bytesPerBound = 52;
-    assertThat(answer.rows().size() * 60 * bytesPerBound).isBetween(100_000, 200_000);
-    assertThat(answer.reasons()).containsExactly(Result.Reason.ACCURACY);
+    int bytesPerBound = 3 * Double.BYTES;
+    assertThat(answer.rows().size() * 60 * bytesPerBound).isBetween(50_000, 100_000);
+    assertThat(answer.reasons())
+        .containsExactly(Result.Reason.ACCURACY, Result.Reason.TOO_MANY_GROUPS);
   }
 
   @Test
@@ -144,13 +145,13 @@ class GroupsWithoutARowTest {
     String sql =
         "SELECT shop, SUM(profit) FILTER (WHERE item = 'paid') FROM orders GROUP BY shop, ";
     OrderStream stream = new OrderStream(sql + HOP, true, 1, 100, 1);
-    stream.composerBytes = 30_000;
+    stream.composerBytes = 10_000;
     stream.rewrite =
         any -> {
           int number = stream.orders.size();
           return stream.panes.size() != 5
               ? order("zoe", "free", 0)
-              : number % 100 == 0 ? order("zoe", "paid", profit) : order("s" + number, "free", 0);
+              : number % 100 == 99 ? order("zoe", "paid", profit) : order("s" + number, "free", 0);
         };
 
     List<Result.Row> rows = stream.run(10, pane -> Reading.EXACT).get(0).answer().rows();
