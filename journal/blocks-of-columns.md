@@ -66,6 +66,23 @@ So reading blocks is nine times cheaper than parsing. `./weir bench publish` giv
 
 With 6,560 groups in eight shards, one after another, the median of 30 windows was 64 ms a record at a time, 57 ms with both forms, and 39 ms as blocks.
 
+## On real processes
+
+400,000 events a second on 400 partitions, with default flags and recounts off: two readers of one core, two mergers of two, a gateway and one broker.
+Three runs each, of three windows after 35 s of warming up, on a 32-core EPYC. The three new cases ran side by side and the old one alone, which favours the old.
+
+| | Late windows | Median close as read, ms | Mergers' µs a row, both replicas | Results and partials, bytes a row |
+|---|---|---|---|---|
+| A million groups as blocks | 0 of 9 | 1,743, 1,670, 1,478 | 6.5, 6.1, 5.9 | 18 and 16 |
+| A million with JSON | **9 of 9** | 5,375, 3,683, 4,690 | 27, 19, 13 | 68 to 172, and 15 |
+| 6,560 groups | 0 of 9 | 281, 227, 289 | | |
+| The same at `a85f4f5d` | 0 of 9 | 230, 193, 220 | | |
+
+No value was wrong. Blocks were written 0.8 to 1.2 s after the close, and the judge took the rest to read them. About 2.6 of their 6 µs is what the mergers
+use with almost no rows. With JSON the two best windows were written in 1.0 and 1.3 s, but most took over 3 s. The bytes show that results were written more
+than once, or that the backlog from the start had not cleared. A result that passes its deadline while it is written is aborted and written again, marked,
+which may keep a slow close slow. That has not been confirmed.
+
 ## Ready-made batches
 
 Kafka's producer cannot be given a batch. A transactional producer of Weir's own would have had to repeat its fencing, its retries and both
