@@ -17,13 +17,16 @@ For what is true now, read [the docs](../docs/architecture.md).
 - [What unread input costs](unread-input.md)
 - [Heavy tails, aborted offsets and averages](heavy-tails.md)
 - [A breakdown's rows](merger-rows.md)
+- [Exact answers that were not, and names that filled a heap](exact-values.md)
+
+## Many groups
+
 - [One aggregate function, over columns](aggregate-function.md)
-- [Composing a quarter of a million groups](composed-columns.md)
-- [Recounts and bills with many groups](recounts-many-groups.md)
+- [A million groups, from reader to merged rows](million-groups.md)
 - [Results as blocks of columns](blocks-of-columns.md)
 - [Raising shards, and totals across them](raising-shards.md)
-- [A million groups, from reader to merged rows](million-groups.md)
-- [Exact answers that were not, and names that filled a heap](exact-values.md)
+- [Composing a quarter of a million groups](composed-columns.md)
+- [Recounts and bills with many groups](recounts-many-groups.md)
 
 ## Reading and shedding
 
@@ -146,7 +149,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 
 ## Bugs
 
-Each entry says how a bug showed, its cause, its fix, what that cost, and its test. [The check of promises](promises-check.md) is repeated after them. [The last runs](last-runs.md) has what else was tried on the final code. [A review](review-of-changed-tests.md) asks whether the fixes eased any test.
+Each entry says how a bug showed, its cause, its fix, what that cost, and its test. [The check of promises](promises-check.md) is repeated after them. [The last runs](last-runs.md) has what else was tried before `a85f4f5d`. [A review](review-of-changed-tests.md) asks whether the fixes eased any test.
 
 - [By arrival, absent offsets passed for markers (INPUT-5, KNOWN-6, INPUT-6)](bug-absent-offsets.md)
 - [Recounts were given up, and a change was lost, on the word of a deposed leader](bug-absent-on-a-deposed-leader.md)
