@@ -43,3 +43,32 @@ and for a slow remote tier show what Weir does about them, and not the limit its
 | P40, P41 | Nothing held a bill's `--accept` to the tolerance, or read its count of what it left out | Both are exact for invalid events. In event time only events with no time are counted |
 
 The new judge of P13 first objected to three sampled windows that were flagged with no invalid event. That was its own error: the flag also tells of the query's recent windows.
+
+## A second review, up to `5a86b82f`
+
+Another reader who wrote none of them read the 26 test classes that lost lines after `7fb7e91f`, and the earlier changes to four that have no verdict above. Nothing was run.
+Two changes test less than before. Neither is known to hide a bug, and neither has been restored.
+
+| Eased | What is no longer tested | What would restore it |
+|---|---|---|
+| `GroupInternerTest`, deleted with its class | That a gateway stays quick with 262,144 names of one hash code. `TotalsAccumulator` and `BreakdownTotals` still keep `GroupKeyValues` in hash maps, and are safe only because it is `Comparable`. `GroupFilterTest` covers filters, and `ExtremeInputTest` mergers, composers and recounts | A gateway's total over such names |
+| `SavedSumsTest.storedExamplesAreStillRead` | The bytes that are written. It compared them with a stored example, but sums now have version 4, and both examples have 3. It still shows that those are read into the right sums | A stored example of version 4 |
+
+The others are as strict, or stricter.
+
+| Test | What changed | Why it is accepted |
+|---|---|---|
+| `ComposerTest` | Two rooms are smaller, and one case has 300 names for 50. Overflow also says `too_many_groups` | Groups are smaller, so it takes that to overflow. The limits on rows and bounds are the same. COMPOSE-13's test now passes, and also counts the rows |
+| `GroupsWithoutARowTest` | Rows may take the table's room once, not twice, at 24 bytes a bound for 52. The value that must be dropped comes last, in a smaller room | A bound is now three doubles in columns. That allows 35 to 69 rows, where it was 33 to 64. The second test still demands an inexact sum, so its drop still happens |
+| `MemoryLimitsTest` | A total of 15,000 groups is given, where it was refused | It checks the count and the two leaders, and the summary must still be refused |
+| `ChangeIT` | It lowers shards, where it raised them | Raising is now allowed, and `RaisedShardsIT` tests it |
+| `EmptyShardsTest` | Its job has format 3 | Only before format 4 do such queries leave shards empty |
+| `FetcherTest` | Walks by blocks replace looking ahead | They are compared with walks by records, field by field, also in damaged batches |
+| `FetchQuotaIT`, `PaceTest` | Each regained an expected failure | The first review asked for them |
+| `RollingRestartIT` | It adds a restart with no node up, and one of every broker | Every earlier step and assertion stays |
+| `WindowOffsetFinderTest` | INPUT-5's expected failure forbade a false end. Now one may be given, but only with the log's end. The fake broker's search also finds batches behind an open transaction | `CountingTest` demands room in the bound up to that end. False ends in both directions are now tried |
+| `SimulationIT` | KNOWN-9's two expected failures became tests of [a limit](../docs/limits.md#bounds) | The studies and their sizes are the same, and each miss now has a floor, of 80% and 85%. The misses themselves remain |
+| `LearnedBoundsTest` | The arm for strays is 4 to 16 dear events on the group that had them, where it was 2 to 10 on one that had none. A window that skips now needs the latest method | Strays are remembered by stratum, and the group with none must now be within 0.2%. The changelog announces the change of method |
+| `OpenApiTest`, `BillsIT`, `RecountsIT`, `UncertainCutsIT` | One more operation; `weir bill` must agree with `weir recount` | They only add demands |
+
+`PacedCampaignTotalTest` and the remaining ten only follow changed signatures and names.
