@@ -54,7 +54,7 @@ Two changes test less than before. Neither is known to hide a bug, and neither h
 | `GroupInternerTest`, deleted with its class | That a gateway stays quick with 262,144 names of one hash code. `TotalsAccumulator` and `BreakdownTotals` still keep `GroupKeyValues` in hash maps, and are safe only because it is `Comparable`. `GroupFilterTest` covers filters, and `ExtremeInputTest` mergers, composers and recounts | A gateway's total over such names |
 | `SavedSumsTest.storedExamplesAreStillRead` | The bytes that are written. It compared them with a stored example, but sums now have version 4, and both examples have 3. It still shows that those are read into the right sums | A stored example of version 4 |
 
-The others are as strict, or stricter.
+Both were then restored, by `GroupKeyValuesTest` and `sums-v4.bin`. The others are as strict, or stricter.
 
 | Test | What changed | Why it is accepted |
 |---|---|---|

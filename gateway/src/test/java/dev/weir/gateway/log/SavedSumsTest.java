@@ -69,6 +69,7 @@ class SavedSumsTest {
         .startsWith(Arrays.copyOf(old, old.length - Integer.BYTES - countBytes));
     assertThat(parse(stored("sums-v3-with-counts.bin")).orElseThrow().toBytes())
         .isEqualTo(sums.toBytes());
+    assertThat(sums.toBytes()).isEqualTo(stored("sums-v4.bin"));
     assertThat(SnapshotIndex.parse(stored("snapshot-v1.bin"), "here", 1)).contains(snapshotIndex);
   }
 
