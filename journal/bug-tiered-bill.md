@@ -12,7 +12,36 @@ always began one record before its range.
 
 **Not chosen.** Trusting the empty search needs no result, but one deleted record with a stamp in the future would make it false.
 
-**What is left.** Events in so slow a tier, or a quiet partition with no results, still cannot be billed. The refusal names the setting.
-No client can read them: at 1 s a read, a bare fetch that offered to wait 5 s came back empty after 0.51 s. In the case above the busy partition's events had moved there too, so it is still refused, now for that partition.
-
 **Tests.** `WindowStartLocatorTest` and `ExactPartitionScanTest.onlyAWindowThatResultsShowToBeEmpty…`.
+
+## What is left, checked with Kafka's own consumer
+
+Events in so slow a tier, or a quiet partition with no results, still cannot be recounted. So at 1 s a read the case above is still refused, after 64 s, but now for the busy partition.
+That this must be so rested on one bare fetch, so it was checked again.
+
+**Method.** One Kafka 4.4 broker with stock timeouts, whose tier is a folder that sleeps on every read and caches nothing. Segments roll after 3 s and leave the disk after 6 s.
+A `KafkaConsumer` is given the busy partition alone, seeks to the range's first offset, and polls until a record comes. Each row was run once.
+
+| A remote read takes | Setting | Fetches | Each took | Records |
+|---|---|---|---|---|
+| 0.45 s | Defaults | 1 | 461 ms | 288 |
+| 0.55 s | Defaults | 17 | 503 ms | 0 |
+| 1 s | Defaults, for 30 s | 59 | 502 ms | 0 |
+| 1 s | `fetch.max.wait.ms=10000` | 19 | 502 ms | 0 |
+| 1 s | That, and `fetch.min.bytes=1000000` | 19 | 502 ms | 0 |
+| 1 s | That wait, and `read_committed` | 19 | 501 ms | 0 |
+| 1 s | `fetch.max.wait.ms=0` | 19 | 502 ms | 0 |
+| 1 s | One byte for the partition and the fetch | 19 | 502 ms | 0 |
+| 1 s | On the running broker, `remote.fetch.max.wait.ms=5000` | 1 | 1,011 ms | 288 |
+
+- **It is the fetch that fails.** The search by time gave the right offset in 1.4 s.
+- **Retries gain nothing,** since each begins a new remote read. A tier that caches what it read might serve a later one; none was tried. A recount already retries for a minute.
+- **Reading sooner gains nothing.** The guess was that slow searches let the range leave the disk. But before any bill began, the local log started at offset 13,547, and the range was 6,951 to about 11,450.
+- **Nothing else is in the way.** With the broker's setting raised, `weir recount` was exact in 18 s.
+- **`weir bill` needs no such change.** At 1 s a read it took 1.9 s, and gave the 4,501 events and the spend that the producer had had acknowledged.
+
+**One client does get through.** "No client can read them", as this page said, was too strong. A `KafkaShareConsumer` with `fetch.max.wait.ms=10000` got 500 remote records at 1 s a read, 10 s after it subscribed.
+It was not chosen. It cannot seek or pick a partition, and starts where a setting of its group on the cluster says, while a recount proves that it read every offset of a range.
+It also needs the topic `__share_group_state`, which this broker could not create until its own settings were changed. Without that it read nothing in 45 s.
+
+**Choice.** The limit stays. `weir recount` does not fall back on results, since it is their audit. Its refusal names the broker's setting and `weir bill`.

@@ -100,7 +100,10 @@ final class PartitionFeeder implements AutoCloseable {
       lastEpoch = EventBatch.UNKNOWN_EPOCH;
     } else if (stuckNs / 1_000_000 > patienceMs) {
       throw new TimeoutException(
-          "Partition %d of %s cannot be read on from offset %d. Is a broker down, or a transaction open? On a tiered topic, raise the brokers' remote.fetch.max.wait.ms."
+          ("Partition %d of %s cannot be read on from offset %d. Is a broker down, or a"
+                  + " transaction open? On a tiered topic, raise the brokers'"
+                  + " remote.fetch.max.wait.ms. 'weir bill' needs no input where results give exact"
+                  + " totals.")
               .formatted(read.range().partition(), topic, read.position()));
     }
   }
