@@ -173,6 +173,12 @@ public sealed interface Bill {
           .map(some -> ComposedRangeRecount.recount(kafka, history, some, windows));
     }
 
+    /** Counts the late events of some of its windows in the input from a time on. */
+    void countLateSince(KafkaSettings kafka, Stretch closed, long sinceMs, ExactTotals totals) {
+      ComposedWindowBill some = windows(history, name, closed.fromMs(), closed.toMs());
+      ComposedRangeRecount.countLateSince(kafka, history, some, sinceMs, totals);
+    }
+
     @Override
     public void forEachRow(List<ExactTotals> totals, Rows rows) {
       for (ComposedWindowBill.Period period : windows.periods(totals)) {

@@ -97,6 +97,13 @@ public record BillFromResults(
         exact,
         stored,
         sums.where().equals(Condition.ALWAYS) ? Long.MAX_VALUE : fewestEvents(aggregates, sizes));
+    if (query.isInEventTime() && bill instanceof Bill.Composed composed) {
+      // No result has counted the late events that came after the newest one had closed.
+      long endMs = exact.publishedToMs();
+      var closed = new Stretch(bill.range().fromMs(), Math.min(bill.range().toMs(), endMs));
+      long closedMs = endMs + store.scheduleAt(query, endMs - 1).latenessMs();
+      composed.countLateSince(kafka, closed, closedMs, stored);
+    }
     List<ExactTotals> totals = new ArrayList<>(List.of(stored));
     for (Stretch gap : exact.gaps()) {
       noteReading(gap);

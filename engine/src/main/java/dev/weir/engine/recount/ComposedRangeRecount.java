@@ -1,12 +1,24 @@
 package dev.weir.engine.recount;
 
 import dev.weir.core.compose.ComposedWindowBill;
+import dev.weir.core.job.Job;
 import dev.weir.core.job.SetupException;
+import dev.weir.core.merge.PartitionWindowOffsets;
 import dev.weir.core.recount.ExactTotals;
+import dev.weir.core.recount.PublishedOffsetRanges;
 import dev.weir.engine.JobHistory;
+import dev.weir.kafka.InputPartitions;
+import dev.weir.kafka.KafkaFutures;
 import dev.weir.kafka.KafkaSettings;
+import dev.weir.kafka.TimeSearch;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 
 /** Reads the log for the bill of a composed query. */
 public final class ComposedRangeRecount {
@@ -42,5 +54,59 @@ public final class ComposedRangeRecount {
     return parts.stream()
         .map(part -> new TimeRangeRecount(kafka, history, part, PATIENCE_MS).run(edges))
         .toList();
+  }
+
+  /**
+   * Counts a bill's late events in what is left of the input from a time on, by the log's clock.
+   * All of its windows had closed by then.
+   */
+  public static void countLateSince(
+      KafkaSettings kafka,
+      JobHistory history,
+      ComposedWindowBill bill,
+      long sinceMs,
+      ExactTotals totals) {
+    try (Admin admin = kafka.admin();
+        var reader = new JobTopicRangeReader(kafka, admin)) {
+      Map<Integer, Long> starts = offsetsAt(admin, reader, history, sinceMs);
+      for (ComposedWindowBill.Part part : bill.parts()) {
+        if (part.closesEventTime()) {
+          new TimeRangeRecount(kafka, history, part, PATIENCE_MS).countLate(admin, starts, totals);
+        }
+      }
+    } catch (UnknownTopicOrPartitionException e) {
+      if (exists(kafka, bill.job().topic())) {
+        throw e;
+      }
+    }
+  }
+
+  private static boolean exists(KafkaSettings kafka, String topic) {
+    try (Admin admin = kafka.admin()) {
+      return KafkaFutures.await(admin.listTopics().names()).contains(topic);
+    }
+  }
+
+  /** By partition, where the pane before a time ended: by its decision, or else by the stamps. */
+  private static Map<Integer, Long> offsetsAt(
+      Admin admin, JobTopicRangeReader reader, JobHistory history, long timeMs) {
+    Job job = history.jobAt(timeMs - 1);
+    long paneMs = history.windowBefore(timeMs);
+    InputPartitions input = history.at(paneMs).partitions(job);
+    PublishedOffsetRanges known = reader.extents(history, paneMs);
+    Map<Integer, Long> offsets = new HashMap<>();
+    List<TopicPartition> undecided = new ArrayList<>();
+    for (int partition = 0; partition < known.input().partitions(); partition++) {
+      PartitionWindowOffsets next = known.of(paneMs + job.windowLengthMs(), partition);
+      if (next.hasStart()) {
+        offsets.put(partition, next.from());
+      } else {
+        undecided.add(input.at(partition));
+      }
+    }
+    new TimeSearch(admin)
+        .first(undecided, timeMs)
+        .forEach((partition, at) -> offsets.put(input.numberOf(partition), at.offset()));
+    return offsets;
   }
 }

@@ -182,8 +182,7 @@ public final class TimeRangeRecount {
           totals = awaitSchemas(totals, startedMs, clock) ? addUp(reader, source, clock) : totals;
           edges.shortfalls(source, fromMs, toMs).forEach(totals::note);
           if (closesEventTime) {
-            new LateEventSearch(kafka, admin, manifest.partitions(job), toMs, this::newTotals)
-                .addTo(totals, readTo, MOST_THREADS);
+            countLate(admin, readTo, totals);
           }
           return totals;
         }
@@ -193,6 +192,12 @@ public final class TimeRangeRecount {
     } catch (KafkaException e) {
       throw new SetupException("Cannot read the log: " + e.getMessage(), e);
     }
+  }
+
+  /** Counts the late events of these windows from an offset of each partition on. */
+  void countLate(Admin admin, Map<Integer, Long> starts, ExactTotals totals) {
+    new LateEventSearch(kafka, admin, manifest.partitions(job), toMs, this::newTotals)
+        .addTo(totals, starts, MOST_THREADS);
   }
 
   private void requireCutsTopic(JobTopicRangeReader reader) {

@@ -1,6 +1,7 @@
 package dev.weir.gateway.log;
 
 import dev.weir.core.job.Query;
+import dev.weir.core.job.ResultSchedule;
 import dev.weir.core.job.WindowArithmetic;
 import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobHistoryFollower;
@@ -56,10 +57,20 @@ public final class RangeLoader {
     TopicNames topics = new TopicNames(store.job().namespace());
     readers = new ResultReaderFactory(store, new JobHistoryFollower(kafka, topics, history));
     rollups = new RollupTopics(kafka, topics, history.first().id());
-    fromMs = range.fromMs();
+    fromMs = query.isInEventTime() ? quarterOfOldestOpenAt(range.fromMs()) : range.fromMs();
     // Only the next window tells whether the last one lacks stragglers.
     long nextEndMs = range.toMs() + store.scheduleAt(query, range.toMs()).slideMs();
     toMs = query.isInEventTime() ? Math.max(nextEndMs, endOfNextToClose()) : nextEndMs;
+  }
+
+  /**
+   * Windows before a range count the wild events that came at its start. It takes their whole
+   * quarter of an hour, of which Kafka may have only the summary.
+   */
+  private long quarterOfOldestOpenAt(long timeMs) {
+    ResultSchedule schedule = store.scheduleAt(query, timeMs);
+    long oldestMs = roundUp(timeMs - schedule.latenessMs() - schedule.slideMs() + 1);
+    return roundUp(WindowArithmetic.floor(oldestMs, STEP_MS));
   }
 
   /** A late event is counted by the window that closes after it came, which may be any since. */

@@ -147,6 +147,11 @@ public final class ExactSums {
         .reduce(UnusedEvents.NONE, UnusedEvents::plus);
   }
 
+  /** The end of the newest result, in the range or after it. Some window must be covered. */
+  public long publishedToMs() {
+    return lineage.summedToMs().orElseThrow();
+  }
+
   /** By time, the doubt about each end of the range that a covered window has. */
   public SortedMap<Long, CutDoubt> doubts() {
     SortedMap<Long, CutDoubt> doubts = new TreeMap<>();

@@ -137,6 +137,28 @@ class LateEventsIT {
     }
   }
 
+  @Test
+  void aBillFromResultsCountsUnusedEventsThatEarlierWindowsOrNoneHaveCounted() throws Exception {
+    try (Site site = new Site(folder, "30s", JOB);
+        var producer = Impressions.producer(Map.of())) {
+      site.createInput(1, "CreateTime");
+      ChildProcess node = site.startNode("--roles", "reader,merger");
+      site.awaitWindows(all -> !all.isEmpty() && all.get(all.size() - 1).reasons().isEmpty());
+      long fromMs = System.currentTimeMillis() / Site.WINDOW_MS * Site.WINDOW_MS;
+      send(site, producer, fromMs);
+      send(site, producer, fromMs + 3_600_000);
+      long toMs = System.currentTimeMillis() + 1;
+      site.awaitWindowsPast(toMs);
+      node.kill();
+
+      send(site, producer, fromMs);
+
+      assertThat(site.run("bill", "--from", fromMs, "--to", toMs, "--accept=late_input"))
+          .contains("40 events are left out", "\"a\",20")
+          .doesNotContain("Reading the input");
+    }
+  }
+
   /** Gives the start of a window that has been published whole. */
   private long start(Site site, String stamps) throws Exception {
     site.createInput(1, stamps);
