@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class AvroTest {
 
@@ -100,6 +101,17 @@ class AvroTest {
 
     assertThat(events.decode(HexFormat.of().parseHex(hex.repeat(times)), new Event(1)))
         .isEqualTo("malformed Avro");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Known issue: AVRO-1, verify refuses a block's negative size, which nodes ignore",
+      withExceptions = AssertionError.class)
+  void aBlockWithANegativeSizeIsReadAlike() {
+    String schema = record("R", "tags", "{\"type\":\"array\",\"items\":\"int\"}", "v", "\"int\"");
+    Events events = Events.ofNewJob("format: avro\nschema: '" + schema + "'", "type: integer");
+
+    assertThat(events.read(HexFormat.of().parseHex("031f0204000e"))).isEqualTo("7");
   }
 
   @Test
