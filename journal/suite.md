@@ -30,3 +30,20 @@ The runner has tests of its own, since the worst thing that it could do is to dr
 
 - Unit tests were taken to be cheap, and went in batches of 30 classes. Those took 260 to 380 s each, and were among the last to end. They now go in twelves.
 - The first run's tail was one class that had not been split, `LostInputIT`, since no times had been recorded yet.
+
+## What whole runs found
+
+Each change had passed the tests of its own area. Both of these runs shared the machine with other work.
+
+| Commit | Time | Failed | Cause |
+|---|---|---|---|
+| `be060523` | 17 min 06 s, at a load of 150 | `CapacityIT` | A real bug. To save a client, the probe of capacity closed its connection after each try, and so never knew a leader |
+| | | `LostInputIT` | A real bug, fixed in `cc6c5f22`: a proved loss waited to be accepted |
+| | | `PartitionCountIT` | Its silent broker had a live one's id, and probes now share a connection for each id |
+| | | `AvroReaderTest` | Its stack did not overflow, probably since glibc gave the thread a larger, cached one |
+| | | `FarBrokerIT`, twice | Nothing waited for its broker to start |
+| | | `RescueIT.anOpenTransaction…` | 105 events were missing at a 2 s deadline, and not 5. Its cores were not its own; that this was the cause is inferred |
+| `5a86b82f` | 12 min 32 s, at a load of 90 | `WindowsByArrivalIT.aMissedBoundaryIsNotCut…` | Not found |
+
+The last did not recur in 25 runs with tracing, 16 of them four at a time on four cores. The first guess was the 5 s limit on looking up decisions, but that took 39 to 216 ms.
+The guess that is left is that the node was killed inside a transaction, which would hide the test's later decision from a reader of committed records. The test is unchanged.
