@@ -73,6 +73,9 @@ as if it were like the groups that were seen in only one block, and with one blo
 **Run 7 passed**, with no overspend, but it is one run and its last campaign had little to spare. Its burst reached half of the intended rate. One window near the end missed input, for a cause that was not looked into, and
 was still open. The default of 0.16 has not been seen to pass.
 
+An eighth run, at `0f486a5d` with the default, ended at 96.9, 93.5, 90.5, 88.9, 88.6 and 89.2%. It ran at a high priority beside the whole suite, and its burst reached 651,000 events a second.
+Recounts fell so far behind that their input expired. Every total held the truth, but their upper arms were 8 to 10% of the budget. Which windows gave that width was not looked into.
+
 ## Left alone
 
 Composed windows have no standard error, so their totals gain nothing. Nor do breakdowns, signed sums or event time, whose rows add as worst cases.
