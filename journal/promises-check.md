@@ -13,6 +13,25 @@
 | `8e1929e2` | 2708 | 33,119,822 | 254 | 1,170 | 7: P9, P10, P21, P45 (one final result after a broker's clock stepped back; KNOWN-5), P28 (up to 16 s late; AUDIT-10), P18 (four timely results were marked late; PUBLISH-20), and P44 by the judge's error. The cores were crowded, and 546 windows were late, so P25 to P27 and P29 had under ten checks each |
 | `dc59342c` | 2801 | 43,615,749 | 318 | 1,477 | 6: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input). `burst` could not judge, nor could P28 be |
 | `5b712094` | 2802 | 33,241,250 | 227 | 1,134 | 2, in 18 of the 31 scenarios: P24 (a false flag, since fixed), P26 (one window) |
+| `b4b9d1eb` | 2803 | 46,950,890 | 317 | 1,415 | 7: P9, P10, P21, P45 (a broker's clock stepped back), P3, P39 (unflushed input), P28 (five windows at 700 kbit/s) |
+
+## The run at `b4b9d1eb`
+
+This followed the gateway's new store, raised shards, the composer in columns and the new reader. All 31 scenarios ran once, in 18 minutes on 32 cores, with nodes on JDK 25 and the judges of `5b712094`.
+Every scenario showed what it must. Of all bounds 99.80% held, no result was lost, repeated or revised, every recount and bill was exact, and replay's promise held.
+
+| Promise | Scenario | What was seen | Cause | State |
+|---|---|---|---|---|
+| P9, P10, P21, P45 | `broker-clocks` | One exact result had 10,909 of 14,612 events | A broker's clock stepped back into a final window | A [limit](../docs/limits.md#input), as before |
+| P3, P39 | `power-input` | Kafka lost 16,170 events. Four windows that lost none were given up too | The input is not flushed | A limit, as before |
+| P28 | `slow` | Five of 24 judged windows came 10 to 45 s after their close, all at 700 kbit/s. They were marked | A shard moved, and its claim was slow; see below | Open, as a [known issue](../docs/known-issues.md#seen-once-with-no-test) |
+
+**P28.** Counting from when all three links slowed, the logs show a commit of shard 1 timing out at 8 s. At 11 s the publisher of shard 0 was out of the group, presumably because its heartbeats
+queued behind fetches. It was back at 15 s, but published no more. Another node's claim of that shard took 17 s and ended at 33 s. That node wrote the live window first, and four owed ones
+within about a second of the links' healing at 40 s. The oldest window came 16 s after the healing, from both shards. Neither that wait nor the length of the claim was traced.
+This is more than the result or two that the limits allow. The two runs before could not judge P28, and earlier ones were up to 22 s late, so one run does not show whether the new code made it worse. No fix was tried.
+
+**Time was judged more than in those two runs.** The load average was about 35, and 319 windows were late. P25 held on 85 windows, P26 on 83, P27 on 8 faults and P29 on 20 windows. P18 held.
 
 ## The runs at `dc59342c` and `5b712094`
 
