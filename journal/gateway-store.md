@@ -89,3 +89,24 @@ is flat, in the loads of each table's next row. Merging a page of one column at 
 In that run 5,034 of the 900,000 answers did not have the true total. The tool did not yet tell a refusal from a wrong figure, so which they were is not known.
 A gateway that falls five seconds behind answers 503, and that many is half a second of requests. A second run, over 11 hours of history, told them apart,
 and had neither in 600,000. Its median was under 1 ms, and its p99 1.3 to 1.4 s.
+
+### On a quiet machine
+
+Three runs of `weir bench history --days 1 --gateway-cpus 0-3` at `985f6cd5`, on twelve cores of a quiet 32-core machine. The broker and the clients could also use the
+gateway's four. A bill for 24 hours ran on four of the others, from when the new gateway first answered. A run was stopped after 435 s, and a bill after 100 s.
+
+| | Aim | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|--:|
+| From an empty disk to today's total | 60 s | 7.9 s | 7.7 s | 7.4 s |
+| 10,000 totals a second, p99 of the first round | 50 ms | Not over after about 3 minutes | 1.3 s | 91 s |
+| The same in later rounds, whose medians were under 1 ms | 50 ms | | 657, 927 and 622 ms | 184 and 451 ms |
+| Today's top ten, after the first round | 0.2 s | | 0.40 and 0.92 s | 0.41 and 0.19 s |
+| The same after later rounds | 0.2 s | | 0.17 to 0.21 s | 0.17 to 0.20 s |
+| A day's bill | 60 s | **Over 100 s** | **Over 100 s** | 30 s |
+| Wrong answers, and refusals | 0 | Stopped before the count | 0 and 0 of 1,200,000 | Stopped before the count |
+
+So crowding was not why the aims were missed. The p99 is 4 to 19 times its aim once the gateway has settled, and a new gateway can fall minutes behind its requests.
+The two bills that were stopped had used 113 CPU-seconds each and printed no row, where the third took 45 in all. Nothing was profiled, and the causes are not known.
+
+To provoke the unexplained answers, three more runs overloaded a gateway of one core, with 250,000 groups, beside those above. Its p99 was 14 to 108 s, and none of 1,800,000 answers
+was wrong or refused. So no wrong figure has been seen. But no refusal has either, and the 5,034 are still unexplained. The tool counts both only at its end, which lost the count of the two slowest runs.

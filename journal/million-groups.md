@@ -110,3 +110,29 @@ A job with a breakdown still has objects for every stratum, since each needs a r
 
 One bug got through: the new reason took a bit that the composer's snapshots used for something
 else, so a restored window could be flagged. A run of the promises under faults showed it.
+
+## On a quiet machine
+
+Real processes with default flags, so with JSON rows, and recounts off: 400,000 events a second on 400 partitions, two readers of one core, two mergers
+of two, a gateway and a broker. Three calm windows follow about 35 s of warming up. The three sizes ran side by side on a quiet 32-core machine, three times each.
+Old is `a85f4f5d` and new is `e9a6563f`. They ran one after the other on two such machines, not alternately, and the new launcher takes JDK 25 where the old takes 17.
+A group is good if its row is read within 2 s, with spend within 1%.
+
+| Groups | | Good | Late windows | Median close as read, ms | Reader, ns an event | Cores of each merger |
+|--:|---|--:|--:|--:|--:|--:|
+| 6,560 | Old | 100% | 0 of 9 | 254, 245, 189 | 1,714, 1,670, 1,386 | 0.13-0.16 |
+| | New | 100% | 0 of 9 | 252, 229, 210 | 1,581, 1,646, 1,536 | 0.10-0.12 |
+| 250,000 | Old | 0% | 1 of 9 | 1,346, 1,066, 547 | 3,312, 2,853, 2,366 | 0.22-0.43 |
+| | New | 100% | 0 of 9 | 1,278, 967, 917 | 1,806, 1,730, 1,781 | 0.17-0.31 |
+| 1,000,000 | Old | 0% | 5 of 9 | 2,472, 2,382, 850 | 5,057, 4,423, 3,534 | 0.26-0.58 |
+| | New | **0%** | **9 of 9** | 10,171, 4,004, 3,325 | 1,831, 1,861, 1,874 | 0.80-1.42 |
+
+No value was wrong. A million groups cost a reader 1.13 to 1.22 times what 6,560 do, where they had cost 2.5 to 3 times. In the nine windows all million were within 1%,
+but late. Earlier windows came up to 30 s after their ends, and the medians include the last of that backlog. The best window took 2.7 s.
+
+**250,000 groups do not hold through a fivefold burst.** In two runs its windows had 11 and 18 to 19 million events. Readers opened 90 to 99% of them, results were read
+after 3.2 to 5.0 s, and at most 0.3% of groups were within 1%. Each merger took 0.6 to 0.8 cores. In the other run the load reached only 8 and 13 million,
+all was read, and all groups were good at 1.4 s. So skipping a few percent seems to cost both the bounds and the deadline.
+
+With 6,560 groups no window of the burst was late. One of the six was 98% read, and had 2.3% of its groups within 1%; the rest had all. The old build's share
+in the burst was not recorded. With a million, the two windows of the burst that came before the runs ended took 9 and 10 s, with no group within 1%.
