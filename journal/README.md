@@ -149,8 +149,7 @@ For what is true now, read [the docs](../docs/architecture.md).
 
 ## Bugs
 
-Each entry says how a bug showed, its cause, its fix, what that cost, and its test. [The check of promises](promises-check.md) is repeated after them. [The last runs](last-runs.md) has what else was tried before `a85f4f5d`. [A review](review-of-changed-tests.md) asks whether the fixes eased any test.
-Each entry says how a bug showed, its cause, its fix, what that cost, and its test. [The check of promises](promises-check.md) is repeated after them. [The last runs](last-runs.md) has what else was tried on the final code, and so do [the trials of bills and the reader](trials-of-bills-and-reader.md). [A review](review-of-changed-tests.md) asks whether the fixes eased any test.
+Each entry says how a bug showed, its cause, its fix, what that cost, and its test. [The check of promises](promises-check.md) is repeated after them. [The last runs](last-runs.md) has what else was tried before `a85f4f5d`. [A review](review-of-changed-tests.md) asks whether the fixes eased any test. [Other trials](trials-of-bills-and-reader.md) cover bills and the reader.
 
 - [By arrival, absent offsets passed for markers (INPUT-5, KNOWN-6, INPUT-6)](bug-absent-offsets.md)
 - [Recounts were given up, and a change was lost, on the word of a deposed leader](bug-absent-on-a-deposed-leader.md)
