@@ -43,7 +43,11 @@ Each change had passed the tests of its own area. Both of these runs shared the 
 | | | `AvroReaderTest` | Its stack did not overflow, probably since glibc gave the thread a larger, cached one |
 | | | `FarBrokerIT`, twice | Nothing waited for its broker to start |
 | | | `RescueIT.anOpenTransaction…` | 105 events were missing at a 2 s deadline, and not 5. Its cores were not its own; that this was the cause is inferred |
-| `5a86b82f` | 12 min 32 s, at a load of 90 | `WindowsByArrivalIT.aMissedBoundaryIsNotCut…` | Not found |
+| `5a86b82f` | 12 min 32 s, at a load of 90 | `WindowsByArrivalIT.aMissedBoundaryIsNotCut…` | An open transaction, as below |
+| `3ccb494d` | 8 min 57 s, quiet, in CI | The same test | |
 
 The last did not recur in 25 runs with tracing, 16 of them four at a time on four cores. The first guess was the 5 s limit on looking up decisions, but that took 39 to 216 ms.
-The guess that is left is that the node was killed inside a transaction, which would hide the test's later decision from a reader of committed records. The test is unchanged.
+The guess that was left was that the node was killed inside a transaction, which would hide the test's later decision from a reader of committed records.
+Leaving it as a guess was a mistake: the test failed again, in CI. Holding a transaction open on purpose gave the same failure at once
+(`aDecisionBehindAnOpenTransaction…`), and a composer that dies in its commit does that to a real job. `PublishedReach` now also reads the uncommitted tail.
+That this was the cause of the two chance failures is inferred from their identical results. The first test is unchanged.

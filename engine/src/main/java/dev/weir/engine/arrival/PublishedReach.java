@@ -4,6 +4,7 @@ import dev.weir.core.merge.MergeDecision;
 import dev.weir.engine.merge.DecisionsTopicReader;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Finds how far the results of windows reached that were published before they were cut. A cut
@@ -66,10 +68,13 @@ final class PublishedReach {
 
   private List<MergeDecision> read(NavigableMap<Long, Integer> shardsByWindow) {
     try (var log = new DecisionsTopicReader(kafka, topics)) {
-      return shardsByWindow.entrySet().stream()
-          .flatMap(window -> log.results(new TreeMap<>(Map.ofEntries(window))).stream())
-          .flatMap(List::stream)
-          .toList();
+      Stream<MergeDecision> settled =
+          shardsByWindow.entrySet().stream()
+              .flatMap(window -> log.results(new TreeMap<>(Map.ofEntries(window))).stream())
+              .flatMap(List::stream);
+      // Even an aborted decision shows what readers had put in its window.
+      List<MergeDecision> unsettled = log.unsettledResults(Duration.ofMillis(PATIENCE_MS));
+      return Stream.concat(settled, unsettled.stream()).toList();
     }
   }
 }

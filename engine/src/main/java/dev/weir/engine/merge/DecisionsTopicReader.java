@@ -24,6 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 
@@ -33,6 +34,7 @@ public final class DecisionsTopicReader implements AutoCloseable {
   /** A record about a window is stamped after its start, but for the skew between brokers. */
   private static final long SKEW_MS = 120_000;
 
+  private final KafkaSettings kafka;
   private final Admin admin;
   private final TopicReader reader;
   private final Map<TopicPartition, Long> ends;
@@ -50,6 +52,7 @@ public final class DecisionsTopicReader implements AutoCloseable {
   }
 
   private DecisionsTopicReader(KafkaSettings kafka, TopicNames topics, IntPredicate wanted) {
+    this.kafka = kafka;
     reader = new TopicReader(kafka.patient());
     try {
       ends =
@@ -110,6 +113,23 @@ public final class DecisionsTopicReader implements AutoCloseable {
                 .ifPresent(each));
   }
 
+  /**
+   * The decisions past this reader's end, where an open transaction may hide committed ones. Some
+   * may yet be aborted.
+   */
+  public List<MergeDecision> unsettledResults(Duration patience) {
+    List<MergeDecision> found = new ArrayList<>();
+    try (var tail = new TopicReader(kafka.patient(), IsolationLevel.READ_UNCOMMITTED, patience)) {
+      tail.readRanges(
+          ends::get,
+          tail.ends(List.copyOf(ends.keySet())),
+          withKey(
+              TopicNames.resultKey(), bytes -> MergeDecision.parse(bytes).ifPresent(found::add)),
+          () -> false);
+    }
+    return found;
+  }
+
   /** The first decision that it finds about one window. */
   Optional<MergeDecision> result(long windowMs) {
     List<MergeDecision> found = new ArrayList<>();
@@ -160,9 +180,13 @@ public final class DecisionsTopicReader implements AutoCloseable {
     reader.readRanges(
         p -> found.containsKey(p) ? found.get(p).offset() : ends.get(p),
         ends,
-        RecordSink.of(record -> each.accept(record.value()))
-            .unless(record -> !Arrays.equals(record.key(), key)),
+        withKey(key, each),
         enough);
+  }
+
+  private static RecordSink withKey(byte[] key, Consumer<byte[]> each) {
+    return RecordSink.of(record -> each.accept(record.value()))
+        .unless(record -> !Arrays.equals(record.key(), key));
   }
 
   @Override

@@ -173,6 +173,43 @@ class WindowsByArrivalIT {
     }
   }
 
+  /** A composer that dies in a transaction hides the mergers' later decisions until it is ended. */
+  @Test
+  void aDecisionBehindAnOpenTransactionStillHoldsItsWindowsCut() throws Exception {
+    try (Site site = new Site(folder, "2s");
+        var producer = Impressions.producer(Map.of());
+        var composer = site.kafka().producer(Map.of("transactional.id", site.input()));
+        Admin admin = site.kafka().admin()) {
+      site.createInput(1, "CreateTime");
+      var node = site.startNode("--exact");
+      long fromMs = System.currentTimeMillis();
+      site.awaitWindowsPast(fromMs);
+      node.kill();
+      long killedMs = System.currentTimeMillis();
+      for (int event = 0; event < 10; event++) {
+        send(producer, site, killedMs + WILD_MS);
+      }
+      producer.flush();
+      composer.initTransactions();
+      composer.beginTransaction();
+      KafkaFutures.await(
+          composer.send(new ProducerRecord<>(site.topics().decisions(), 0, null, new byte[0])));
+      var input = admin.describeTopics(List.of(site.input())).allTopicNames().get();
+      long firstMs = JobFile.parse(site.jobText()).windowOf(fromMs);
+      for (long ms = firstMs; ms <= killedMs; ms += Site.WINDOW_MS) {
+        decide(site, ms, input.get(site.input()).topicId().toString(), 10);
+      }
+      Wait.untilTime(killedMs + 3 * Site.WINDOW_MS);
+      long restartedMs = System.currentTimeMillis();
+      site.startNode("--exact");
+
+      assertThat(site.awaitWindowsPast(restartedMs))
+          .filteredOn(window -> window.events() == 10)
+          .singleElement()
+          .matches(window -> window.windowStart() <= killedMs);
+    }
+  }
+
   /** The cutter passes over a decision without the input's id, as if it had come just too late. */
   @Test
   void aResultThatRacedWithItsCutCostsNoBill() throws Exception {
