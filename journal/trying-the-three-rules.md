@@ -12,7 +12,7 @@ of `93922ae4` and `00026d11`, once or twice each, on crowded cores. The truth wa
 | A false offset behind an open transaction could narrow a bound | [Fixed](bug-skipped-end.md), and tested only against a stub of the log |
 | `weir faults --wait-for-recounts` lost 16 recounts in a blackout, since it accepted no doubt | It now accepts after a blackout, and after no other fault. The same run then lost none |
 | A node that restarts under a quota makes windows miss input | [Open](bug-new-node-under-quota.md) |
-| After a change of query, a total said 107 late events for 57 | Open, as CHANGE-3. A query's first window reports all panes that it draws on, and its recount draws on some that the old query had reported. A fix must know whether there was one |
+| After a change of query, a total said 107 late events for 57 | [Fixed](bug-late-events-counted-twice.md) |
 
 ## What held
 

@@ -141,7 +141,7 @@ public final class Composer {
         : queries.values().stream()
             .filter(query -> LeadIn.isNeeded(query, version))
             .findFirst()
-            .map(query -> new LeadIn(query, version));
+            .map(query -> new LeadIn(query, versions, version));
   }
 
   /** A query with a window that draws on the next pane and closes after a time, if there is one. */

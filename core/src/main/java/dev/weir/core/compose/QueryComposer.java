@@ -135,6 +135,11 @@ final class QueryComposer {
     return history.firstPaneMs(windows.endAfter(startedMs));
   }
 
+  /** When the first window that it publishes closes. */
+  long firstCloseMs() {
+    return composition.closeMs(windows.endAfter(startedMs));
+  }
+
   /** The start of the first pane that any window which closes after a time draws on. */
   long firstPaneClosingAfter(long timeMs) {
     return history.firstPaneMs(windows.endAfter(timeMs - composition.closeMs(0)));
@@ -172,6 +177,11 @@ final class QueryComposer {
 
   /** Takes every shard's result for the next pane. */
   void add(long paneMs, List<PaneResult> ofAllShards) {
+    add(paneMs, ofAllShards, false);
+  }
+
+  /** The same for a pane whose late and wild events an earlier version may have reported. */
+  void add(long paneMs, List<PaneResult> ofAllShards, boolean wasReported) {
     overdue.addAll(closeBy(paneMs, any -> true));
     // A shard to which no group can belong is left out, since it would only widen the bounds.
     List<PaneResult> panes =
@@ -182,6 +192,9 @@ final class QueryComposer {
     ShardPaneAnswer.of(columns, panes).forEach(answer -> add(paneMs, answer, counts));
     filling.forEach(sliceMs -> slices.get(sliceMs).pack());
     filling.clear();
+    if (wasReported) {
+      counts.forgetLateAndWild();
+    }
     history.add(paneMs, counts);
   }
 

@@ -51,9 +51,6 @@ class RandomChangesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Known issue: CHANGE-3, a changed query's first recount counts late events again",
-      withExceptions = AssertionError.class)
   void recountsCountNoLateEventTwice() {
     forEachJob(
         false,
@@ -73,6 +70,34 @@ class RandomChangesTest {
                 .isGreaterThanOrEqualTo((int) counted);
           }
         });
+  }
+
+  /** Every version has the same windows and filter here, so the count can be held to the log. */
+  @Test
+  void recountsCountEveryLateEventOnceAcrossChangesOfColumnsAndPanes() {
+    AtomicInteger checked = new AtomicInteger();
+    forEachJob(
+        false,
+        (job, random) -> {
+          RandomQuery query = job.queries.firstEntry().getValue();
+          var kinds =
+              job.queries.values().stream()
+                  .map(q -> List.of(q.windows(), q.time(), q.latenessSeconds(), q.leastCost()));
+          if (query.isInEventTime() && kinds.distinct().count() == 1) {
+            List<ComposedWindow> windows =
+                job.publish(true).stream().map(each -> each.composed().orElseThrow()).toList();
+            ComposedQuery how = windows.get(0).composition();
+            long fromMs = windows.get(0).closeMs();
+            long toMs = windows.get(windows.size() - 1).closeMs();
+            assertThat(job.log)
+                .filteredOn(e -> fromMs <= e.arrivedMs() && e.arrivedMs() < toMs)
+                .filteredOn(e -> e.cost() >= query.leastCost())
+                .filteredOn(e -> e.arrivedMs() >= how.closeMs(how.windows().endAfter(e.madeMs())))
+                .hasSize(windows.stream().skip(1).mapToInt(w -> (int) w.eventsLate()).sum());
+            checked.incrementAndGet();
+          }
+        });
+    assertThat(checked).hasPositiveValue();
   }
 
   private static String label(long fromMs, long toMs) {

@@ -12,6 +12,7 @@ import dev.weir.engine.JobHistory;
 import dev.weir.engine.JobManifest;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.JsonRecords;
+import dev.weir.tools.verify.truth.QueryTruth.FirstWindow;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -60,7 +61,7 @@ record JobVersionUnderAudit(JobHistory history, JobManifest manifest) {
    * Like {@link #firstEndsMs}, but a query that carries on its predecessor's open windows is taken
    * to have begun when the predecessor did.
    */
-  Map<String, Long> firstEverEndsMs() {
+  private Map<String, Long> firstEverEndsMs() {
     Optional<JobVersionUnderAudit> before =
         previous().map(each -> new JobVersionUnderAudit(history, each));
     Map<String, Long> earlierEnds =
@@ -75,6 +76,35 @@ record JobVersionUnderAudit(JobHistory history, JobManifest manifest) {
       }
     }
     return ends;
+  }
+
+  Map<String, FirstWindow> firstWindows() {
+    Map<String, FirstWindow> firsts = new HashMap<>();
+    firstEverEndsMs()
+        .forEach((name, endMs) -> firsts.put(name, new FirstWindow(endMs, reportedUntilMs(name))));
+    return firsts;
+  }
+
+  /** When an earlier version last closed a window of a query in event time, or 0. */
+  private long reportedUntilMs(String name) {
+    if (previous().isEmpty()) {
+      return 0;
+    }
+    JobVersionUnderAudit before = new JobVersionUnderAudit(history, previous().get());
+    long changeMs = manifest.firstWindowMs();
+    for (Query query : before.job().queries()) {
+      if (query.name().equals(name) && query.isInEventTime()) {
+        ResultSchedule schedule = ResultSchedule.of(before.job(), query);
+        long lastEndMs =
+            schedule
+                .windows()
+                .endAtOrBefore(changeMs - (job().composes(name) ? schedule.latenessMs() : 0));
+        if (lastEndMs >= before.firstEverEndsMs().get(name)) {
+          return Math.min(changeMs, lastEndMs + schedule.latenessMs());
+        }
+      }
+    }
+    return before.reportedUntilMs(name);
   }
 
   /** When a change last gave a query other windows than it had, or 0. */

@@ -181,7 +181,7 @@ public final class Verifier {
     Audit audit = new Audit(job, shards, options.scope());
     version.ifPresent(own -> audit.oweFrom(own.firstEndsMs()));
     if (beginsAtManifest()) {
-      audit.queriesBeganWith(version.orElseThrow().firstEverEndsMs());
+      audit.queriesBeganWith(version.orElseThrow().firstWindows());
     }
     String topic = options.results().orElse(new TopicNames(job.namespace()).results());
     InProcessGatewayTotals totals = new InProcessGatewayTotals(job, shards.orElse(0));

@@ -42,7 +42,7 @@ public final class Audit {
   private final PublishedWindows answers;
   private final PublishedWindows recounts;
   private final RecountAudit recountAudit;
-  private final Map<String, Long> firstEverEndsMs = new HashMap<>();
+  private final Map<String, QueryTruth.FirstWindow> firstWindows = new HashMap<>();
   private Function<WindowRange, Map<String, TotalsSource>> totals = span -> Map.of();
 
   /** If {@code shards} is empty, each window may say for itself how many it has. */
@@ -52,7 +52,7 @@ public final class Audit {
     this.scope = scope;
     answers = new PublishedWindows(job);
     recounts = new PublishedWindows(job);
-    recountAudit = new RecountAudit(job, shards, answers, recounts, firstEverEndsMs);
+    recountAudit = new RecountAudit(job, shards, answers, recounts, firstWindows);
   }
 
   public void add(ResultWithCommitTime delivery) {
@@ -67,8 +67,8 @@ public final class Audit {
   /**
    * Tells it where each query's first window ends, if the census may have begun at another time.
    */
-  public void queriesBeganWith(Map<String, Long> endsMs) {
-    firstEverEndsMs.putAll(endsMs);
+  public void queriesBeganWith(Map<String, QueryTruth.FirstWindow> firsts) {
+    firstWindows.putAll(firsts);
   }
 
   /** Takes a record of the recounts topic. */
@@ -226,7 +226,7 @@ public final class Audit {
       if (scope == Scope.EVERYTHING) {
         checks.checkCounts(counts);
       }
-      WindowRange reported = truth.reportedBy(answer.endMs(), firstEverEndsMs);
+      WindowRange reported = truth.reportedBy(answer.endMs(), firstWindows);
       if (query.isInEventTime() && answer.isWhollyExact() && answers.showsExact(query, reported)) {
         checks.checkUnplaced(truth.unplaced(reported));
       }

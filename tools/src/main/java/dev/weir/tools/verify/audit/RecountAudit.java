@@ -20,19 +20,19 @@ final class RecountAudit {
   private final OptionalInt shards;
   private final PublishedWindows results;
   private final PublishedWindows recounts;
-  private final Map<String, Long> firstEverEndsMs;
+  private final Map<String, QueryTruth.FirstWindow> firstWindows;
 
   RecountAudit(
       Job job,
       OptionalInt shards,
       PublishedWindows results,
       PublishedWindows recounts,
-      Map<String, Long> firstEverEndsMs) {
+      Map<String, QueryTruth.FirstWindow> firstWindows) {
     this.job = job;
     this.shards = shards;
     this.results = results;
     this.recounts = recounts;
-    this.firstEverEndsMs = firstEverEndsMs;
+    this.firstWindows = firstWindows;
   }
 
   /** How many windows of a span are due a recount and have none. */
@@ -182,7 +182,7 @@ final class RecountAudit {
           .check(truth.answer(endMs), true);
       checks.checkCounts(truth.counts(endMs));
       if (recount.query().isInEventTime()) {
-        checks.checkUnplaced(truth.unplaced(truth.reportedBy(endMs, firstEverEndsMs)));
+        checks.checkUnplaced(truth.unplaced(truth.reportedBy(endMs, firstWindows)));
       }
     }
     for (AuditReport.Violation violation : found.violations()) {

@@ -47,19 +47,28 @@ public final class QueryTruth {
   }
 
   /**
-   * The panes whose late and wild events a window reports: those of its last slide or, if it is its
-   * query's first, all that it draws on.
+   * A query's first window.
    *
-   * @param firstEndsMs by query, the end of its first window; one that is absent began with the
-   *     census
+   * @param reportedUntilMs a query that it replaced reported the late and wild events up to here
    */
-  public WindowRange reportedBy(long endMs, Map<String, Long> firstEndsMs) {
-    long firstEndMs =
-        firstEndsMs.getOrDefault(query.name(), schedule.firstEndMs(census.span().fromMs()));
+  public record FirstWindow(long endMs, long reportedUntilMs) {}
+
+  /**
+   * The panes whose late and wild events a window reports: those of its last slide or, if it is its
+   * query's first, all that it draws on and that were not reported before.
+   *
+   * @param firsts by query; one that is absent began with the census
+   */
+  public WindowRange reportedBy(long endMs, Map<String, FirstWindow> firsts) {
+    FirstWindow first =
+        firsts.getOrDefault(
+            query.name(), new FirstWindow(schedule.firstEndMs(census.span().fromMs()), 0));
     long closeMs = endMs + schedule.latenessMs();
-    return endMs == firstEndMs
-        ? arrivals(endMs)
-        : new WindowRange(closeMs - schedule.slideMs(), closeMs);
+    long fromMs =
+        endMs == first.endMs()
+            ? Math.max(arrivals(endMs).fromMs(), job.windowOf(first.reportedUntilMs()))
+            : closeMs - schedule.slideMs();
+    return new WindowRange(Math.min(fromMs, closeMs), closeMs);
   }
 
   /** Whether the census has all that the log was given for a window. */
