@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** The reverse of a {@link BlockEncoder}. It throws on anything that no merger would write. */
 final class BlockDecoder {
@@ -62,6 +63,15 @@ final class BlockDecoder {
         Boolean.parseBoolean(metadata.get("late")),
         group.stream().map(BlockDecoder::fieldOf).toList(),
         measures);
+  }
+
+  /** It looks at one column, and makes no rows. */
+  static boolean hasEstimates(ArrowTable table) {
+    Struct columns = table.columns();
+    Texts bases = columns.find("as_cut", Struct.class).orElse(columns).get("basis", Texts.class);
+    return IntStream.range(0, table.rows())
+        .filter(row -> row == 0 || changesAt(bases, row))
+        .anyMatch(row -> Result.Basis.valueOf(constant(bases, row)) != Result.Basis.EXACT);
   }
 
   private static Field fieldOf(ArrowColumn column) {

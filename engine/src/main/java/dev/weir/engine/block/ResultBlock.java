@@ -5,7 +5,6 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.ResultColumn;
-import dev.weir.core.merge.Result;
 import dev.weir.core.merge.ResultRows;
 import dev.weir.engine.arrow.ArrowTable;
 import dev.weir.kafka.BlockHeader;
@@ -110,10 +109,13 @@ public record ResultBlock(Heading heading, Rows published, Optional<Rows> asCut)
         .toList();
   }
 
-  /** Whether any row is not exact between its cuts. */
-  public boolean hasEstimates() {
-    return betweenCuts().columns.distinctFlags().stream()
-        .anyMatch(flags -> flags.basis() != Result.Basis.EXACT);
+  /** Whether any row of a stream is not exact between its cuts. False for junk. */
+  public static boolean hasEstimates(ByteBuffer stream) {
+    try {
+      return BlockDecoder.hasEstimates(ArrowTable.parse(stream));
+    } catch (RuntimeException junk) {
+      return false;
+    }
   }
 
   /** As Arrow streams, each small enough for a record. There is none if it has no rows. */

@@ -27,11 +27,12 @@ import dev.weir.engine.transaction.Ledger;
 import dev.weir.engine.transaction.TransactionalId;
 import dev.weir.engine.transaction.WriterTimeouts;
 import dev.weir.kafka.BlockHeader;
-import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.JobVersionHeader;
 import dev.weir.kafka.KafkaFutures;
-import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
+import dev.weir.kafka.follow.FollowFrom;
+import dev.weir.kafka.follow.Inbox;
+import dev.weir.kafka.follow.TopicFollower.Lane;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,7 +45,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
 import org.apache.kafka.common.KafkaException;
@@ -85,7 +85,6 @@ final class RecountPublisher implements AutoCloseable {
   private final List<TopicPartition> results;
   private final List<MessageFragments> paneFragments;
   private final FencedWriter writer;
-  private final KafkaConsumer<byte[], byte[]> follower;
 
   // For each shard, of the result that is being read.
   private final boolean[] hasEstimatedRows;
@@ -94,6 +93,8 @@ final class RecountPublisher implements AutoCloseable {
 
   private final AwaitedSchemas awaitedSchemas = new AwaitedSchemas();
 
+  // From the claim on.
+  private Inbox news;
   private RecountBacklog backlog;
   private StragglerNotices notices;
   private String recountsId;
@@ -120,17 +121,6 @@ final class RecountPublisher implements AutoCloseable {
     hasEstimatedRows = new boolean[shards];
     needs = new Need[shards];
     Arrays.fill(needs, Need.NONE);
-    follower =
-        context
-            .kafka()
-            .consumer(
-                Map.of(
-                    "fetch.max.wait.ms",
-                    5000,
-                    "request.timeout.ms",
-                    7000,
-                    "max.poll.records",
-                    2000));
   }
 
   /** It outlasts the instances that use it, since it learns from their failures. */
@@ -188,9 +178,8 @@ final class RecountPublisher implements AutoCloseable {
     notices = new StragglerNotices(context, reader);
     notices.unansweredMs().forEach(this::reopenWindowBefore);
     followed = results;
-    follower.assign(followedAndLedger());
-    follower.seek(ledger.partition(), claim);
-    results.forEach(each -> follower.seek(each, backlog.resultOffset(each.partition())));
+    news = new Inbox(context.kafka(), Lane.CONTROL, ledger.partition(), FollowFrom.offset(claim));
+    results.forEach(each -> follow(each, backlog.resultOffset(each.partition())));
     return backlog;
   }
 
@@ -203,8 +192,8 @@ final class RecountPublisher implements AutoCloseable {
     return ledger.isOwn(record) ? SchemaMiss.parse(record.value()) : Optional.empty();
   }
 
-  private List<TopicPartition> followedAndLedger() {
-    return Stream.concat(followed.stream(), Stream.of(ledger.partition())).toList();
+  private void follow(TopicPartition partition, long offset) {
+    news.follow(Lane.RESULTS, partition, FollowFrom.offset(offset));
   }
 
   private void followPanesIfAny() {
@@ -214,8 +203,7 @@ final class RecountPublisher implements AutoCloseable {
       List<TopicPartition> panes =
           IntStream.range(0, shards).mapToObj(s -> new TopicPartition(topics.panes(), s)).toList();
       followed = Stream.concat(results.stream(), panes.stream()).toList();
-      follower.assign(followedAndLedger());
-      panes.forEach(each -> follower.seek(each, backlog.paneOffset(each.partition())));
+      panes.forEach(each -> follow(each, backlog.paneOffset(each.partition())));
     }
   }
 
@@ -261,13 +249,9 @@ final class RecountPublisher implements AutoCloseable {
   /** Waits a moment for news. It gives results to the backlog, and returns readers' reports. */
   List<PartitionRecountOutcome> poll(Duration wait) {
     followPanesIfAny();
-    if (backlog.isFull()) {
-      follower.pause(followed);
-    } else {
-      follower.resume(followed);
-    }
+    news.pauseOnly(backlog.isFull() ? followed : List.of());
     List<PartitionRecountOutcome> reports = new ArrayList<>();
-    for (var record : DamagedBatches.pollPast(follower, wait)) {
+    for (var record : news.take(wait.toMillis())) {
       if (record.topic().equals(topics.results())) {
         takeResult(record);
       } else if (record.topic().equals(topics.panes())) {
@@ -282,16 +266,13 @@ final class RecountPublisher implements AutoCloseable {
   }
 
   private void takeResult(ConsumerRecord<byte[], byte[]> record) {
-    if (BlockHeader.isCovered(record.headers())) {
-      return;
-    }
     int shard = record.partition();
     Optional<PublishedWindowSummary> window =
         PublishedWindowSummary.of(record, context.history().covering(record));
     if (window.isEmpty()) {
       hasEstimatedRows[shard] =
           hasEstimatedRows[shard]
-              || ResultBlock.in(record)
+              || BlockHeader.blockIn(record.headers())
                   .map(ResultBlock::hasEstimates)
                   .orElseGet(() -> rows.isEstimatedRow(record.value()));
       return;
@@ -333,7 +314,7 @@ final class RecountPublisher implements AutoCloseable {
       }
       for (TopicPartition panes :
           followed.subList(shards, Math.min(followed.size(), shards + version.shards()))) {
-        if (follower.position(panes, Duration.ofSeconds(5)) >= reader.end(panes)) {
+        if (news.hasHandedOver(panes, reader.end(panes))) {
           backlog.passPanes(
               panes.partition(),
               version.firstWindowMs(),
@@ -442,6 +423,8 @@ final class RecountPublisher implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
-    KafkaSettings.closeNow(follower);
+    if (news != null) {
+      news.close();
+    }
   }
 }

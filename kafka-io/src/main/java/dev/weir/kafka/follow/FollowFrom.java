@@ -1,17 +1,31 @@
 package dev.weir.kafka.follow;
 
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsResult.ListOffsetsResultInfo;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 
-/** Where following begins, and begins again if the partition no longer has the next offset. */
-public record FollowFrom(OffsetSpec place, int offsetsBack) {
+/**
+ * Where following begins, and begins again if the partition no longer has the next offset.
+ *
+ * @param first if present, the offset to try before that
+ */
+public record FollowFrom(OffsetSpec place, int offsetsBack, OptionalLong first) {
   public static final FollowFrom BEGINNING = new FollowFrom(OffsetSpec.earliest(), 0);
   public static final FollowFrom LAST_RECORD = new FollowFrom(OffsetSpec.latest(), 1);
   public static final FollowFrom END = new FollowFrom(OffsetSpec.latest(), 0);
+
+  public FollowFrom(OffsetSpec place, int offsetsBack) {
+    this(place, offsetsBack, OptionalLong.empty());
+  }
+
+  /** An offset, or the beginning if the partition does not have it. */
+  public static FollowFrom offset(long offset) {
+    return new FollowFrom(OffsetSpec.earliest(), 0, OptionalLong.of(offset));
+  }
 
   /** The first record stamped at or after a time, or else the end. */
   public static FollowFrom time(long timeMs) {

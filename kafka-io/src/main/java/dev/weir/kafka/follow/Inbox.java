@@ -1,37 +1,75 @@
 package dev.weir.kafka.follow;
 
+import dev.weir.kafka.BlockHeader;
 import dev.weir.kafka.KafkaSettings;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 
 /**
- * Keeps the records of a followed partition until a thread of its own asks for them. While it is
- * full, the partition is not fetched.
+ * Keeps the records of followed partitions until a thread of its own asks for them. While it is
+ * full, the partitions are not fetched.
  */
 public final class Inbox implements AutoCloseable {
   private static final int FULL_BYTES = 8 << 20;
   private static final int OVERHEAD_BYTES = 200;
 
-  private final TopicFollower.Following following;
+  private final KafkaSettings kafka;
+  private final Map<TopicPartition, TopicFollower.Following> following = new HashMap<>();
+  private Set<TopicPartition> paused = Set.of();
   private List<ConsumerRecord<byte[], byte[]>> waiting = new ArrayList<>();
   private long bytes;
   private Throwable fatal;
 
   public Inbox(
       KafkaSettings kafka, TopicFollower.Lane lane, TopicPartition partition, FollowFrom from) {
-    synchronized (this) {
-      following =
-          TopicFollower.follow(kafka, lane, partition, from, RecordSink.of(this::add), this::fail);
-    }
+    this.kafka = kafka;
+    follow(lane, partition, from);
+  }
+
+  /** Adds a partition that it does not follow yet. */
+  public synchronized void follow(
+      TopicFollower.Lane lane, TopicPartition partition, FollowFrom from) {
+    following.put(
+        partition,
+        TopicFollower.follow(kafka, lane, partition, from, RecordSink.of(this::add), this::fail));
+  }
+
+  /** Stops fetching these partitions, and goes on with all others. */
+  public synchronized void pauseOnly(Collection<TopicPartition> partitions) {
+    paused = Set.copyOf(partitions);
+    holdOrRelease();
+  }
+
+  /** Whether all before an offset has been taken. Only the lane of results keeps track. */
+  public synchronized boolean hasHandedOver(TopicPartition partition, long end) {
+    return following.get(partition).reached() >= end
+        && waiting.stream()
+            .noneMatch(
+                each ->
+                    each.offset() < end
+                        && partition.equals(new TopicPartition(each.topic(), each.partition())));
+  }
+
+  private void holdOrRelease() {
+    following.forEach(
+        (partition, it) -> it.hold(bytes >= FULL_BYTES || paused.contains(partition)));
   }
 
   private synchronized void add(ConsumerRecord<byte[], byte[]> record) {
     waiting.add(record);
     bytes += record.value().length + OVERHEAD_BYTES;
-    following.hold(bytes >= FULL_BYTES);
+    bytes += BlockHeader.blockIn(record.headers()).map(ByteBuffer::remaining).orElse(0);
+    if (bytes >= FULL_BYTES) {
+      holdOrRelease();
+    }
     notifyAll();
   }
 
@@ -60,12 +98,13 @@ public final class Inbox implements AutoCloseable {
     var taken = waiting;
     waiting = new ArrayList<>();
     bytes = 0;
-    following.hold(false);
+    holdOrRelease();
     return taken;
   }
 
   @Override
-  public void close() {
-    following.close();
+  public synchronized void close() {
+    following.values().forEach(TopicFollower.Following::close);
+    following.clear();
   }
 }

@@ -1,5 +1,6 @@
 package dev.weir.kafka.follow;
 
+import dev.weir.kafka.BlockHeader;
 import dev.weir.kafka.DamagedBatches;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.RepeatedFailure;
@@ -22,6 +23,7 @@ import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.WakeupException;
@@ -38,8 +40,14 @@ import org.apache.kafka.common.errors.WakeupException;
 public final class TopicFollower {
   /** Each has its own connections, so that neither waits behind the other's records. */
   public enum Lane {
-    CONTROL(1000, 20),
-    RESCUE(500, 0);
+    CONTROL(1000, 20, Integer.MAX_VALUE),
+    RESCUE(500, 0, Integer.MAX_VALUE),
+
+    /**
+     * For results and other bulk. Its sinks get no row that a {@linkplain BlockHeader block}
+     * covers, and most such rows are never unpacked.
+     */
+    RESULTS(1000, 0, 100);
 
     /**
      * How long an idle broker holds a fetch. A record ends the wait, but a new partition does not.
@@ -49,7 +57,11 @@ public final class TopicFollower {
     /** A pause after each fetch, so that a thousand nodes' reports do not cost a fetch each. */
     private final long gatherMs;
 
-    Lane(int waitMs, long gatherMs) {
+    /** How many records are unpacked before any is looked at. */
+    private final int recordsPerPoll;
+
+    Lane(int waitMs, long gatherMs, int recordsPerPoll) {
+      this.recordsPerPoll = recordsPerPoll;
       this.waitMs = waitMs;
       this.gatherMs = gatherMs;
     }
@@ -62,6 +74,9 @@ public final class TopicFollower {
   private static final long RETRY_MS = 100;
   private static final long SET_ASIDE_MS = 1000;
 
+  /** A leap throws away what has been fetched, so fewer rows are cheaper to unpack. */
+  private static final long SHORTEST_LEAP = 1000;
+
   /** One sink's interest in one partition. */
   public static final class Following implements AutoCloseable {
     private final SharedClients.Lease<TopicFollower> follower;
@@ -71,10 +86,11 @@ public final class TopicFollower {
     private final Consumer<Throwable> onFatal;
     private final RepeatedFailure failures;
     private volatile boolean isHeld;
+    private volatile long reached;
 
     // The follower's thread owns these.
     private CompletableFuture<Long> search;
-    private long next = UNKNOWN;
+    private long next;
     private long resumesNs = System.nanoTime();
 
     private Following(
@@ -86,9 +102,15 @@ public final class TopicFollower {
       this.follower = follower;
       this.partition = partition;
       this.from = from;
+      next = from.first().orElse(UNKNOWN);
       this.sink = sink;
       this.onFatal = onFatal;
       failures = new RepeatedFailure("Partition " + partition + " cannot be read");
+    }
+
+    /** The sink has had every record before this offset. It moves past transactions' markers. */
+    long reached() {
+      return reached;
     }
 
     void hold(boolean held) {
@@ -137,7 +159,7 @@ public final class TopicFollower {
                 "auto.offset.reset",
                 "none",
                 "max.poll.records",
-                Integer.MAX_VALUE));
+                lane.recordsPerPoll));
     admin = kafka.admin();
     Thread thread = new Thread(this::run, "weir-follow-" + lane.name().toLowerCase(Locale.ROOT));
     thread.setDaemon(true);
@@ -230,6 +252,9 @@ public final class TopicFollower {
     }
     try {
       consumer.poll(Duration.ofMillis(lane.waitMs)).forEach(this::deliver);
+      if (lane == Lane.RESULTS) {
+        reading.forEach(this::moveOn);
+      }
     } catch (LogTruncationException e) {
       e.partitions()
           .forEach(
@@ -245,6 +270,20 @@ public final class TopicFollower {
           .forEach(each -> each.setAside(e));
     } catch (KafkaException e) {
       getPast(DamagedBatches.blamedBy(e, consumer));
+    }
+  }
+
+  /** Leaps over the rows that no sink wants, and tells the sinks how far they have come. */
+  private void moveOn(TopicPartition partition, List<Following> sinks) {
+    try {
+      long position = consumer.position(partition, Duration.ZERO);
+      long wanted = sinks.stream().mapToLong(each -> each.next).min().orElseThrow();
+      if (wanted > position && wanted != Long.MAX_VALUE) {
+        consumer.seek(partition, wanted);
+      }
+      sinks.forEach(each -> each.reached = position);
+    } catch (TimeoutException beingCheckedWithANewLeader) {
+      // A later round sees to it.
     }
   }
 
@@ -273,9 +312,11 @@ public final class TopicFollower {
   private void deliver(ConsumerRecord<byte[], byte[]> record) {
     for (Following each : reading.get(new TopicPartition(record.topic(), record.partition()))) {
       if (record.offset() >= each.next) {
-        each.next = record.offset() + 1;
+        each.next = record.offset() + 1 + rowsToLeapAfter(record);
         try {
-          each.sink.take(record);
+          if (lane != Lane.RESULTS || !BlockHeader.isCovered(record.headers())) {
+            each.sink.take(record);
+          }
           each.failures.succeeded();
         } catch (RuntimeException e) {
           each.next = Long.MAX_VALUE;
@@ -285,6 +326,18 @@ public final class TopicFollower {
       }
     }
     failures.succeeded();
+  }
+
+  /**
+   * Another writer's records among those rows are lost too. No header can lead far past the end.
+   */
+  private long rowsToLeapAfter(ConsumerRecord<byte[], byte[]> record) {
+    long rows = lane == Lane.RESULTS ? BlockHeader.coveredAfter(record.headers()) : 0;
+    if (rows < SHORTEST_LEAP) {
+      return 0;
+    }
+    var partition = new TopicPartition(record.topic(), record.partition());
+    return rows <= consumer.currentLag(partition).orElse(0) + lane.recordsPerPoll ? rows : 0;
   }
 
   private static void pause(long millis) {
