@@ -31,6 +31,7 @@
     <test.limit>junit.jupiter.execution.timeout.default = 15 m</test.limit>
     <surefire.timeout>1800</surefire.timeout>
     <failsafe.timeout>9000</failsafe.timeout>
+    <formatter.version>1.28.0</formatter.version>
   </properties>
 
   <!-- Every version is pinned here and nowhere else. -->
@@ -399,7 +400,7 @@
         <configuration>
           <java>
             <googleJavaFormat>
-              <version>1.28.0</version>
+              <version>${formatter.version}</version>
             </googleJavaFormat>
           </java>
         </configuration>
@@ -408,6 +409,16 @@
   </build>
 
   <profiles>
+    <!-- No release of the formatter runs on both JDK 17 and JDK 25. These two are the closest. -->
+    <profile>
+      <id>new-jdk</id>
+      <activation>
+        <jdk>[21,)</jdk>
+      </activation>
+      <properties>
+        <formatter.version>1.30.0</formatter.version>
+      </properties>
+    </profile>
     <!-- Builds the Flink job that Weir is compared with (journal/flink-baseline.md). Off because Flink is a
          large download; scripts/flink-baseline and scripts/test turn it on. No gain was measured. -->
     <profile>
