@@ -29,6 +29,7 @@ public final class JsonDecoder implements Decoder {
 
   private final int[] strata;
   private final boolean[] isOptional;
+  private final boolean hasOptionalStrata;
   private final int[] summed;
   private final boolean peeksSizes;
 
@@ -51,6 +52,7 @@ public final class JsonDecoder implements Decoder {
     for (int i = 0; i < strata.length; i++) {
       isOptional[i] = fields.get(strata[i]).optional();
     }
+    hasOptionalStrata = IntStream.of(strata).anyMatch(field -> fields.get(field).optional());
     summed = job.summedFields().stream().mapToInt(f -> f).filter(f -> f < fields.size()).toArray();
     peeksSizes = job.peek() && summed.length > 0;
 
@@ -148,6 +150,20 @@ public final class JsonDecoder implements Decoder {
       // The field is null or bad, and so it adds nothing.
       into.setNumber(field, 0);
     }
+  }
+
+  @Override
+  public boolean canDecodeAhead() {
+    return events.knowsShapes();
+  }
+
+  @Override
+  public boolean decodeAhead(byte[] buffer, int start, int length, Event into) {
+    boolean isValid = events.decodeByShape(buffer, start, length, into);
+    for (int i = 0; hasOptionalStrata && i < strata.length; i++) {
+      isValid &= into.has(strata[i]); // A peek gives up at a null.
+    }
+    return isValid;
   }
 
   @Override

@@ -114,6 +114,20 @@ public interface Decoder {
    */
   boolean peek(byte[] buffer, int start, int length, Event into);
 
+  /** Whether {@link #decodeAhead} may succeed at present. */
+  default boolean canDecodeAhead() {
+    return false;
+  }
+
+  /**
+   * Decodes an event that is not yet in hand, if that costs no more than a {@link #peek} would.
+   *
+   * @return true only if it is valid, and a peek would find the same stratum and sizes
+   */
+  default boolean decodeAhead(byte[] buffer, int start, int length, Event into) {
+    return false;
+  }
+
   /**
    * Validates the whole event and sets every field.
    *

@@ -19,6 +19,7 @@ public final class Stratum implements Comparable<Stratum> {
   public static final Stratum OVERFLOW = new Stratum(new byte[] {(byte) 0xFE});
 
   private static final byte END = (byte) 0xFF;
+  private static final int SHORT_TEXT = 2 * Long.BYTES;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -42,20 +43,24 @@ public final class Stratum implements Comparable<Stratum> {
 
   /** The same with another limit. */
   public static int spell(int[] fields, Event event, byte[] into, int mostBytes) {
-    int length = 0;
+    return spell(fields, event, into, 0, mostBytes);
+  }
+
+  /** The same between two positions. It gives its end, and may write over what follows that. */
+  public static int spell(int[] fields, Event event, byte[] into, int from, int limit) {
+    int at = from;
     for (int field : fields) {
       if (event.isNumber(field)) {
-        length = append(event.number(field), into, length, mostBytes);
+        at = append(event.number(field), into, at, limit);
       } else {
         byte[] text = event.textBuffer(field);
-        length =
-            append(text, event.textStart(field), event.textLength(field), into, length, mostBytes);
+        at = append(text, event.textStart(field), event.textLength(field), into, at, limit);
       }
-      if (length < 0) {
+      if (at < 0) {
         return -1;
       }
     }
-    return length;
+    return at;
   }
 
   private static int append(
@@ -63,7 +68,15 @@ public final class Stratum implements Comparable<Stratum> {
     if (length >= mostBytes - at) {
       return -1;
     }
-    System.arraycopy(text, start, into, at, length);
+    // A copy of a fixed length needs no call, and no branch that depends on the text.
+    if (length <= SHORT_TEXT
+        && start <= text.length - SHORT_TEXT
+        && at <= into.length - SHORT_TEXT) {
+      WORD.set(into, at, (long) WORD.get(text, start));
+      WORD.set(into, at + Long.BYTES, (long) WORD.get(text, start + Long.BYTES));
+    } else {
+      System.arraycopy(text, start, into, at, length);
+    }
     into[at + length] = END;
     return at + length + 1;
   }

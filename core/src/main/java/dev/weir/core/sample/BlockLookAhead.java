@@ -2,6 +2,7 @@ package dev.weir.core.sample;
 
 import static dev.weir.core.sample.EventBlock.MOST_EVENTS;
 
+import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
 
 /**
@@ -14,6 +15,7 @@ final class BlockLookAhead {
   private static final byte[] NO_BYTES = {};
 
   final EventBlock block = new EventBlock();
+  final UnkeyedEvents unkeyed;
 
   // By event. A key that is unknown now may have a stratum by its turn.
   final int[] numbers = new int[MOST_EVENTS];
@@ -30,13 +32,18 @@ final class BlockLookAhead {
   private final ThresholdCache gates;
   private final StratumTable strata;
   private final boolean peeksByDecoding;
-  private final int[] expectedStarts = new int[MOST_EVENTS];
-  private final int[] expectedLengths = new int[MOST_EVENTS];
 
-  BlockLookAhead(Decoder decoder, ThresholdCache gates, StratumTable strata) {
+  // Some of the block's events: first those to peek at, and then those that are expected.
+  private final int[] listedIndexes = new int[MOST_EVENTS];
+  private final int[] listedStarts = new int[MOST_EVENTS];
+  private final int[] listedLengths = new int[MOST_EVENTS];
+  private final long[] listedSizes = new long[MOST_EVENTS];
+
+  BlockLookAhead(CompiledJob compiled, Decoder decoder, ThresholdCache gates, StratumTable strata) {
     this.decoder = decoder;
     this.gates = gates;
     this.strata = strata;
+    unkeyed = new UnkeyedEvents(compiled, decoder, strata);
     peeksByDecoding = !decoder.gainsByShedding();
   }
 
@@ -45,57 +52,54 @@ final class BlockLookAhead {
     int count = at.takeBlock(block);
     byte[] buffer = at.buffer();
     strata.findKeys(buffer, block.keyStarts, block.keyLengths, count, numbers);
-    hasPeeked =
-        !decodesAll
-            && mayShed(count)
-            && decoder.peekSoleSizes(
-                buffer, block.valueStarts, block.valueLengths, count, soleSizes);
+    unkeyed.take(buffer, block, count);
+    hasPeeked = !decodesAll && peek(buffer, count, decodeStream, at.offset());
     if (decodesAll || peeksByDecoding) {
       decoder.expect(buffer, block.valueStarts, block.valueLengths, count);
     } else {
-      int expected =
-          hasPeeked ? listUnshed(count, decodeStream, at.offset()) : listUnsampled(count);
-      decoder.expect(buffer, expectedStarts, expectedLengths, expected);
+      // A decoder that is quick with single events has no use for a list.
+      int expected = decoder.canDecodeAhead() ? 0 : listUnshed(count);
+      decoder.expect(buffer, listedStarts, listedLengths, expected);
     }
     return count;
   }
 
   /** The buffer is about to be reused. */
   void finish() {
-    decoder.expect(NO_BYTES, expectedStarts, expectedLengths, 0);
+    decoder.expect(NO_BYTES, listedStarts, listedLengths, 0);
   }
 
-  /** Judges by the first few events, since peeking at all is wasted while hardly any is sampled. */
-  private boolean mayShed(int count) {
-    for (int i = 0; i < Math.min(count, 4); i++) {
-      if (gates.isShedding(strata.gateOf(numbers[i]))) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  /** An event of unknown size is left out, as most are shed. */
-  private int listUnshed(int count, long decodeStream, long firstOffset) {
+  /** Peeks only at the events whose strata are being sampled, as the rest will be decoded. */
+  private boolean peek(byte[] buffer, int count, long decodeStream, long firstOffset) {
     int listed = 0;
     for (int i = 0; i < count; i++) {
+      soleSizes[i] = -1;
+      listedIndexes[listed] = i;
+      listedStarts[listed] = block.valueStarts[i];
+      listedLengths[listed] = block.valueLengths[i];
+      listed += gates.shedding(strata.gateOf(numbers[i]));
+    }
+    if (listed == 0
+        || !decoder.peekSoleSizes(buffer, listedStarts, listedLengths, listed, listedSizes)) {
+      return false;
+    }
+    for (int each = 0; each < listed; each++) {
+      int i = listedIndexes[each];
+      soleSizes[i] = listedSizes[each];
       ranks[i] = SamplingStage.rank(decodeStream, firstOffset + i);
-      int gate = strata.gateOf(numbers[i]);
-      expectedStarts[listed] = block.valueStarts[i];
-      expectedLengths[listed] = block.valueLengths[i];
-      listed += gates.keeps(gate, (double) soleSizes[i], ranks[i]);
     }
-    return listed;
+    return true;
   }
 
-  /** Those that have no key, or whose stratum is decoded in full for now. */
-  private int listUnsampled(int count) {
+  /** An event of unknown size in a stratum that is being sampled is left out, as most are shed. */
+  private int listUnshed(int count) {
     int listed = 0;
     for (int i = 0; i < count; i++) {
-      if (!gates.isShedding(strata.gateOf(numbers[i]))) {
-        expectedStarts[listed] = block.valueStarts[i];
-        expectedLengths[listed++] = block.valueLengths[i];
-      }
+      int gate = strata.gateOf(numbers[i]);
+      listedStarts[listed] = block.valueStarts[i];
+      listedLengths[listed] = block.valueLengths[i];
+      int isDrawn = hasPeeked ? gates.keeps(gate, (double) soleSizes[i], ranks[i]) : 0;
+      listed += isDrawn | (1 - gates.shedding(gate));
     }
     return listed;
   }

@@ -38,6 +38,9 @@ final class EventSampler {
   private final double[] sizes;
   private final long[] plainValues;
 
+  /** Its row among the block's {@link UnkeyedEvents}, if it has one. */
+  private int row;
+
   /** What the current event is to a query for which it is invalid: only its key. */
   private final Event key;
 
@@ -65,7 +68,7 @@ final class EventSampler {
     this.rows = rows;
     compiled = setup.compiled();
     decoder = setup.decoder();
-    ahead = new BlockLookAhead(decoder, gates, strata);
+    ahead = new BlockLookAhead(compiled, decoder, gates, strata);
     terms = compiled.terms().toArray(CompiledJob.Term[]::new);
     channelOfTerm = compiled.terms().stream().mapToInt(CompiledJob.Term::channel).toArray();
     fieldOfChannel =
@@ -159,6 +162,7 @@ final class EventSampler {
   /** Goes to an event of the block, and gives the number of its key. */
   private int moveTo(EventBatch.Events at, int index) {
     at.moveTo(ahead.block, index);
+    row = ahead.unkeyed.rowOf(index);
     return ahead.numbers[index] != StratumTable.UNKNOWN ? ahead.numbers[index] : numberOfKey(at);
   }
 
@@ -175,7 +179,7 @@ final class EventSampler {
     boolean valid = decode(at);
     if (valid && valuesAreSizes) {
       takeSizes();
-      int number = at.keyLength() > 0 ? numberOfKey : strata.numberOfFields(event);
+      int number = at.keyLength() > 0 ? numberOfKey : enterFields();
       if (gates.decodesNext(strata.gateOf(number))) {
         gates.pass(strata.gateOf(number), sizes, partition);
         noteWhole(number);
@@ -196,8 +200,8 @@ final class EventSampler {
       return;
     } else if (keyed) {
       decoder.peekSizes(at.buffer(), at.valueStart(), at.valueLength(), event);
-    } else if (decoder.peek(at.buffer(), at.valueStart(), at.valueLength(), event)) {
-      number = strata.enterFields(event, partition);
+    } else if (recallRow() || decoder.peek(at.buffer(), at.valueStart(), at.valueLength(), event)) {
+      number = enterFields();
     } else { // An event whose group is unknown is always decoded.
       addUnpeeked(StratumTable.NO_KEY, decode(at), at.offset());
       return;
@@ -236,7 +240,7 @@ final class EventSampler {
       invalid.add(0, event, 1, partition, range != null);
       return;
     }
-    int number = keyed ? ofKey : strata.enterFields(event, partition);
+    int number = keyed ? ofKey : enterFields();
     StratumCell cell = strata.cellOf(number);
     if (cell == null) {
       addPlain(number, keyed, valid);
@@ -287,6 +291,20 @@ final class EventSampler {
         : strata.enterKey(at.buffer(), at.keyStart(), at.keyLength(), partition);
   }
 
+  private int enterFields() {
+    return row != UnkeyedEvents.NO_ROW
+        ? ahead.unkeyed.enter(row, partition)
+        : strata.enterFields(event, partition);
+  }
+
+  /** Sets all that is needed of an event that was decoded ahead, and says whether it was. */
+  private boolean recallRow() {
+    if (row != UnkeyedEvents.NO_ROW) {
+      ahead.unkeyed.setSizes(row, event);
+    }
+    return row != UnkeyedEvents.NO_ROW;
+  }
+
   private void takeSizes() {
     for (int channel = 1; channel < sizes.length; channel++) {
       sizes[channel] = value(event, channel);
@@ -295,6 +313,9 @@ final class EventSampler {
 
   private boolean decode(EventBatch.Events at) {
     decoded++;
+    if (recallRow()) {
+      return true;
+    }
     String reason = decoder.decode(at.buffer(), at.valueStart(), at.valueLength(), event);
     if (reason != null) {
       if (!event.hasBadFields()) {

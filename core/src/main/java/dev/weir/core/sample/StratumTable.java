@@ -69,6 +69,13 @@ final class StratumTable {
   @SuppressWarnings("unused")
   private long touched;
 
+  // For a block: those of its events that have keys, and the strata that have no cell.
+  private final int[] listedIndexes = new int[EventBlock.MOST_EVENTS];
+  private final int[] listedStarts = new int[EventBlock.MOST_EVENTS];
+  private final int[] listedLengths = new int[EventBlock.MOST_EVENTS];
+  private final int[] listedNumbers = new int[EventBlock.MOST_EVENTS];
+  private final int[] withoutCells = new int[EventBlock.MOST_EVENTS];
+
   private int room;
   private int roomLeft;
   private boolean isReplay;
@@ -113,21 +120,47 @@ final class StratumTable {
    * number holds until the partial ends, but an unknown key may come to have one.
    */
   void findKeys(byte[] buffer, int[] starts, int[] lengths, int count, int[] numbers) {
-    if (keys.size() < MANY || lengths[0] == 0) {
+    if (keys.size() < MANY) {
       for (int i = 0; i < count; i++) {
         numbers[i] = numberOfKey(buffer, starts[i], lengths[i]);
       }
       return;
     }
+    int listed = 0;
+    for (int i = 0; i < count; i++) {
+      numbers[i] = UNKNOWN;
+      listedIndexes[listed] = i;
+      listedStarts[listed] = starts[i];
+      listedLengths[listed] = lengths[i];
+      listed += -lengths[i] >>> 31;
+    }
+    findNames(buffer, listedStarts, listedLengths, listed, listedNumbers);
+    for (int i = 0; i < listed; i++) {
+      if (mayBeKey(buffer, listedStarts[i], listedLengths[i])) {
+        numbers[listedIndexes[i]] = listedNumbers[i];
+      }
+    }
+  }
+
+  /** The same for the names of events that have no key. */
+  void findNames(byte[] buffer, int[] starts, int[] lengths, int count, int[] numbers) {
+    if (keys.size() < MANY) {
+      for (int i = 0; i < count; i++) {
+        numbers[i] = find(buffer, starts[i], lengths[i]);
+      }
+      return;
+    }
     keys.findAll(buffer, starts, lengths, count, numbers);
     long sum = 0;
+    int small = 0;
     for (int i = 0; i < count; i++) {
-      numbers[i] =
-          mayBeKey(buffer, starts[i], lengths[i]) ? Math.max(UNKNOWN, numbers[i]) : UNKNOWN;
+      numbers[i] = Math.max(UNKNOWN, numbers[i]);
       sum += gates.touch(gateOf(numbers[i]));
+      withoutCells[small] = numbers[i];
+      small += (gateOf(numbers[i]) - 1) >>> 31;
     }
-    for (int i = 0; i < count; i++) {
-      sum += plain.touch(gateOf(numbers[i]) == 0 ? numbers[i] : UNKNOWN);
+    for (int i = 0; i < small; i++) {
+      sum += plain.touch(withoutCells[i]);
     }
     touched = sum;
   }
@@ -139,12 +172,6 @@ final class StratumTable {
 
   private static boolean mayBeKey(byte[] buffer, int start, int length) {
     return length > 0 && buffer[start + length - 1] != GroupNames.END;
-  }
-
-  /** The same for an event without a key, whose stratum fields have been read. */
-  int numberOfFields(Event event) {
-    int length = spell(event);
-    return length >= 0 ? find(name, 0, length) : UNKNOWN;
   }
 
   private int find(byte[] buffer, int start, int length) {
@@ -167,17 +194,28 @@ final class StratumTable {
     int nameLength = spell(keyFields);
     return length > nameLength + MOST_KEY_PADDING
         ? UNKNOWN
-        : enter(buffer, start, length, nameLength, partition);
+        : enter(buffer, start, length, name, 0, nameLength, partition);
   }
 
   /** The stratum of an event without a key, whose stratum fields have been read. */
   int enterFields(Event event, int partition) {
     int length = spell(event);
-    int known = length < 0 ? UNKNOWN : find(name, 0, length);
-    return known != UNKNOWN ? known : enter(name, 0, length, length, partition);
+    return length < 0 ? UNKNOWN : enterName(name, 0, length, partition);
   }
 
-  private int enter(byte[] key, int start, int length, int nameLength, int partition) {
+  /** The same if its name has been spelt. */
+  int enterName(byte[] buffer, int start, int length, int partition) {
+    if (length > name.length - Decoder.PADDING) {
+      return UNKNOWN;
+    }
+    int known = find(buffer, start, length);
+    return known != UNKNOWN
+        ? known
+        : enter(buffer, start, length, buffer, start, length, partition);
+  }
+
+  private int enter(
+      byte[] key, int start, int length, byte[] spelt, int at, int nameLength, int partition) {
     int needed =
         1 + (hasPlainSums ? Math.max(length, nameLength) : nameLength) / NAME_BYTES_PER_ROOM;
     if (nameLength < 0 || needed > roomLeft) {
@@ -185,7 +223,7 @@ final class StratumTable {
     }
     roomLeft -= needed;
     int stratum = keys.add(key, start, length);
-    names.add(name, 0, nameLength);
+    names.add(spelt, at, nameLength);
     plain.begin(stratum, partition);
     if (stratum == cellNumbers.length) {
       cellNumbers = FlatArrays.reserve(cellNumbers, stratum + 1);

@@ -85,9 +85,9 @@ final class ThresholdCache {
     return sheds;
   }
 
-  /** Whether the cell's next event is to be peeked at, and may then be shed. */
-  boolean isShedding(int cell) {
-    return rows[cell * width + THRESHOLD] > 0;
+  /** 1 if the cell's next event is to be peeked at, and may then be shed; otherwise 0. */
+  int shedding(int cell) {
+    return (int) (Double.doubleToRawLongBits(CLOSED - rows[cell * width + THRESHOLD]) >>> 63);
   }
 
   /** For a job with one size: about 1 if an event is not shed, and 0 if it is, with no branch. */

@@ -3,6 +3,7 @@ package dev.weir.engine.recount;
 import dev.weir.core.compose.ComposedWindowBill;
 import dev.weir.core.job.CompiledJob;
 import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Encoding;
 import dev.weir.core.job.Job;
 import dev.weir.core.job.Query;
 import dev.weir.core.job.SetupException;
@@ -31,6 +32,7 @@ import dev.weir.engine.transaction.ForgottenTransactions;
 import dev.weir.kafka.KafkaSettings;
 import dev.weir.kafka.TopicNames;
 import dev.weir.query.Decoders;
+import dev.weir.query.json.VectorTrainer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -303,6 +305,9 @@ public final class TimeRangeRecount {
 
   private ExactTotals read(Run run, PublishedOffsetRanges known, InputSource source) {
     var scan = RangeScan.ofAllPartitions(known, run.fromMs(), run.toMs(), job.windowLengthMs());
+    if (job.encoding().kind() == Encoding.Kind.JSON) {
+      VectorTrainer.trainDecodesInBackground();
+    }
     ExactTotals all = newTotals();
     var progress =
         new RecountProgress(

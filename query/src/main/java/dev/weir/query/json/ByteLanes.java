@@ -30,11 +30,18 @@ final class ByteLanes {
   static final MethodHandle BLEND = BYTES.method("blend", VECTOR, MASK);
 
   static final MethodHandle EQUAL = BYTES.method("eq", byte.class);
+  static final MethodHandle UNEQUAL = BYTES.comparison("NE", byte.class);
   static final MethodHandle LESS = BYTES.method("lt", byte.class);
+
+  // Lane by lane, with a second vector.
+  static final MethodHandle FLIP_LANES = BYTES.operator("XOR", VECTOR);
+  static final MethodHandle EQUAL_LANES = BYTES.method("eq", VECTOR);
+  static final MethodHandle LESS_LANES = BYTES.method("lt", VECTOR);
 
   static final MethodHandle AND = MASKS.method("and", MASK);
   static final MethodHandle OR = MASKS.method("or", MASK);
   static final MethodHandle FIRST_TRUE = MASKS.method("firstTrue");
+  static final MethodHandle TRUE_COUNT = MASKS.method("trueCount");
 
   /** Slow on JDK 17. */
   static final MethodHandle BITS = MASKS.method("toLong");

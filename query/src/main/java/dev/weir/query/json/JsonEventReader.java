@@ -11,9 +11,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Decodes JSON events, whose fields may lie at any depth. A {@link VectorJsonScanner} takes those
- * that it can. For the rest, each object on the way to a field has a {@link ValidatingJsonScanner}
- * of its own, which passes over it once more. One thread owns an instance.
+ * Decodes JSON events, whose fields may lie at any depth. A {@link ShapeMatcher} takes those that
+ * it can, and a {@link VectorJsonScanner} those that have too many shapes for that. For the rest,
+ * each object on the way to a field has a {@link ValidatingJsonScanner} of its own, which passes
+ * over it once more. One thread owns an instance.
  */
 public final class JsonEventReader implements FullEventReader {
   /** An object or an array that leads to some fields. */
@@ -62,13 +63,17 @@ public final class JsonEventReader implements FullEventReader {
       }
     }
 
-    /** The same from what vectors found, which is all but what lies in arrays. */
-    void takeMembers(int[] found, byte[] buffer, int end) {
+    /**
+     * The same from what vectors found, which is all but what lies in arrays. A member before its
+     * object was in an earlier one of the same name.
+     */
+    void takeMembers(byte[] buffer, int object, int end) {
       for (int member = 0; member < leaves.length; member++) {
-        int at = found[proved + first + member];
+        int at = provedStart(first + member);
+        at = at > object ? at : ValidatingJsonScanner.ABSENT;
         if (inner[member] != null && at != ValidatingJsonScanner.ABSENT && buffer[at] == '{') {
           setAll(leaves[member], at);
-          inner[member].takeMembers(found, buffer, end);
+          inner[member].takeMembers(buffer, at, end);
         } else {
           locate(member, buffer, at, end);
         }
@@ -127,11 +132,18 @@ public final class JsonEventReader implements FullEventReader {
   private final Level top;
   private final boolean suitsVectors;
 
-  /** Made when vectors are first used. */
+  // Each is made when it is first used.
+  private ShapeMatcher shapes;
   private VectorJsonScanner vectors;
 
-  /** What it said of the last event. */
-  private int proved;
+  // Where the members of the event that was last proved begin, from an index on.
+  private int[] found;
+  private int firstFound;
+
+  // While events are expected, their buffer cannot change, so a peek's proof serves the decode.
+  private byte[] expectedBuffer;
+  private int provedAt = -1;
+  private int provedLength;
 
   public JsonEventReader(Job job) {
     fields = job.members();
@@ -160,12 +172,10 @@ public final class JsonEventReader implements FullEventReader {
 
   @Override
   public void expect(byte[] buffer, int[] starts, int[] lengths, int count) {
-    // With only four lanes, vectors lose to the scalar scanner for as long as that can predict.
+    expectedBuffer = buffer;
+    provedAt = -1;
     VectorLoop loop = VectorLoop.VALIDATION;
-    boolean gains =
-        suitsVectors
-            && loop.isFast()
-            && (Planes.GROUP > 4 || top.validator.hasMetManyShapes() || loop.isForced());
+    boolean gains = suitsVectors && loop.isFast() && (loop.isForced() || hasTooManyShapes());
     if (vectors == null && gains) {
       vectors = new VectorJsonScanner(members);
     }
@@ -174,29 +184,78 @@ public final class JsonEventReader implements FullEventReader {
     }
   }
 
-  /** Whether vectors prove an event to be JSON. Only an expected one can be. */
+  /** With only four lanes, vectors lose to the scalar scanner for as long as that can predict. */
+  private boolean hasTooManyShapes() {
+    return shapes != null
+        && shapes.isOutdone()
+        && (Planes.GROUP > 4 || top.validator.hasMetManyShapes());
+  }
+
+  /** Whether vectors prove an event to be a JSON object. */
   public boolean isProved(byte[] buffer, int start, int length) {
-    proved = vectors == null ? VectorJsonScanner.NOT_PROVED : vectors.prove(buffer, start);
-    return proved != VectorJsonScanner.NOT_PROVED
+    if (start == provedAt && length == provedLength && buffer == expectedBuffer) {
+      return true;
+    }
+    boolean isProved = matchesAShape(buffer, start, length) || passesScan(buffer, start, length);
+    provedAt = isProved && buffer == expectedBuffer ? start : -1;
+    provedLength = length;
+    return isProved;
+  }
+
+  private boolean matchesAShape(byte[] buffer, int start, int length) {
+    if (!VectorLoop.SHAPES.isFast()) {
+      return false;
+    } else if (shapes == null) {
+      shapes = new ShapeMatcher(members);
+    }
+    if (found != shapes.valueStarts()) { // Storing a reference costs a GC barrier.
+      found = shapes.valueStarts();
+      firstFound = 0;
+    }
+    int first = values.jsonStart(buffer, start, length);
+    return shapes.matches(buffer, first, JsonTokens.trimEnd(buffer, first, start + length));
+  }
+
+  private boolean passesScan(byte[] buffer, int start, int length) {
+    if (vectors == null) {
+      return false;
+    }
+    found = vectors.valueStarts();
+    firstFound = vectors.prove(buffer, start);
+    return firstFound != VectorJsonScanner.NOT_PROVED
         && buffer[values.jsonStart(buffer, start, length)] == '{';
   }
 
   /** Where a flat job's field begins in the event just proved; negative if it is absent. */
   public int provedStart(int field) {
-    return vectors.valueStarts()[proved + field];
+    return found[firstFound + field];
   }
 
   @Override
   public String decode(byte[] buffer, int start, int length, Event into) {
-    if (!isProved(buffer, start, length)) {
-      return judge(buffer, start, length, into);
-    }
+    return isProved(buffer, start, length)
+        ? readProved(buffer, start, length, into)
+        : judge(buffer, start, length, into);
+  }
+
+  /** Whether events probably match shapes that it has learnt. */
+  public boolean knowsShapes() {
+    return VectorLoop.SHAPES.isFast() && (shapes == null || !shapes.isOutdone());
+  }
+
+  /** Decodes an event, in any order, and says whether it is of a known shape and valid. */
+  public boolean decodeByShape(byte[] buffer, int start, int length, Event into) {
+    provedAt = -1;
+    return matchesAShape(buffer, start, length) && readProved(buffer, start, length, into) == null;
+  }
+
+  private String readProved(byte[] buffer, int start, int length, Event into) {
     into.forgetBadFields();
     if (isFlat) {
-      return values.read(buffer, vectors.valueStarts(), proved, start + length, into);
+      return values.read(buffer, found, firstFound, start + length, into);
     }
     Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
-    top.takeMembers(vectors.valueStarts(), buffer, start + length);
+    top.takeMembers(buffer, start, start + length);
     return values.read(buffer, valueStarts, 0, start + length, into);
   }
 
@@ -206,6 +265,10 @@ public final class JsonEventReader implements FullEventReader {
       return problem;
     }
     int end = start + length;
+    if (shapes != null && VectorLoop.SHAPES.isFast()) {
+      int first = values.jsonStart(buffer, start, length);
+      shapes.learn(buffer, first, JsonTokens.trimEnd(buffer, first, end));
+    }
     if (!isFlat) {
       Arrays.fill(valueStarts, ValidatingJsonScanner.ABSENT);
       top.locateMembers(buffer, end);

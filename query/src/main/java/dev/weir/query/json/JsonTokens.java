@@ -18,6 +18,15 @@ final class JsonTokens {
     return at;
   }
 
+  /** The end of some bytes, without any space that they end in. */
+  static int trimEnd(byte[] buffer, int start, int end) {
+    int at = end;
+    while (at > start && isSpace(buffer[at - 1])) {
+      at--;
+    }
+    return at;
+  }
+
   static boolean isSpace(byte b) {
     return b <= ' ' && (b == ' ' || b == '\n' || b == '\r' || b == '\t');
   }

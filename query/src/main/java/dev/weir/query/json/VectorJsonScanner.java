@@ -172,10 +172,7 @@ final class VectorJsonScanner {
 
   private void enter(int lane, int start, int length) {
     int first = JsonFields.afterAnyFrame(buffer, start, length);
-    int end = start + length;
-    while (end > start && JsonTokens.isSpace(buffer[end - 1])) {
-      end--;
-    }
+    int end = JsonTokens.trimEnd(buffer, start, start + length);
     group.starts[lane] = first;
     group.ends[lane] = EventGroup.canHold(buffer, first, end) ? end : first;
   }

@@ -28,12 +28,14 @@ public final class VectorLoop {
 
   private static final int RUNS_BETWEEN_TIMINGS = 128;
 
+  public static final VectorLoop SHAPES =
+      new VectorLoop("Decodes", 17, VectorPractice::matchShapes);
   public static final VectorLoop VALIDATION =
-      new VectorLoop("Decodes", 21, VectorPractice::validate);
+      new VectorLoop("Decodes of irregular events", 21, VectorPractice::validate);
   public static final VectorLoop SOLE_SIGN =
-      new VectorLoop("Peeks at blocks", 21, VectorPractice::findSoleSigns);
+      new VectorLoop("Peeks at blocks", 17, VectorPractice::findSoleSigns);
   public static final VectorLoop PEEK = new VectorLoop("Peeks", 17, VectorPractice::peek);
-  public static final List<VectorLoop> ALL = List.of(SOLE_SIGN, VALIDATION, PEEK);
+  public static final List<VectorLoop> ALL = List.of(SHAPES, SOLE_SIGN, VALIDATION, PEEK);
 
   private final String users;
   private final int oldestJdk;
@@ -53,9 +55,9 @@ public final class VectorLoop {
   /** Whether the JVM has the module, and the processor has vectors of a useful width. */
   public static boolean areAvailable() {
     try {
-      return ModuleLayer.boot().findModule("jdk.incubator.vector").isPresent()
-          && (ByteLanes.LANES == 32 || ByteLanes.LANES == 64);
-    } catch (LinkageError changed) {
+      VectorMethods.api("Vector");
+      return ByteLanes.LANES == 32 || ByteLanes.LANES == 64;
+    } catch (LinkageError absentOrChanged) {
       return false;
     }
   }
@@ -111,7 +113,7 @@ public final class VectorLoop {
       untilTiming = slowRuns > 0 ? 0 : RUNS_BETWEEN_TIMINGS + (bytes & 1);
       if (slowRuns >= SLOW_RUNS_IN_A_ROW) {
         slowRuns = 0;
-        fast = false;
+        fast = isForced;
       }
     }
   }

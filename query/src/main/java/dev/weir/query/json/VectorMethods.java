@@ -42,8 +42,17 @@ record VectorMethods(Class<?> type) {
 
   /** One of {@code VectorOperators}, applied to a vector and one more operand. */
   MethodHandle operator(String name, Class<?> operand) {
-    Object operator = find(() -> api("VectorOperators").getField(name).get(null));
-    return insertArguments(method("lanewise", api("VectorOperators$Binary"), operand), 1, operator);
+    return insertArguments(method("lanewise", api("VectorOperators$Binary"), operand), 1, of(name));
+  }
+
+  /** The same for one that gives a mask. */
+  MethodHandle comparison(String name, Class<?> operand) {
+    MethodHandle compare = method("compare", api("VectorOperators$Comparison"), operand);
+    return insertArguments(compare, 1, of(name));
+  }
+
+  private static Object of(String operator) {
+    return find(() -> api("VectorOperators").getField(operator).get(null));
   }
 
   private Object widest() {

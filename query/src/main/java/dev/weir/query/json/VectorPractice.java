@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Made-up work for each {@link VectorLoop}. Each method says how many bytes it has covered. */
 final class VectorPractice {
@@ -19,20 +20,59 @@ final class VectorPractice {
   private static final byte[] BUFFER =
       (" ".repeat(START) + EVENT + " ".repeat(2048)).getBytes(US_ASCII);
 
+  private static final byte[] WITH_A_SHORTER_TEXT =
+      new String(BUFFER, US_ASCII)
+          .replace("\"name\":1,", "\"name\":12,")
+          .replaceFirst("longer", "short")
+          .getBytes(US_ASCII);
+
   private static final byte[] LANES = new byte[Long.SIZE + 1];
 
-  private static final VectorJsonScanner SCANNER =
-      new VectorJsonScanner(
-          List.of(new VectorJsonScanner.Member("name", VectorJsonScanner.TOP, 0)));
+  private static final List<VectorJsonScanner.Member> MEMBERS =
+      List.of(new VectorJsonScanner.Member("name", VectorJsonScanner.TOP, 0));
+
+  /** Made apart from the rest, which needs a newer JDK. */
+  private static final class Validation {
+    static final VectorJsonScanner SCANNER = new VectorJsonScanner(MEMBERS);
+  }
+
+  /** They take every way through a match, so that none is left out when it is compiled. */
+  private static final List<byte[]> ODD_EVENTS =
+      Stream.of("a\"}", "ab\"}", "a".repeat(99) + "\"}", "\\n\"}", "\\?\"}", "\"]", "a", "a\"}}")
+          .map(text -> ("{\"text\":\"" + text + " ".repeat(Long.SIZE)).getBytes(US_ASCII))
+          .toList();
+
+  private static final ShapeMatcher SHAPES = new ShapeMatcher(MEMBERS);
+
+  private static int turns;
+
+  static {
+    SHAPES.learn(BUFFER, START, END);
+    SHAPES.learn(ODD_EVENTS.get(0), 0, ODD_EVENTS.get(0).length - Long.SIZE);
+  }
 
   private VectorPractice() {}
+
+  static int matchShapes() {
+    for (byte[] odd : ODD_EVENTS) {
+      SHAPES.matches(odd, 0, odd.length - Long.SIZE);
+    }
+    // A text's length changes too seldom for it to be taken to vary.
+    byte[] event = ++turns % 2 == 0 ? BUFFER : WITH_A_SHORTER_TEXT;
+    for (int run = 0; run < RUNS; run++) {
+      if (!SHAPES.matches(event, START, END)) {
+        return 0;
+      }
+    }
+    return RUNS * EVENT.length();
+  }
 
   static int validate() {
     int[] starts = IntStream.generate(() -> START).limit(Planes.GROUP).toArray();
     int[] lengths = IntStream.generate(EVENT::length).limit(Planes.GROUP).toArray();
     for (int run = 0; run < RUNS; run++) {
-      SCANNER.expect(BUFFER, starts, lengths, starts.length);
-      if (SCANNER.prove(BUFFER, START) == VectorJsonScanner.NOT_PROVED) {
+      Validation.SCANNER.expect(BUFFER, starts, lengths, starts.length);
+      if (Validation.SCANNER.prove(BUFFER, START) == VectorJsonScanner.NOT_PROVED) {
         return 0;
       }
     }

@@ -4,7 +4,6 @@ import static dev.weir.query.json.ByteLanes.ADD;
 import static dev.weir.query.json.ByteLanes.ADD_WHERE;
 import static dev.weir.query.json.ByteLanes.AND;
 import static dev.weir.query.json.ByteLanes.ANY_BITS;
-import static dev.weir.query.json.ByteLanes.BITS;
 import static dev.weir.query.json.ByteLanes.COMMON_BITS;
 import static dev.weir.query.json.ByteLanes.EQUAL;
 import static dev.weir.query.json.ByteLanes.FIRST_TRUE;
@@ -13,6 +12,8 @@ import static dev.weir.query.json.ByteLanes.LANES;
 import static dev.weir.query.json.ByteLanes.LOAD;
 import static dev.weir.query.json.ByteLanes.OR;
 import static dev.weir.query.json.ByteLanes.STORE;
+import static dev.weir.query.json.ByteLanes.TRUE_COUNT;
+import static dev.weir.query.json.ByteLanes.UNEQUAL;
 
 /** The vector loops of a peek for one name. */
 final class VectorScan {
@@ -61,7 +62,8 @@ final class VectorScan {
   /** For each sign, it gives {@link #ONE_SIGN} plus the place of one of them. It has no branch. */
   private static long signsInSpan(
       byte[] buffer, int from, int end, byte letter, int distance, byte[] lanes) {
-    long marked;
+    int lane;
+    int markedLanes;
     try {
       Object seen = (Object) LOAD.invokeExact(IN_EVENT, SPAN);
       for (int at = 0; at < SPAN; at += LANES) {
@@ -79,15 +81,15 @@ final class VectorScan {
       Object inEvent = (Object) LOAD.invokeExact(IN_EVENT, Math.max(0, SPAN - (end - from)));
       seen = (Object) COMMON_BITS.invokeExact(seen, inEvent);
       STORE.invokeExact(seen, lanes, 0);
-      marked =
-          (long) BITS.invokeExact((Object) EQUAL.invokeExact(seen, (byte) 0)) ^ (-1L >>> -LANES);
+      Object marked = (Object) UNEQUAL.invokeExact(seen, (byte) 0);
+      lane = (int) FIRST_TRUE.invokeExact(marked);
+      markedLanes = (int) TRUE_COUNT.invokeExact(marked);
     } catch (Throwable e) {
       throw new IllegalStateException(e);
     }
-    int lane = Long.numberOfTrailingZeros(marked);
     int bits = lanes[lane] & 0xFF;
     int place = from + lane + LANES * (Byte.SIZE - 1 - Integer.numberOfTrailingZeros(bits));
-    return (ONE_SIGN + place) * Long.bitCount(marked) * Integer.bitCount(bits);
+    return (ONE_SIGN + place) * markedLanes * Integer.bitCount(bits);
   }
 
   /**

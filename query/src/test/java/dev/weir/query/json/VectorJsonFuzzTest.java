@@ -176,14 +176,18 @@ class VectorJsonFuzzTest {
   }
 
   private List<Object> everyLook(Job job, Decoder decoder, int i) {
+    return everyLook(job, decoder, buffer, starts[i], lengths[i]);
+  }
+
+  static List<Object> everyLook(Job job, Decoder decoder, byte[] buffer, int start, int length) {
     Event event = new Event(job.fields().size());
     List<Object> seen = new ArrayList<>();
-    decoder.peekSizes(buffer, starts[i], lengths[i], event);
+    decoder.peekSizes(buffer, start, length, event);
     seen.add(event.number(0));
-    if (decoder.peek(buffer, starts[i], lengths[i], event)) {
+    if (decoder.peek(buffer, start, length, event)) {
       seen.add(event.number(0) + " in " + event.text(1));
     }
-    String problem = decoder.decode(buffer, starts[i], lengths[i], event);
+    String problem = decoder.decode(buffer, start, length, event);
     seen.add(problem == null ? "valid" : problem + ": " + decoder.illegalValue());
     for (int f = 0; f < job.fields().size() && (problem == null || event.hasBadFields()); f++) {
       seen.add(event.isBad(f) + " " + event.text(f));

@@ -6,6 +6,7 @@ import dev.weir.core.job.Field;
 import dev.weir.core.job.Job;
 import dev.weir.query.JobFile;
 import dev.weir.query.JsonDecoder;
+import dev.weir.query.json.VectorTrainer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.apache.flink.api.common.serialization.DeserializationSchema.InitializationContext;
@@ -18,6 +19,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
  */
 final class WeirDecoderDeserializer implements EventDeserializer {
   private static final long serialVersionUID = 1;
+
+  /** The decoder's padding, and room for it to use whole vectors to the end. */
+  private static final int SPARE_BYTES = Decoder.PADDING + 64;
 
   private transient Decoder decoder;
   private transient Event fields;
@@ -37,6 +41,7 @@ final class WeirDecoderDeserializer implements EventDeserializer {
     type = names.indexOf("type");
     cost = names.indexOf("cost_micros");
     decoder = new JsonDecoder(job);
+    VectorTrainer.trainDecodesInBackground();
     fields = new Event(names.size());
     event = new FlinkAdEvent();
     padded = new byte[0];
@@ -73,8 +78,8 @@ final class WeirDecoderDeserializer implements EventDeserializer {
   }
 
   private byte[] pad(byte[] bytes) {
-    if (padded.length < bytes.length + Decoder.PADDING) {
-      padded = new byte[2 * bytes.length + Decoder.PADDING];
+    if (padded.length < bytes.length + SPARE_BYTES) {
+      padded = new byte[2 * bytes.length + SPARE_BYTES];
     }
     System.arraycopy(bytes, 0, padded, 0, bytes.length);
     return padded;

@@ -1,0 +1,167 @@
+package dev.weir.query.json;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import dev.weir.core.job.Decoder;
+import dev.weir.core.job.Job;
+import dev.weir.query.Decoders;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** For a long run, set {@code -Dweir.fuzz.families} and {@code -Dweir.fuzz.seed}. */
+class ShapeMatcherFuzzTest {
+  private static final int FAMILIES = Integer.getInteger("weir.fuzz.families", 60);
+  private static final int EVENTS = 60;
+  private static final String DAMAGE = "{}[],:\" \n\\0019-+.eEtnx\0\177\200\303\251";
+
+  private final Random random = new Random(Long.getLong("weir.fuzz.seed", 1));
+  private final ValidatingJsonScanner judge = new ValidatingJsonScanner(List.of());
+
+  @BeforeEach
+  void requireVectors() {
+    assumeTrue(VectorLoop.areAvailable(), "This CPU has no wide vectors");
+  }
+
+  @AfterEach
+  void leaveVectorsOff() {
+    VectorLoop.SHAPES.setFast(false);
+  }
+
+  /** Each event is an earlier one with a small change, so it follows a learnt shape a long way. */
+  @ParameterizedTest(name = "job {index}")
+  @MethodSource("dev.weir.query.json.VectorJsonFuzzTest#jobs")
+  void shapesChangeNoDecodeAndNoPeek(Job job) {
+    Decoder scalar = Decoders.of(job);
+    for (int family = 0; family < FAMILIES; family++) {
+      Decoder vector = Decoders.of(job);
+      for (String event : family()) {
+        byte[] buffer = amidOthers(event);
+        VectorLoop.SHAPES.setFast(false);
+        var expected = VectorJsonFuzzTest.everyLook(job, scalar, buffer, 0, event.length());
+        VectorLoop.SHAPES.setFast(true);
+        for (int time = 0; time < 2; time++) {
+          assertThat(VectorJsonFuzzTest.everyLook(job, vector, buffer, 0, event.length()))
+              .as(() -> event)
+              .isEqualTo(expected);
+        }
+      }
+    }
+  }
+
+  /** A matcher that declined everything would pass the other test. */
+  @Test
+  void mostWellFormedEventsMatchOnceLearntAndNoOthersEverDo() {
+    int wellFormed = 0;
+    int matchedAtOnce = 0;
+    int matchedOnceLearnt = 0;
+    for (int family = 0; family < FAMILIES; family++) {
+      ShapeMatcher matcher = new ShapeMatcher(List.of());
+      for (String event : family()) {
+        byte[] buffer = amidOthers(event);
+        int end = JsonTokens.trimEnd(buffer, 0, event.length());
+        boolean matches = matcher.matches(buffer, 0, end);
+        if (judge.check(buffer, 0, end) != null) {
+          assertThat(matches).as(() -> event).isFalse();
+        } else {
+          wellFormed++;
+          matchedAtOnce += matches ? 1 : 0;
+          matcher.learn(buffer, 0, end);
+          matchedOnceLearnt += matcher.matches(buffer, 0, end) ? 1 : 0;
+        }
+      }
+    }
+    assertThat(wellFormed).isBetween(FAMILIES * EVENTS / 10, FAMILIES * EVENTS * 3 / 4);
+    assertThat(matchedAtOnce).isGreaterThan(wellFormed / 5);
+    assertThat(matchedOnceLearnt).isGreaterThan(wellFormed * 4 / 5);
+  }
+
+  @Test
+  void stepsOfDifferentEventsJoinOnlyIntoWellFormedOnes() {
+    List<String> tokens =
+        List.of(
+            "", "true", "7", "0", "-", ".", "e", " ", ",", "\"a\":", "\"\"", "[", "]", "{", "}");
+    int places = Integer.getInteger("weir.fuzz.tokens", 4);
+    ShapeMatcher matcher = new ShapeMatcher(List.of());
+    for (String value :
+        List.of("[7,0,7.7,0.0e0,-0,true,\"\",[],{},[7],[0,7]]", "{\"a\":7,\"a\":{}}", "7e7", "0")) {
+      String event = "{\"a\":" + value + ",\"a\":\"\"}";
+      matcher.learn(amidOthers(event), 0, event.length());
+      event = "{\"a\":" + value + "}";
+      matcher.learn(amidOthers(event), 0, event.length());
+    }
+    int matched = 0;
+    for (int number = 0; number < Math.pow(tokens.size(), places); number++) {
+      StringBuilder text = new StringBuilder("{\"a\":");
+      for (int place = 0, rest = number; place < places; place++, rest /= tokens.size()) {
+        text.append(tokens.get(rest % tokens.size()));
+      }
+      String event = text + "}";
+      byte[] buffer = amidOthers(event);
+      if (matcher.matches(buffer, 0, event.length())) {
+        assertThat(judge.check(buffer, 0, event.length())).as(() -> event).isNull();
+        matched++;
+      }
+    }
+    assertThat(matched).isGreaterThan(10);
+  }
+
+  @Test
+  void anEventThatIsTooDeepOrHasAHugeNameIsNotLearnt() {
+    ShapeMatcher matcher = new ShapeMatcher(List.of());
+    for (String event :
+        List.of(
+            "{\"a\":" + "[".repeat(900) + "]".repeat(900) + "}",
+            "{\"" + "a".repeat(100_000) + "\":1}",
+            "{\"b\":1,\"" + "a".repeat(100_000) + "\":{\"c\":1}}")) {
+      matcher.learn(amidOthers(event), 0, event.length());
+      assertThat(matcher.matches(amidOthers(event), 0, event.length())).isFalse();
+    }
+  }
+
+  private List<String> family() {
+    NearlyJson json = new NearlyJson(random);
+    List<String> events = new ArrayList<>();
+    List<String> parents = new ArrayList<>(List.of(new String(json.event(), ISO_8859_1)));
+    while (events.size() < EVENTS) {
+      String event =
+          random.nextInt(20) == 0
+              ? new String(json.event(), ISO_8859_1)
+              : changed(parents.get(random.nextInt(parents.size())));
+      events.add(event);
+      if (judge.check(amidOthers(event), 0, event.length()) == null) {
+        parents.add(event);
+      }
+    }
+    return events;
+  }
+
+  private String changed(String event) {
+    int from = random.nextInt(event.length() + 1);
+    int to = Math.min(event.length(), from + random.nextInt(2));
+    int comma = event.indexOf(',', from);
+    int laterComma = event.indexOf(',', comma + 1 + random.nextInt(40));
+    if (comma >= 0 && laterComma >= 0 && random.nextInt(3) == 0) { // Drops or repeats members.
+      return random.nextBoolean()
+          ? event.substring(0, comma) + event.substring(laterComma)
+          : event.substring(0, laterComma) + event.substring(comma);
+    }
+    String added =
+        String.valueOf(DAMAGE.charAt(random.nextInt(DAMAGE.length())))
+            .repeat(random.nextInt(8) == 0 ? random.nextInt(70) : random.nextInt(2));
+    return event.substring(0, from) + added + event.substring(to);
+  }
+
+  /** What follows an event is a piece of itself, which most resembles a continuation. */
+  private byte[] amidOthers(String event) {
+    String piece = event.substring(random.nextInt(event.length() + 1));
+    return (event + piece + "\"}".repeat(100)).getBytes(ISO_8859_1);
+  }
+}
